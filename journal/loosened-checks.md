@@ -151,7 +151,7 @@ The four seeds pass on that commit's product. The trade that follows the allowan
 
 ## Allowances in the model of contests
 
-`ContestRules` excuses these, which is more than [the manual](../docs/liquidity.md#priorities) says. None has been tightened.
+`ContestRules` excuses these, which is more than [the manual](../docs/liquidity.md#who-gets-funds) says. None has been tightened.
 
 | It excuses | The manual says |
 |---|---|

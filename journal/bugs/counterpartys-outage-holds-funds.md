@@ -16,21 +16,11 @@ The buyer's EXPECT went up the securities tree, which was sound, so each attempt
 
 ## Fix
 
-In part. From a trade's tenth failure, which comes after about 2 s, a refund leaves it a soft lien unless its own route has stalled. A covered instruction then [passes it](../../docs/liquidity.md#priorities) as it would an absentee.
+A first fix softened the lien from a trade's tenth failure. The lower sale still expired if it had under 4 s, or if several failing sales took turns at the same shares, since each came out of the line with a firm lien.
 
-In 864 cases with up to 30 such sales and hops of 2 or 20 ms, the lower sale still expired in two ways:
-
-| When | Why |
-|---|---|
-| Its deadline was 10.5 s away, and the sales had only just begun to fail | Their first nine failures leave firm liens, and it has under 4 s. With 15 s it always settled, if the sales fitted in the account together |
-| Two or more of the sales needed the same shares | One that finds them locked joins the line, and is funded with a firm lien for its next rest. With two or three, a deadline of 60 s was enough in 46 cases of 48. With 30 it was enough in 2 of 24 |
-
-We tried weakening the lien at every rest after ten failures of any kind. It mended neither, and it would also weaken a trade that only higher priorities had kept from locking.
+With [one allocator](../one-allocator.md), an answer stops restarting a trade's patience after its third refund, and all on one account share that patience. A trade that has used it up keeps nothing, and retries only when nobody is about to use the funds.
+The price is that a trade whose counterparty is out for over about a second can lose its funds to a lower priority.
 
 ## Test
 
-`OutageTest`. Its `severalForTheSameSharesMakeWayAsSoonAsOne` is expected to fail.
-
-## Cost
-
-A trade whose counterparty is out for over 2 s can lose its funds to a lower priority that is about to expire, or that has waited 20 s. So can one whose own locks are refused further up with no stall, as under a suspension.
+`OutageTest`.

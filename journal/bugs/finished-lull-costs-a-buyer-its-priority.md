@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of [lulls](../../docs/liquidity.md#lulls). No release had it.
+The tester of [lulls](../../docs/liquidity.md#who-gets-funds). No release had it.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ One that drops its bid because the securities route [has the longer queue](../..
 
 ## Test
 
-`LullBystanderTest.aBuyerThatMayNotBidKeepsItsCashFromALowerPriority`.
+`RightOfWayTest.aBuyerThatMayNotBidKeepsItsCashFromALowerPriority`.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of [lulls](../../docs/liquidity.md#lulls). No release had it.
+The tester of [lulls](../../docs/liquidity.md#who-gets-funds). No release had it.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ We also tried calling no lull for one that does not fit beside the pauses. Then 
 
 ## Test
 
-`LullBystanderTest.aBlockGivesWayForASecondInAllToLullsThatAreOutOfStep`.
+`RightOfWayTest.aBlockGivesWayForASecondInAllToLullsThatAreOutOfStep`.
 
 ## Cost
 

@@ -15,9 +15,11 @@ A higher priority goes first until it has been refused ten times, which takes 2 
 
 ## Fix
 
-None. We tried making a higher payer wait for a lull after its first refund. All 72 cases then settled, but in contest 1149 a payment of priority 0 took the funds of a ready one of priority 8.
-That is worse. Give the large instruction at least the stream's priority.
+We first tried making a higher payer wait for a lull after its first refund. All 72 cases then settled, but in contest 1149 a payment of priority 0 took the funds of a ready one of priority 8.
+
+[One allocator](../one-allocator.md) fixed it. Absentees on an account share one patience. Once that is spent, a new payment of any priority has two tries and keeps nothing between them, so the lower instruction finds a gap.
+A stream so dense that first tries always overlap would still keep it out, and should: any of them may settle.
 
 ## Test
 
-`KnownWaitsTest.aPurchaseOfTheWholeAccountSettlesAmongEverNewPaymentsThatOutrankIt` is expected to fail. `LullTest.aHigherPaymentThatOutranItsReceiverDoesNotWaitForALull` guards against the fix that we tried.
+`BlindLocksTest.aPurchaseOfTheWholeAccountSettlesAmongEverNewPaymentsThatOutrankIt`. `aHigherPaymentThatOutranItsReceiverDoesNotMakeWay` guards against the first fix.

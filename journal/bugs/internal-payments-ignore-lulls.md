@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of [lulls](../../docs/liquidity.md#lulls). No release had it.
+The tester of [lulls](../../docs/liquidity.md#who-gets-funds). No release had it.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Only those go on.
 
 ## Test
 
-`LullBystanderTest.aFundsPaymentsToItsInstitutionGiveWayToo`.
+`RightOfWayTest.aFundsPaymentsToItsInstitutionGiveWayToo`.
 
 ## Cost
 

@@ -14,8 +14,8 @@ From reading: a payer's patience is counted in refunds, 15 of them, and not in s
 
 ## Fix
 
-None was tried. To count in seconds, a payer would have to store when it was first refused.
+With [one allocator](../one-allocator.md) a payer's patience is a time, stored from its first refund, and it has one last try as that ends. It is now 1.75 s, as for a trade.
 
 ## Test
 
-`KnownWaitsTest.aPaymentNearItsDeadlineKeepsItsFundsForTwentySeconds` is expected to fail.
+`BlindLocksTest.aPaymentNearItsDeadlineKeepsItsFundsAsLongAsAnyOther`.

@@ -47,6 +47,7 @@ import org.tidewater.cli.operate.DrainCommand;
 import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
+import org.tidewater.cli.operate.PauseCommand;
 import org.tidewater.cli.operate.RequireTotalsCommand;
 import org.tidewater.cli.operate.RestartCommand;
 import org.tidewater.cli.operate.RestoreCommand;
@@ -105,6 +106,7 @@ final class Commands {
                   CredentialCommand.class,
                   ConditionCommand.class,
                   LimitsCommand.class,
+                  PauseCommand.class,
                   HandOverCommand.class,
                   RestartCommand.class,
                   SuspendCommand.class,

@@ -28,6 +28,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.relay.Relay;
@@ -269,6 +270,10 @@ public final class Ledger {
   }
 
   /** For reading only. */
+  public PausePolicies pausePolicies() {
+    return parts.parties.allocator().pauses().policies();
+  }
+
   public Credentials credentials() {
     return parts.reception.credentials();
   }

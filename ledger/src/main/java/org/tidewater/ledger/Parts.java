@@ -108,13 +108,13 @@ final class Parts {
   }
 
   private void changed(Account account, Asset asset) {
-    parties.room().changed(account, asset);
+    parties.allocator().changed(account, asset);
   }
 
   private void posted(Account account, Asset asset, long amount, Cause cause) {
     journal.post(account, asset, amount, cause);
     if (amount < 0) {
-      parties.room().debited(asset);
+      parties.allocator().debited(asset);
     }
     digest.posted(account.pathHash(), asset, amount);
   }

@@ -25,7 +25,9 @@ import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 
-/** A lien outlasts a slow or silent route, and not an absent counterparty. */
+/**
+ * A priority keeps its funds through a slow or silent route, and not for an absent counterparty.
+ */
 class AbsenceTest {
   private static final long TERM_MILLIS = 60_000;
 
@@ -97,15 +99,15 @@ class AbsenceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"alpha", "fund"})
-  void aPaymentWithNoReceiverMakesWayAfterTwentySeconds(String payer) {
+  void aPaymentWithNoReceiverMakesWayAfterTwoSeconds(String payer) {
     net.fund(payer, EURO, 100);
     Handle absent = pay(payer, receipt(true), 5);
     Handle present = pay(payer, receipt(false), 0);
-    net.pass(20_000);
+    net.pass(1_700);
     assertThat(present.status()).isEqualTo(SHORT);
     net.restoreTwin(payer);
 
-    net.pass(1_000);
+    net.pass(300);
     assertThat(present.status()).isNotEqualTo(SHORT);
     net.pass(15_000);
 
@@ -113,7 +115,7 @@ class AbsenceTest {
   }
 
   @Test
-  void andAfterTwoForOneThatWouldExpire() {
+  void andForOneThatWouldExpire() {
     net.fund("alpha", EURO, 100);
     pay("alpha", receipt(true), 5);
     net.pass(4_200);
@@ -191,7 +193,7 @@ class AbsenceTest {
     assertThat(sentInAStall(seller, true)).isEqualTo(sentInAStall(seller, false));
   }
 
-  /** A counterparty's lien outlasts a stall only by as long as a rest can be. */
+  /** A counterparty keeps its funds after a stall only for as long as a rest can be. */
   @Test
   void manyLocksThatLapseTogetherAreAllRetriedWithinTheLongestRest() {
     int count = 2_000;

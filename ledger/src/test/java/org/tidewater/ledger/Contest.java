@@ -11,13 +11,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.Balances.Holding;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
@@ -50,8 +53,24 @@ final class Contest {
   /** What became of an entrant. {@code lockedMillis} is of the attempt that settled, or NEVER. */
   record Fate(Entrant entrant, Status status, long lockedMillis, long expiryMillis) {}
 
-  /** Both accounts get their balance at {@code creditMillis}. */
-  record Outcome(List<Fate> fates, long creditMillis, long stallMillis, long stallEndMillis) {}
+  /** What a client can see after a command, of the accounts and of each entrant that is open. */
+  record Sight(
+      long millis,
+      boolean isStalled,
+      List<Long> balances,
+      List<Long> available,
+      Map<Entrant, Seen> open) {}
+
+  /** {@code pausedUntilMillis} is 0 unless it is paused. */
+  record Seen(Status status, int attempts, long pausedUntilMillis, long expiryMillis) {}
+
+  record Outcome(
+      List<Sight> sights,
+      List<Fate> fates,
+      long hopMillis,
+      long creditMillis,
+      long stallMillis,
+      long stallEndMillis) {}
 
   private record Event(long atMillis, Runnable action) {}
 
@@ -62,6 +81,7 @@ final class Contest {
   private final List<Entrant> entrants = new ArrayList<>();
   private final Map<Entrant, Handle> handles = new LinkedHashMap<>();
   private final List<Event> events = new ArrayList<>();
+  private final List<Sight> sights = new ArrayList<>();
   private final long zeroMillis = net.nowMillis - SET_UP_MILLIS;
   private final Random random;
   private final Asset asset;
@@ -70,6 +90,7 @@ final class Contest {
   private final long creditMillis;
   private final long stallMillis;
   private final long stallEndMillis;
+  private boolean isStalled;
   private List<Fate> fates = List.of();
 
   Contest(long seed) {
@@ -139,12 +160,55 @@ final class Contest {
     entrants.forEach(one -> at(one.isDated() ? SET_UP_MILLIS : one.dueMillis(), () -> enter(one)));
     at(stallMillis, () -> stall(true));
     at(stallEndMillis, () -> stall(false));
+    net.afterEach =
+        ledger -> {
+          if (ledger.equals("alpha")) {
+            look();
+          }
+        };
     while (net.nowMillis < zeroMillis + END_MILLIS) {
       step();
     }
+    look();
     fates = entrants.stream().map(this::fateOf).toList();
     net.restoreTwin("alpha");
-    return new Outcome(fates, creditMillis, stallMillis, stallEndMillis);
+    return new Outcome(sights, fates, hopMillis, creditMillis, stallMillis, stallEndMillis);
+  }
+
+  private void look() {
+    Map<Entrant, Seen> open = new LinkedHashMap<>();
+    handles.forEach((one, handle) -> {
+      Instruction now = handle.now();
+      if (!now.status().isFinal()) {
+        long untilMillis = now.standing().pausedUntilMillis();
+        open.put(
+            one,
+            new Seen(
+                now.status(),
+                now.timeline().attempts(),
+                untilMillis == 0 ? 0 : untilMillis - zeroMillis,
+                now.timeline().expiryMillis() - zeroMillis));
+      }
+    });
+    List<Holding> held = accounts.stream().map(one -> net.holding("alpha", one, asset)).toList();
+    long millis = net.nowMillis - zeroMillis;
+    sights.add(
+        new Sight(
+            millis,
+            isStalled,
+            held.stream().map(one -> one.balance().units()).toList(),
+            held.stream().map(one -> one.balance().units() - one.locked().units()).toList(),
+            open));
+  }
+
+  /** It is seen for the first time once it has been instructed. */
+  private Handle instruct(Entrant one, Order order) {
+    Consumer<String> onlooker = net.afterEach;
+    net.afterEach = _ -> {};
+    handles.put(one, net.instruct("alpha", order));
+    net.afterEach = onlooker;
+    look();
+    return handles.get(one);
   }
 
   private void at(long millis, Runnable action) {
@@ -174,9 +238,7 @@ final class Contest {
     long theirDateMillis = isLate && !isHeld ? zeroMillis + one.readyMillis() : 0;
     if (!one.isPayment() && asset.equals(SHARE)) {
       Handle sale =
-          net.instruct(
-              "alpha", Orders.sale(ours, deadline, one.priority()).deferred(dateMillis, false));
-      handles.put(one, sale);
+          instruct(one, Orders.sale(ours, deadline, one.priority()).deferred(dateMillis, false));
       net.instruct(
           "beta", Orders.purchase(split(EURO, 1), sale, 0).deferred(theirDateMillis, isHeld));
       return;
@@ -191,11 +253,12 @@ final class Contest {
         one.isPayment()
             ? Orders.payment(ours, other, one.priority())
             : Orders.purchase(ours, other, one.priority());
-    handles.put(one, net.instruct("alpha", order.deferred(dateMillis, false)));
+    instruct(one, order.deferred(dateMillis, false));
   }
 
   /** Trades and payments of cash wait it out. Transfers of shares go on. */
   private void stall(boolean stalled) {
+    isStalled = stalled;
     net.apply("alpha", new Command.LinkState(new LedgerName("bank1"), stalled));
   }
 

@@ -18,7 +18,7 @@ import org.tidewater.protocol.value.Scope;
  * absent. Nothing else can settle, so it is covered throughout.
  *
  * @param termMillis of the tiny ones
- * @param hasTinyLien whether a payment of one unit and a high priority is refused every 10 s
+ * @param hasTinyPriority whether a payment of one unit and a high priority is refused every 10 s
  */
 record Din(
     Large large,
@@ -26,7 +26,7 @@ record Din(
     Tiny tiny,
     int tinyPriority,
     long termMillis,
-    boolean hasTinyLien,
+    boolean hasTinyPriority,
     boolean pauses,
     long seed) {
   enum Large {
@@ -44,7 +44,7 @@ record Din(
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long HOP_MILLIS = 20;
 
-  /** Tiny payments never outrank the large one here, since they would then go first. */
+  /** Tiny payments never outrank the large one here, since each would have its try first. */
   static Din drawn(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     int largePriority = random.nextInt(2);
@@ -73,7 +73,7 @@ record Din(
     net.fund("beta", SHARE, 1);
     boolean isLate = large == Large.PAYMENT_TO_A_LATE_RECEIVER;
     long startMillis = net.nowMillis + (isLate ? 0 : 5_000);
-    long lienMillis = hasTinyLien ? net.nowMillis + 1_000 : Long.MAX_VALUE;
+    long priorityMillis = hasTinyPriority ? net.nowMillis + 1_000 : Long.MAX_VALUE;
     Handle whole = null;
     while (whole == null
         || (whole.status() != Status.SETTLED && whole.status() != Status.EXPIRED)) {
@@ -82,8 +82,8 @@ record Din(
         boolean isPayment = large != Large.PURCHASE;
         whole = enter(net, isPayment, BALANCE, largePriority, 70_000, readyMillis, false);
       }
-      if (net.nowMillis >= lienMillis) {
-        lienMillis += 10_000;
+      if (net.nowMillis >= priorityMillis) {
+        priorityMillis += 10_000;
         enter(net, true, 1, 9, HOUR_MILLIS, 0, true);
       }
       enter(net, tiny == Tiny.PAYMENTS, 1, tinyPriority, termMillis, 0, true);

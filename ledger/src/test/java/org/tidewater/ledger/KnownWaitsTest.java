@@ -5,7 +5,6 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 import static org.tidewater.ledger.command.Status.EXPIRED;
-import static org.tidewater.ledger.command.Status.SETTLED;
 import static org.tidewater.ledger.command.Status.SHORT;
 
 import org.junit.jupiter.api.Test;
@@ -61,24 +60,6 @@ class KnownWaitsTest {
       net.pass(20_000);
       assertThat(small.status() == EXPIRED && net.balance("alpha", EURO) >= 100).isFalse();
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "higher-payments-starve-a-lower-one",
-      withExceptions = AssertionError.class)
-  void aPurchaseOfTheWholeAccountSettlesAmongEverNewPaymentsThatOutrankIt() {
-    Din din = new Din(Din.Large.PURCHASE, 0, Din.Tiny.PAYMENTS, 1, 13_000, false, false, 1_224);
-
-    assertThat(din.play()).isEqualTo(SETTLED);
-  }
-
-  @Test
-  @ExpectedToFail(value = "payer-gives-way-early", withExceptions = AssertionError.class)
-  void aPaymentNearItsDeadlineKeepsItsFundsForTwentySeconds() {
-    Contest contest = new Contest(21_107);
-
-    assertThat(new ContestRules(contest.play()).breaches()).as("%s", contest).isEmpty();
   }
 
   private Handle pay(long cents, long termMillis) {

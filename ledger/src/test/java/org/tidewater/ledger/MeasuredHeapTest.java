@@ -49,7 +49,8 @@ class MeasuredHeapTest {
     }
     assertFitsItsCount();
 
-    // Beside a desk they all pause once they are funded, and those with a priority have liens.
+    // Beside a desk they all pause once they are funded, and those with a priority keep their
+    // funds.
     Orders.giveADesk(net, "alpha");
     for (int security = 0; security < 20; security++) {
       Orders.fund(net, "alpha", Orders.spread(Orders.isin(security), accounts, 1));
@@ -60,7 +61,7 @@ class MeasuredHeapTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false"})
-  void blocksWithLiens(int sharing, boolean raisedLater) {
+  void blocksThatKeepTheirFunds(int sharing, boolean raisedLater) {
     List<AccountPath> accounts = Orders.open(net, "alpha", "f/%d", ALLOCATIONS);
     for (int block = 0; block < 50; block++) {
       Split shares = Orders.spread(Orders.isin(block / sharing), accounts, 1);
@@ -81,7 +82,7 @@ class MeasuredHeapTest {
     fill.untilRefused();
     assertFitsItsCount();
 
-    // What was accepted now takes its liens, pauses and records, and none can be refused.
+    // What was accepted now takes its claims, pauses and records, and none can be refused.
     fill.fundEverything();
     assertFitsItsCount();
   }

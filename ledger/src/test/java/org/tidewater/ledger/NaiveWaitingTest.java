@@ -35,8 +35,8 @@ import org.tidewater.protocol.value.Scope;
 
 /**
  * Seeded purchases, payments, blocks, dates, debits and stalls on three thin accounts. The model
- * has no lines and no liens: after each step it adds up what look-ups and balances say. A {@link
- * Contest} is judged by its outcomes instead.
+ * has no lines and no claims: after each step it adds up what look-ups and balances say. A {@link
+ * Contest} is judged by the {@link NaiveAllocator}.
  */
 class NaiveWaitingTest {
   private static final long TERM_MILLIS = 40_000;
@@ -91,9 +91,10 @@ class NaiveWaitingTest {
   @MethodSource("contests")
   void absenteesCostNoReadyInstructionItsDeadlineOrItsRank(long seed) {
     Contest contest = new Contest(seed);
-    ContestRules rules = new ContestRules(contest.play());
 
-    assertThat(rules.breaches()).as("seed %d: %s", seed, contest).isEmpty();
+    assertThat(NaiveAllocator.breachesOf(contest.play()))
+        .as("seed %d: %s", seed, contest)
+        .isEmpty();
   }
 
   /** Adds what it credits to {@code balances}. */

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Status;
@@ -47,14 +46,13 @@ class OutageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "counterpartys-outage-holds-funds", withExceptions = AssertionError.class)
   void severalForTheSameSharesMakeWayAsSoonAsOne() {
     assertThat(outcomeBehind(3, 10_500)).isEqualTo(SETTLED);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {500, 3_000, 12_000})
-  void butNotToOneThatCanWaitForTheEndOfTheStall(long millis) {
+  @ValueSource(longs = {100, 500, 800})
+  void butNotIfTheStallEndsWithinASecond(long millis) {
     stall("alpha", "bank1", true);
     Handle high = sale("beta", "fund1", 1, HOUR_MILLIS);
     links.pass(200);

@@ -13,6 +13,7 @@ import static org.tidewater.ledger.command.Status.SHORT;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,11 +22,16 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PausePolicy;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -155,6 +161,93 @@ class PauseTest {
   }
 
   @Test
+  void aHoldAndAReleaseNeitherEndAPauseNorDrawAnother() {
+    Handle sale = sale(100);
+    net.fund("alpha", SHARE, 100);
+    long endMillis = pauseEnd(sale);
+
+    hold(sale, true);
+    net.restoreTwin("alpha");
+    hold(sale, false);
+    net.apply("alpha", new Control.Prioritise(CLIENT, sale.first.reference(), 5, Revision.FIRST));
+
+    assertThat(pauseEnd(sale)).isEqualTo(endMillis);
+    assertPauses(sale);
+  }
+
+  @Test
+  void oneThatIsHeldWhileItIsShortPausesOnItsRelease() {
+    Handle sale = sale(100);
+    hold(sale, true);
+    net.fund("alpha", SHARE, 100);
+
+    hold(sale, false);
+
+    assertPauses(sale);
+  }
+
+  @Test
+  void aReleaseSkipsThePauseOnceThePolicyIsOff() {
+    Handle sale = sale(100);
+    net.fund("alpha", SHARE, 100);
+    setPolicy(null, PausePolicy.OFF);
+
+    hold(sale, true);
+    hold(sale, false);
+    net.pass(100);
+
+    assertThat(sale.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void theNearestPolicyAboveAnAccountApplies() {
+    setPolicy(null, PausePolicy.FULL);
+    setPolicy("fund", PausePolicy.OFF);
+    net.restoreTwin("alpha");
+    Handle unpaused = sale(100);
+    net.fund("alpha", SHARE, 100);
+    assertThat(unpaused.status()).isEqualTo(SETTLED);
+
+    setPolicy("fund/main", PausePolicy.FULL);
+    Handle paused = sale(100);
+    net.fund("alpha", SHARE, 100);
+
+    assertPauses(paused);
+  }
+
+  @Test
+  void aBlockTakesTheStrictestPolicyOfItsAccounts() {
+    setPolicy("fund", PausePolicy.OFF);
+    Handle block = sale(Orders.spread(SHARE, List.of(MAIN, RESERVE), 100), 60_000);
+    net.fund("alpha", SHARE, 100);
+
+    assertPauses(block);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FULL, 600000, 3600000", "MINUTE, 30000, 60000"})
+  void aPolicyBoundsTheLongestPause(PausePolicy policy, long leastMillis, long mostMillis) {
+    setPolicy(null, policy);
+    net.idle("alpha", 3_600_000);
+    List<Handle> sales =
+        Stream.generate(() -> offer(split(SHARE, 100), 86_400_000)).limit(40).toList();
+    move(SHARE, 4_000);
+
+    assertThat(sales.stream().mapToLong(this::pauseEnd).max().orElseThrow() - net.nowMillis)
+        .isBetween(leastMillis, mostMillis);
+  }
+
+  @Test
+  void aLateCopyOfAnEarlierChangeTakesNoPauseAway() {
+    Command.SetPause off = new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.FIRST);
+    net.apply("alpha", off);
+    setPolicy(null, null);
+
+    assertThat(net.apply("alpha", off))
+        .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.PAUSE_REVISION));
+  }
+
+  @Test
   void aNewPriorityDoesNotEndAPause() {
     Handle sale = sale(100);
     net.fund("alpha", SHARE, 100);
@@ -251,6 +344,20 @@ class PauseTest {
     net.pass(LONGEST_MILLIS);
     assertThat(handle.status()).isEqualTo(SETTLED);
     net.assertEverythingEnds();
+  }
+
+  private long pauseEnd(Handle handle) {
+    return handle.now().standing().pausedUntilMillis();
+  }
+
+  private void hold(Handle handle, boolean held) {
+    net.apply("alpha", new Control.Hold(CLIENT, handle.first.reference(), held));
+  }
+
+  private void setPolicy(String top, PausePolicy policy) {
+    Subtree subtree = new Subtree(top == null ? null : new AccountPath(top));
+    assertThat(net.apply("alpha", new Command.SetPause(subtree, policy, Revision.ANY)))
+        .isEqualTo(Result.DONE);
   }
 
   private long move(Asset asset, long units) {

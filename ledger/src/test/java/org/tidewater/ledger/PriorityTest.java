@@ -99,9 +99,9 @@ class PriorityTest {
     net.hold(hop -> hop.toString().equals("beta>cust2 Expect"));
     Handle receiver = net.expect("beta", SHARE, 10);
     Handle high = answer(receiver, HIGH);
-    pass(3_000);
+    pass(1_000);
     Handle low = answer(net.expect("gamma", SHARE, 10), 0);
-    pass(LONGEST_PAUSE_MILLIS);
+    pass(700);
     net.release();
     assertWins(high, low);
   }
@@ -241,7 +241,7 @@ class PriorityTest {
     return sale;
   }
 
-  /** Every state that a lien passes through must survive a snapshot. */
+  /** Every state that a claim passes through must survive a snapshot. */
   private void pass(long millis) {
     for (long left = millis; left > 0; left -= 250) {
       net.restoreTwin("alpha");

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -73,6 +74,9 @@ final class TestNetwork {
    * Whether buyers get a tag, as a server's do. Without one they go straight to the retry's path.
    */
   boolean bids;
+
+  /** Hears the name of each ledger that has just applied a command. */
+  Consumer<String> afterEach = _ -> {};
 
   private final Random tags = new Random(3);
   private Predicate<Hop> held = _ -> false;
@@ -167,6 +171,7 @@ final class TestNetwork {
     assertThat(
             twins.get(ledger).apply(nowMillis, CommandCodec.read(new ByteReader(logged.toArray()))))
         .isEqualTo(result);
+    afterEach.accept(ledger);
     return result;
   }
 

@@ -11,6 +11,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.Procedure;
 import tools.jackson.databind.ObjectReader;
 
@@ -23,6 +24,7 @@ import tools.jackson.databind.ObjectReader;
 public final class OperatorClient {
   private static final ObjectReader DONE = Json.MAPPER.readerFor(Done.class);
   private static final ObjectReader CONDITION = Json.MAPPER.readerFor(Condition.class);
+  private static final ObjectReader PAUSE = Json.MAPPER.readerFor(PauseSettings.class);
 
   private final LedgerClient ledger;
   private final Session session;
@@ -112,6 +114,26 @@ public final class OperatorClient {
    */
   public CompletableFuture<Done> acceptLoss() {
     return ledger.post("loss/accept", Map.of(), DONE);
+  }
+
+  /** The policy for pauses of an account or a group, or given null of the whole ledger. */
+  public CompletableFuture<PauseSettings> pause(@Nullable String account) {
+    return ledger.get(
+        Session.Lane.LOOKUPS, new Query("pause").with("account", account).toString(), PAUSE);
+  }
+
+  /**
+   * Chooses it, for pauses that begin from now on. A null policy has the sub-tree follow the one
+   * above it again. Any but {@code FULL} lets outsiders learn more of those accounts.
+   */
+  public CompletableFuture<Done> setPause(
+      @Nullable String account, PauseSettings.@Nullable Policy policy) {
+    return pause(null)
+        .thenCompose(found ->
+            ledger.post(
+                new Query("pause").with("pause_revision", found.pauseRevision()).toString(),
+                new PauseSettings.Setting(account, policy),
+                DONE));
   }
 
   /** The whole ledger, encrypted. The stream blocks, and throws if it is cut short. */

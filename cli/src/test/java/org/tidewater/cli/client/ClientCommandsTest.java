@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Receipt;
@@ -87,6 +91,53 @@ class ClientCommandsTest {
         .startsWith("sale  settled")
         .contains("2500.00");
     assertThat(fail("cancel --ledger alder sale")).contains("not cancelled");
+  }
+
+  @Test
+  void aPauseShowsItsEndAndOnlyTheOperatorCanTakeItAway() {
+    succeed("open --ledger birch thin/cash");
+    Path profile = folder.resolve("thin.json");
+    succeed("credential issue --ledger birch thin --role trader --account thin --out " + profile);
+    String desk = " --profile " + profile;
+    String payment =
+        " --asset USD --amount 1 --deadline "
+            + Instant.now().plusSeconds(86_400).truncatedTo(ChronoUnit.SECONDS);
+    List<String> references = IntStream.range(0, 8).mapToObj(each -> "late-" + each).toList();
+    for (String reference : references) {
+      String ticket = ticket("transfer --ledger alder --to growth/equities" + payment);
+      succeed(
+          "transfer --from thin/cash --reference "
+              + reference
+              + " --ticket "
+              + ticket
+              + payment
+              + desk);
+    }
+    succeed("move --ledger birch --from growth/equities --to thin/cash --asset USD --amount 8");
+    // Each window is at least a minute, so the longest pause outlasts the test.
+    String late =
+        Json.MAPPER
+            .readValue(succeed("instructions --json" + desk), InstructionPage.class)
+            .instructions()
+            .stream()
+            .filter(state -> state.pauseEnd() != null)
+            .max(Comparator.comparing(InstructionState::pauseEnd))
+            .orElseThrow()
+            .reference();
+
+    assertThat(fail("pause-policy --set off" + desk)).contains("forbidden");
+    assertThat(fail("pause-policy --ledger birch --set off --account thni"))
+        .contains("unknown_account");
+    succeed("hold " + late + desk);
+    assertThat(succeed("release " + late + desk))
+        .startsWith(late + "  paused  Waiting for its pause to end, at");
+    assertThat(succeed("pause-policy --ledger birch --set off --account thin"))
+        .isEqualTo("off     thin\nThe policy of thin is off.\n");
+    succeed("hold " + late + desk);
+    assertThat(succeed("release " + late + desk)).doesNotContain("paused");
+    references.forEach(reference -> run("cancel " + reference + desk));
+    assertThat(succeed("pause-policy --ledger birch --set inherit --account thin"))
+        .isEqualTo("The policy of thin is full.\n");
   }
 
   @Test

@@ -12,10 +12,13 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.PauseSettings;
 
 /** Instructing, finding and controlling trades in the console. */
 class ConsoleDeskTest extends ConsoleFixture {
@@ -61,6 +64,28 @@ class ConsoleDeskTest extends ConsoleFixture {
     browser.click("#detail", "JSON");
     assertThat(browser.downloaded("statement-purchases.json")).contains("closing", "7500.00");
     browser.photograph("account");
+  }
+
+  @Test
+  void aPauseShowsItsEndAndAnOperatorCanTurnItOff() {
+    fund(ALDER, "quiet/main");
+    live.client(ALDER).open("quiet/thin").join();
+    // A pause is drawn from a window of at least a minute, so one of these outlasts the test.
+    IntStream.range(0, 20).forEach(sale -> sell("paused-" + sale, "quiet/thin", 1));
+    live.client(ALDER)
+        .move(MoveRequest.of("top-up", "quiet/main", "quiet/thin", SHARES, 20))
+        .join();
+    signIn(ALDER, live.network().profile(ALDER).token());
+    browser.sees("#instructions tbody", "Paused", "Its pause, until");
+
+    browser.click("#accounts", "quiet");
+    browser.sees("#detail .pause", "Full: up to an hour (inherited)");
+    browser.fill("#detail .pause", "policy", "Off");
+    browser.click("#detail .pause", "Set");
+
+    browser.sees("#detail .pause", "Off. A shorter");
+    assertThat(live.client(ALDER).operator().pause("quiet/thin").join().policy())
+        .isEqualTo(PauseSettings.Policy.OFF);
   }
 
   @Test

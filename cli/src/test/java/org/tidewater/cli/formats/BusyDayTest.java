@@ -44,7 +44,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Branch;
-import org.tidewater.ledger.liquidity.WaitingRoom;
+import org.tidewater.ledger.liquidity.Pauses;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -108,8 +108,8 @@ class BusyDayTest {
     try (BusyNetwork network = new BusyNetwork(configFiles, STOPPED_MILLIS)) {
       for (String name : INSTITUTIONS) {
         assertThat(network.replicas(name).getFirst().inspect())
-            .extracting("parts.parties.waits.room", type(WaitingRoom.class))
-            .matches(WaitingRoom::hasKey);
+            .extracting("parts.parties.allocator.review.pauses", type(Pauses.class))
+            .matches(Pauses::hasKey);
       }
     }
   }

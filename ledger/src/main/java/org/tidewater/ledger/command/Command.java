@@ -24,6 +24,7 @@ public sealed interface Command {
           Command.Admit,
           Command.RaiseLimit,
           Command.RequireTotals,
+          Command.SetPause,
           Command.Squeeze,
           Command.ClearAlarms {}
 
@@ -97,6 +98,15 @@ public sealed interface Command {
 
   /** An operator makes more room. Raising a limit to what it is changes nothing. */
   record RaiseLimit(Limit limit, int value) implements Request {}
+
+  /**
+   * An operator chooses the pause of a sub-tree's accounts.
+   *
+   * @param policy or null to follow the sub-tree above it again
+   * @param revision of all the ledger's policies, as the sender last saw it
+   */
+  record SetPause(Subtree subtree, @Nullable PausePolicy policy, Revision revision)
+      implements Request {}
 
   /**
    * A replica's process is short of memory, which no limit of one ledger can see. For a few seconds

@@ -57,6 +57,10 @@ public final class CommandCodec {
       case Command.Admit admit -> admit.child().write(out.writeByte(20));
       case Command.RaiseLimit raise ->
           out.writeByte(25).writeEnum(raise.limit()).writeInt(raise.value());
+      case Command.SetPause change -> {
+        change.subtree().write(out.writeByte(27));
+        change.revision().write(out.writeNullable(change.policy(), (one, to) -> to.writeEnum(one)));
+      }
       case Command.Squeeze squeeze -> out.writeByte(26).writeEnum(squeeze.shortage());
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
@@ -121,6 +125,11 @@ public final class CommandCodec {
       case 20 -> new Command.Admit(Newcomer.read(in));
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
       case 26 -> new Command.Squeeze(in.readEnum(Shortage.values()));
+      case 27 ->
+          new Command.SetPause(
+              Subtree.read(in),
+              in.readNullable(from -> from.readEnum(PausePolicy.values())),
+              Revision.read(in));
       case 30 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));

@@ -1,8 +1,5 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
-
 /**
  * A line's place among those that have somebody to fund. The highest priority goes first, whichever
  * line it is in, and lines of one priority take turns.
@@ -15,13 +12,5 @@ record Backlog(int priority, long ticket) implements Comparable<Backlog> {
     return priority != other.priority
         ? Integer.compare(other.priority, priority)
         : Long.compare(ticket, other.ticket);
-  }
-
-  void write(ByteWriter out) {
-    out.writeByte(priority).writeLong(ticket);
-  }
-
-  static Backlog read(ByteReader in) {
-    return new Backlog(in.readByte(), in.readLong());
   }
 }

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -9,64 +8,48 @@ import org.tidewater.protocol.wire.ByteWriter;
  * only while each period closes a quarter of the gap.
  *
  * @param firstGap what the waiter lacked when the turn began
- * @param gap what it lacked at the last check, and 0 once it has been woken
  * @param patienceMillis how long a period may be drawn out, for credits that come seldom
- * @param giveUpMillis when the present one can be drawn out no more
+ * @param gap what it lacked at the last check
+ * @param giveUpMillis when the present period can be drawn out no more
  */
 record Turn(
-    Waiter waiter,
+    long number,
+    int priority,
+    long need,
     long firstGap,
     long periodMillis,
+    long patienceMillis,
     long gap,
     long checkMillis,
-    long patienceMillis,
     long giveUpMillis) {
-  boolean isWoken() {
-    return gap == 0;
-  }
-
   boolean isWorking(long gapNow) {
-    return !isWoken() && gap - gapNow > firstGap / 4;
-  }
-
-  Turn until(long nextCheckMillis, long gapNow) {
-    return new Turn(
-        waiter, firstGap, periodMillis, gapNow, nextCheckMillis, patienceMillis, giveUpMillis);
-  }
-
-  boolean mayGoOn(long nowMillis) {
-    return nowMillis < giveUpMillis;
-  }
-
-  Turn drawnOut(long nowMillis, Ladder ladder) {
-    return until(nowMillis + Math.min(periodMillis, stepMillis(ladder)), gap);
-  }
-
-  /** A period that is drawn out is checked at least so often. */
-  static long stepMillis(Ladder ladder) {
-    return 4 * ladder.hopMillis();
+    return gap - gapNow > firstGap / 4;
   }
 
   Turn nextPeriod(long nowMillis, long gapNow) {
+    return with(gapNow, nowMillis + periodMillis, nowMillis + patienceMillis);
+  }
+
+  Turn checkedAgainAt(long millis) {
+    return with(gap, millis, giveUpMillis);
+  }
+
+  private Turn with(long gapNow, long check, long giveUp) {
     return new Turn(
-        waiter,
-        firstGap,
-        periodMillis,
-        gapNow,
-        nowMillis + periodMillis,
-        patienceMillis,
-        nowMillis + patienceMillis);
+        number, priority, need, firstGap, periodMillis, patienceMillis, gapNow, check, giveUp);
   }
 
   void write(ByteWriter out) {
-    waiter.write(out);
-    out.writeLong(firstGap).writeLong(periodMillis).writeLong(gap).writeLong(checkMillis);
-    out.writeLong(patienceMillis).writeLong(giveUpMillis);
+    out.writeLong(number).writeByte(priority).writeLong(need).writeLong(firstGap);
+    out.writeLong(periodMillis).writeLong(patienceMillis);
+    out.writeLong(gap).writeLong(checkMillis).writeLong(giveUpMillis);
   }
 
   static Turn read(ByteReader in) {
     return new Turn(
-        Waiter.read(in),
+        in.readLong(),
+        in.readByte(),
+        in.readLong(),
         in.readLong(),
         in.readLong(),
         in.readLong(),

@@ -1,6 +1,6 @@
 /**
- * Where instructions wait while they are short, with nothing locked, and which of them a credit
- * wakes.
+ * Who gets an account's funds. The {@link org.tidewater.ledger.liquidity.Allocator} decides, by the
+ * rules in docs/liquidity.md.
  */
 @NullMarked
 package org.tidewater.ledger.liquidity;

@@ -15,7 +15,9 @@ public final class Migrations {
    * changed since takes its own step, which is called from here.
    */
   public static StoredSections open(int version, List<byte[]> chunks, LedgerConfig config) {
-    StoredSections sections = UntaggedBooks.split(version, chunks, config);
+    UntaggedBooks.Split old = UntaggedBooks.split(version, chunks, config);
+    StoredSections sections = old.sections();
+    new PartyPhases(sections, old.nowMillis()).migrate();
     askForIndexes(sections);
     return sections;
   }

@@ -133,13 +133,18 @@ record OldInstruction(
 
   /** In the layout of version 3. */
   void write(ByteWriter out, long restsUntilMillis) {
+    writeTerms(out, restsUntilMillis, timerMillis);
+    out.writeLong(patience.stalledMillis).writeLong(patience.passMillis);
+    out.writeBoolean(patience.awaited).writeByte(patience.timesGivenWay);
+  }
+
+  /** All but its patience. */
+  void writeTerms(ByteWriter out, long restsUntilMillis, long timerMillis) {
     order.write(hash, out.writeLong(number).writeString(client).writeString(reference));
     hash.write(out);
     progress.write(out.writeNullable(secret, Secret::write).writeLong(tag));
     hold.write(out.writeByte(failures).writeLong(restsUntilMillis).writeLong(timerMillis));
     timeline.write(out.writeBoolean(shadowed).writeByte(priority));
     out.writeLong(priorityRevision);
-    out.writeLong(patience.stalledMillis).writeLong(patience.passMillis);
-    out.writeBoolean(patience.awaited).writeByte(patience.timesGivenWay);
   }
 }

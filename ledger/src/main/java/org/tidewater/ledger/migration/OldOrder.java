@@ -1,6 +1,7 @@
 package org.tidewater.ledger.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.tidewater.ledger.migration.Transcript.HASH;
 
 import java.util.ArrayList;
@@ -45,6 +46,12 @@ record OldOrder(
 
   boolean isTrade() {
     return securities != null && cash != null;
+  }
+
+  /** The place of an account in the leg that it pays. */
+  int shareOf(String account) {
+    Leg gives = requireNonNull(receives || securities == null ? cash : securities);
+    return gives.shares.stream().map(Share::account).toList().indexOf(account);
   }
 
   static OldOrder read(ByteReader in) {

@@ -22,7 +22,10 @@ final class UntaggedBooks {
     this.config = config;
   }
 
-  static StoredSections split(int version, List<byte[]> chunks, LedgerConfig config) {
+  /** {@code nowMillis} is the time of the last entry that the books had applied. */
+  record Split(StoredSections sections, long nowMillis) {}
+
+  static Split split(int version, List<byte[]> chunks, LedgerConfig config) {
     ByteReader in = ByteReader.ofChunks(chunks.stream().map(ByteBuffer::wrap).toList());
     UntaggedBooks books = new UntaggedBooks(version, in, config);
     OldSettings settings = new OldSettings(books);
@@ -37,7 +40,7 @@ final class UntaggedBooks {
     books.section("archive", old -> OldHistory.archive(old, nowMillis, config));
     books.section("journal", old -> OldHistory.journal(old, nowMillis));
     in.expectEnd();
-    return books.sections;
+    return new Split(books.sections, nowMillis);
   }
 
   /** Makes a section of what comes next. */

@@ -9,7 +9,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
@@ -196,12 +195,8 @@ final class Crowd {
     return waiting.isEmpty();
   }
 
-  boolean contains(long number) {
+  private boolean contains(long number) {
     return !waiting.isEmpty() && byNumber.containsKey(number);
-  }
-
-  Stream<Long> numbers() {
-    return waiting.stream().map(Place::number);
   }
 
   void remove(long number) {

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.table.Timers;
@@ -78,14 +77,6 @@ final class CrowdedOut {
 
   boolean isEmpty() {
     return byHash.isEmpty();
-  }
-
-  boolean contains(PartyRow row) {
-    return !isEmpty() && byHash.contains(placeOf(row));
-  }
-
-  Stream<Long> numbers() {
-    return byHash.stream().map(Place::number);
   }
 
   /** Every other round ignores deadlines, or absentees with the nearest would take them all. */

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -68,15 +67,14 @@ public final class OpenWorkLister {
   /** All that the query matches, as they are now. Any thread may take the answer, once. */
   public Supplier<OpenInstructions> allOpen(OpenInstructions.Query query, long wallMillis) {
     PartyTable table = parties.table();
-    Supplier<Function<PartyRow, PartyViews.Wait>> frozenWaits = views.freezeWaits();
+    long nowMillis = views.nowMillis();
     Rows<PartyDetails> frozen = table.rows().freeze();
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
-      Function<PartyRow, PartyViews.Wait> waits = frozenWaits.get();
       for (int slot : frozen.slots().toArray()) {
         PartyRow row = new PartyRow(frozen, slot);
-        PartyViews.Wait wait = waits.apply(row);
+        PartyViews.Wait wait = PartyViews.waitOf(row, nowMillis);
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
           listed.add(new Listed(stage, place(row), slot, wait));

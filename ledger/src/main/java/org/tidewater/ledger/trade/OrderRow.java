@@ -14,8 +14,8 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.link.Route;
-import org.tidewater.ledger.liquidity.WaitingRoom;
-import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.liquidity.Claimant;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
@@ -34,7 +34,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** The part of a {@link PartyRow} that its instruction gave it. */
-abstract sealed class OrderRow extends Row permits PartyRow {
+abstract sealed class OrderRow extends Claimant permits PartyRow {
   /** One leg. A transfer's missing one has no units, and a block's accounts are in its details. */
   private record LegFields(Field asset, Field units, Field account, Field block) {
     static LegFields next() {
@@ -42,7 +42,7 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     }
   }
 
-  private static final RowLayout LAYOUT = new RowLayout();
+  private static final RowLayout LAYOUT = new RowLayout(CLAIM_WORDS);
   private static final RowLayout.Wide HASH = LAYOUT.wide();
   private static final RowLayout.Wide SECRET = LAYOUT.wide();
 
@@ -112,8 +112,8 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     return is(leg.block()) ? stake : null;
   }
 
-  /** Greater for a younger party. It names this one in snapshots, and never leaves the ledger. */
-  long number() {
+  @Override
+  public long number() {
     return get(NUMBER);
   }
 
@@ -170,13 +170,13 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     return 1_400 + 1_150 * (weight() - 1) + 3 * details().storedBytes();
   }
 
-  /** What a lien would take besides. The lowest priority is promised none. */
-  int lienBytes(int priority) {
+  /** What it takes besides to keep its funds from lower priorities. */
+  int claimBytes(int priority) {
     if (priority == 0 || !has(Direction.OUT)) {
       return 0;
     }
     ResolvedLeg block = details().gives();
-    return WaitingRoom.lienBytes(block == null ? 1 : block.shares());
+    return Allocator.claimBytes(block == null ? 1 : block.shares());
   }
 
   /** A buyer's, until it has made its one bid. */
@@ -194,11 +194,13 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     return (int) get(WEIGHT);
   }
 
-  Scope scope() {
+  @Override
+  public Scope scope() {
     return is(STEPS_UP) ? new Scope((int) get(STEPS_UP) - 1) : Scope.NETWORK;
   }
 
-  Deadline deadline() {
+  @Override
+  public Deadline deadline() {
     return new Deadline(get(DEADLINE));
   }
 
@@ -250,6 +252,21 @@ abstract sealed class OrderRow extends Row permits PartyRow {
   Terms terms(Direction direction) {
     Leg leg = new Leg(asset(direction), new Amount(units(direction)));
     return new Terms(kind(), scope(), leg, deadline());
+  }
+
+  @Override
+  public boolean pays() {
+    return has(Direction.OUT);
+  }
+
+  @Override
+  public Leg leg() {
+    return terms(Direction.OUT).leg();
+  }
+
+  @Override
+  public ResolvedLeg stake(Book book) {
+    return stake(Direction.OUT, book);
   }
 
   ResolvedLeg stake(Direction direction, Book book) {

@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -25,7 +24,9 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
-import org.tidewater.ledger.liquidity.WaitingRoom;
+import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.liquidity.Claimant;
+import org.tidewater.ledger.liquidity.Claimants;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
@@ -55,8 +56,9 @@ public final class Parties {
   private final PartyTable table;
   private final Dues dues;
   private final PartyViews views;
-  private final WaitingParties waits;
-
+  private final Allocator allocator;
+  private final Readiness readiness;
+  private final StartGate gate;
   private final Pacer pacer;
 
   private final PartyTimers timers;
@@ -65,7 +67,6 @@ public final class Parties {
   private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
 
   private final ByteWriter scratch = new ByteWriter();
-  private final LongConsumer advance = this::advance;
   private long lastNumber;
   private long weight;
   private long heapBytes;
@@ -84,10 +85,16 @@ public final class Parties {
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
     this.dues = new Dues(table, book);
-
-    this.waits =
-        new WaitingParties(
-            context, table, book, relays, lag, hasDesks, advance, row -> party(row).withdraw());
+    this.allocator = new Allocator(context, book, new AsClaimants(), hasDesks);
+    this.readiness = new Readiness(context, lag, allocator);
+    this.gate =
+        new StartGate(
+            context,
+            table,
+            relays,
+            lag,
+            number -> party(table.get(number)).resume(),
+            row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
     this.pacer = new Pacer(context, () -> lag.millis(Route.TRADE));
   }
@@ -114,7 +121,7 @@ public final class Parties {
   private void add(PartyRow row, Reference reference) {
     table.index(row, reference);
     weight += row.weight();
-    heapBytes += row.heapBytes() + row.lienBytes(row.priority());
+    heapBytes += row.heapBytes() + row.claimBytes(row.priority());
     if (!row.isFinished()) {
       dues.opened(row);
     }
@@ -133,7 +140,7 @@ public final class Parties {
       passTicketOn(row);
     }
     pacer.ended(row, ending.status() == Status.SETTLED);
-    waits.ended(row, ending.status() == Status.SETTLED);
+    gate.ended(row, ending.status() == Status.SETTLED);
     archive.add(row.client(), ending);
   }
 
@@ -151,18 +158,18 @@ public final class Parties {
 
   void forget(PartyRow row) {
     weight -= row.weight();
-    heapBytes -= row.heapBytes() + row.lienBytes(row.priority());
+    heapBytes -= row.heapBytes() + row.claimBytes(row.priority());
     table.remove(row);
   }
 
-  /** Whether there is room for the lien that a priority would let a party take. */
+  /** Whether there is room for the claim that a priority would let a party make. */
   boolean hasRoomFor(PartyRow row, int priority) {
-    return row.lienBytes(priority) <= row.lienBytes(row.priority())
+    return row.claimBytes(priority) <= row.claimBytes(row.priority())
         || context.memory().hasRoomForLock();
   }
 
   void setPriority(PartyRow row, int priority) {
-    heapBytes += row.lienBytes(priority) - row.lienBytes(row.priority());
+    heapBytes += row.claimBytes(priority) - row.claimBytes(row.priority());
     row.setPriority(priority);
     timers.file(row);
   }
@@ -270,17 +277,21 @@ public final class Parties {
     return pacer;
   }
 
-  WaitingParties waits() {
-    return waits;
+  StartGate gate() {
+    return gate;
   }
 
-  public WaitingRoom room() {
-    return waits.room();
+  Readiness readiness() {
+    return readiness;
+  }
+
+  public Allocator allocator() {
+    return allocator;
   }
 
   /** Whether some wait for a turn that depends on the lag of this route. */
   public boolean hasCrowd(Route route) {
-    return waits.hasCrowd(route);
+    return gate.hasCrowd(route);
   }
 
   public int size() {
@@ -325,20 +336,25 @@ public final class Parties {
 
   public void runTimers() {
     pacer.runTimers();
-    waits.runCrowds(size());
+    gate.runCrowds(size());
     timers.fire(row -> party(row).advance());
-    waits.runTimers();
+    readiness.runTimers();
+    allocator.runTimers();
+    gate.runTimers();
   }
 
   public long nextTimerMillis() {
-    return Math.min(timers.nextMillis(), waits.nextTimerMillis());
+    return Math.min(
+        Math.min(timers.nextMillis(), gate.nextTimerMillis()),
+        Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
   }
 
   public List<Section> sections() {
     List<Section> sections = new ArrayList<>();
     sections.add(new Section("instructions", this::freeze, this::restore));
-    sections.add(new Section("first-legs", this::freezeFirstLegs, this::restoreFirstLegs));
-    sections.addAll(waits.sections(book));
+    sections.addAll(allocator.sections());
+    sections.addAll(gate.sections());
+    sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("pacer", pacer::write, pacer::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
@@ -366,26 +382,6 @@ public final class Parties {
         });
   }
 
-  /** When each party that has booked a leg did so, which says when its other leg is due. */
-  private Frozen freezeFirstLegs() {
-    Rows<PartyDetails> rows = table.rows().freeze();
-    return out -> {
-      for (int slot : rows.sortedBy(numbersIn(rows))) {
-        PartyRow row = new PartyRow(rows, slot);
-        if (row.decidedMillis() != 0) {
-          out.writeLong(row.number()).writeLong(row.decidedMillis());
-        }
-      }
-      out.writeLong(0);
-    };
-  }
-
-  private void restoreFirstLegs(ByteReader in) {
-    for (long number = in.readLong(); number != 0; number = in.readLong()) {
-      table.get(number).noteLegBooked(in.readLong());
-    }
-  }
-
   private void restore(ByteReader in) {
     lastNumber = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
@@ -393,6 +389,40 @@ public final class Parties {
       add(row, row.reference());
       table.enrol(row);
       timers.file(row);
+      allocator.restored(row);
+    }
+  }
+
+  /** The parties as the allocator sees them. */
+  private final class AsClaimants implements Claimants {
+    @Override
+    public Claimant at(int slot) {
+      return table.at(slot);
+    }
+
+    @Override
+    public int workOf(int slot) {
+      return table.workOf(table.at(slot));
+    }
+
+    @Override
+    public void wake(int slot) {
+      later(slot, Party::advance);
+    }
+
+    @Override
+    public void interrupt(int slot) {
+      later(slot, Party::resume);
+    }
+
+    private void later(int slot, Consumer<Party> action) {
+      long number = table.at(slot).number();
+      context.later(() -> {
+        PartyRow row = table.rows().has(slot) ? table.at(slot) : null;
+        if (row != null && row.number() == number) {
+          action.accept(party(row));
+        }
+      });
     }
   }
 }

@@ -13,8 +13,8 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.relay.Holder;
-import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.trade.PartyRow.Course;
 import org.tidewater.ledger.trade.PartyRow.Getting;
 import org.tidewater.ledger.trade.PartyRow.Giving;
@@ -28,7 +28,8 @@ import org.tidewater.protocol.value.Tag;
 
 /**
  * One side of one trade or transfer. The party with the secret (a seller, or a transfer's receiver)
- * claims, and the other pays in answer. Each has one live attempt at most.
+ * claims, and the other pays in answer. Each has one live attempt at most. Between attempts it goes
+ * through its {@link Phases}.
  *
  * <p>Its state is in its {@link PartyRow}, so a party too is kept only until the command ends.
  */
@@ -43,105 +44,42 @@ final class Party implements Holder.Owner {
     this.row = row;
   }
 
-  /** Does whatever comes next, if no attempt is live. It is safe to call at any time. */
+  /** Does whatever comes next. It is safe to call at any time. */
   void advance() {
-    long expiryMillis = expiryMillis();
-    if (row.hasLock()) {
-      setTimer(Timers.NEVER);
-    } else if (!row.isOpen() || context.nowMillis() >= expiryMillis) {
-      setTimer(Timers.NEVER);
-      end();
-    } else if (row.isHeld() || isEarly()) {
-      setTimer(row.isHeld() ? expiryMillis : row.notBeforeMillis());
-      withdraw();
-      parties.waits().stop(row);
-    } else if (row.getting() == Getting.EXPECTING || waitIfShort()) {
-      setTimer(expiryMillis);
-    } else {
-      row.noteFunded(context.nowMillis());
-      beginWhenAble(expiryMillis);
-    }
+    phases().advance();
   }
 
-  private void beginWhenAble(long expiryMillis) {
-    boolean isStranded = parties.waits().waitIfStranded(row);
-    lien().takeIfAtRisk();
-    setTimer(expiryMillis);
-    if (isStranded) {
-      lien().takeFirm();
-    } else if (row.isShadowed()) {
-      lien().asks();
-    } else if (context.nowMillis() < row.restsUntilMillis()) {
-      setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
-      lien().rests();
-    } else if (!row.has(IN) && parties.waits().waitsForLull(row, stake(OUT))) {
-      setTimer(Math.min(context.nowMillis() + context.ladder().hopMillis(), expiryMillis));
-      row.setTimesGivenWay(row.timesGivenWay() + 1);
-      lien().givesWay();
-    } else if (skipsRetry()) {
-      setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
-      lien().skips();
-    } else if (parties.waits().takeTurn(row)) {
-      begin();
-    } else if (!row.isRefusedPayer()) {
-      lien().takeFirm();
-    }
+  /** Whatever it waited for has come, or it may have lost its funds. */
+  void resume() {
+    phases().resume();
   }
 
-  /** A refused payer has no place in line while others use its funds, and just tries later. */
-  private boolean skipsRetry() {
-    if (!row.isRefusedPayer() || parties.waits().mayRetry(row, stake(OUT))) {
-      return false;
-    }
-    if (!parties.waits().callLullToRetry(row, stake(OUT))) {
-      Backoff.failed(row, context);
-    } else if (parties.waits().mayRetry(row, stake(OUT))) {
-      return false;
-    } else {
-      // To be woken by the last refund would show whose lock had been in its way.
-      Backoff.rest(row, context.ladder().hopMillis(), context);
-    }
-    parties.room().leaveLine(row.number());
-    return true;
-  }
-
-  private PartyLien lien() {
-    return new PartyLien(parties, row);
-  }
-
-  private boolean isEarly() {
-    return context.nowMillis() < row.notBeforeMillis();
-  }
-
-  /** Waiting never shortens a back-off: only that stops two parties failing in turn for ever. */
-  private boolean waitIfShort() {
-    return row.has(OUT) && parties.waits().waitIfShort(row, stake(OUT));
+  private Phases phases() {
+    return new Phases(this, parties, context, row);
   }
 
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
-  private void begin() {
-    if (row.has(IN)) {
-      lien().asks();
-      row.become(Getting.EXPECTING);
-      row.setAwaited(false);
-      if (row.tag().isPresent() && !parties.waits().mayBid(row, stake(OUT))) {
-        row.dropTag();
-        lien().asksInPlaceOfBid();
-      }
-      Tag tag = row.tag();
-      parties.waits().asks(row);
-      send(new Message.Expect(row.hash(), row.terms(IN), tag));
-      if (tag.isPresent()) {
-        // Rule 14: under the same tag, shares that were matched for this attempt could pay another.
-        row.dropTag();
-        lock(context.ladder().bidCutoff(context.nowMillis(), row.deadline()), tag);
-      }
-    } else {
-      parties.waits().stalls().begins(row);
+  Phase begin() {
+    readiness().begins(row);
+    if (!row.has(IN)) {
       // Near the deadline every retry would get the same T, and a root takes each T once.
       Cutoff latest = context.ladder().cutoff(context.nowMillis(), row.deadline());
       lock(new Cutoff(Math.max(0, latest.epochMillis() - row.failures())));
+      return Phase.LOCKED;
     }
+    Tag tag = row.tag().isPresent() && allocator().mayBid(row) ? row.tag() : Tag.NONE;
+    // Rule 14: under the same tag, shares that were matched for this attempt could pay another.
+    row.dropTag();
+    row.become(Getting.EXPECTING);
+    row.setAnswered(false);
+    gate().asks(row);
+    send(new Message.Expect(row.hash(), row.terms(IN), tag));
+    if (tag.isPresent()) {
+      lock(context.ladder().bidCutoff(context.nowMillis(), row.deadline()), tag);
+      return Phase.LOCKED;
+    }
+    allocator().asks(row);
+    return Phase.ASKING;
   }
 
   @Override
@@ -153,7 +91,7 @@ final class Party implements Holder.Owner {
       case Message.Refunded refund -> onRefunded(refund.direction());
       case Message.Gone _ -> {
         row.become(Getting.OPEN);
-        parties.waits().answered(row);
+        gate().answered(row);
         backOff();
       }
     }
@@ -174,7 +112,7 @@ final class Party implements Holder.Owner {
 
   private void onLocked(Attempt attempt) {
     row.lock(IN, attempt.cutoff());
-    parties.waits().answered(row);
+    gate().answered(row);
     if (!row.has(OUT)) {
       noteAttempt(attempt.cutoff());
       claimOrDecline(attempt, row.isWilling());
@@ -218,9 +156,9 @@ final class Party implements Holder.Owner {
     if (direction == OUT) {
       row.become(Giving.PAID);
       if (!row.scope().isInternal()) {
-        parties.room().settledIn(context.nowMillis() - row.lockedMillis());
+        allocator().settledIn(context.nowMillis() - row.lockedMillis());
       }
-      parties.room().paid(stake(OUT));
+      allocator().paid(row);
     } else {
       row.become(Getting.RECEIVED);
       if (row.isFinished()) {
@@ -238,9 +176,9 @@ final class Party implements Holder.Owner {
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
-      parties.waits().refunded(row);
-      lien().refunded();
-      parties.room().refunded(stake(OUT));
+      gate().refunded(row);
+      readiness().refunded(row);
+      allocator().refunded(row);
       withdraw();
       // Rule 8: only now that its own lock is back may the party let the other leg go.
       Cutoff receiving = row.lockOf(IN);
@@ -256,9 +194,12 @@ final class Party implements Holder.Owner {
     if (!row.isWilling() || !row.has(OUT)) {
       return false;
     }
-    row.setAwaited(parties.waits().waitIfCannotLock(row, stake(OUT)));
-    return !row.isAwaited()
-        && context.ladder().admits(context.nowMillis(), cutoff, row.deadline())
+    readiness().restart(row);
+    row.setAnswered(true);
+    if (!allocator().mayLock(row, readiness().isAbsent(row))) {
+      return false;
+    }
+    return context.ladder().admits(context.nowMillis(), cutoff, row.deadline())
         && context.headroom().allows(row.scope(), cutoff, row.deadline());
   }
 
@@ -268,9 +209,8 @@ final class Party implements Holder.Owner {
 
   private void lock(Cutoff cutoff, Tag tag) {
     row.lock(OUT, cutoff);
-    row.setTimesGivenWay(0);
     noteAttempt(cutoff);
-    parties.waits().locked(row);
+    allocator().locked(row);
     send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT), tag));
   }
 
@@ -292,7 +232,7 @@ final class Party implements Holder.Owner {
     }
   }
 
-  private void end() {
+  void end() {
     boolean paid = row.isBooked(OUT);
     boolean expecting = row.getting() == Getting.EXPECTING;
     // The root ends expired EXPECTs by itself, at a pace that a crowd of WITHDRAWs would undo.
@@ -339,11 +279,14 @@ final class Party implements Holder.Owner {
   private void setPriority(int next) {
     row.setPriorityRevision(row.priorityRevision().next());
     if (next != row.priority()) {
-      parties.room().prioritise(row.number(), next);
+      allocator().leave(row);
       parties.setPriority(row, next);
-      if (row.getting() != Getting.OPEN && !parties.room().isShort(row.number())) {
-        lien().takeIfAtRisk();
-        lien().asks();
+      if (row.isWilling()) {
+        allocator().returnToLine(row);
+      }
+      if (row.getting() == Getting.EXPECTING) {
+        readiness().restart(row);
+        readiness().begins(row);
       }
     }
     advance();
@@ -377,15 +320,23 @@ final class Party implements Holder.Owner {
     return row.stake(direction, parties.book());
   }
 
+  private Allocator allocator() {
+    return parties.allocator();
+  }
+
+  private Readiness readiness() {
+    return parties.readiness();
+  }
+
+  private StartGate gate() {
+    return parties.gate();
+  }
+
   private long expiryMillis() {
     return context.headroom().expiryMillis(row.scope(), row.deadline());
   }
 
   private void send(Message.Up message) {
     parties.relay(message.tree()).fromBelow(this, message);
-  }
-
-  private void setTimer(long millis) {
-    parties.setTimer(row, millis);
   }
 }

@@ -27,6 +27,8 @@ final class PartyCodec {
     PartyRow make(long number, Command.Instruct request, HashLock hash);
   }
 
+  private static final Phase[] PHASES = Phase.values();
+
   private PartyCodec() {}
 
   static void write(PartyRow row, Ladder ladder, ByteWriter out) {
@@ -49,8 +51,10 @@ final class PartyCodec {
     row.timeline(ladder.expiryMillis(row.deadline()))
         .write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
     row.priorityRevision().write(out);
-    out.writeLong(row.stalledMillis()).writeLong(row.passMillis()).writeBoolean(row.isAwaited());
-    out.writeByte(row.timesGivenWay());
+    out.writeEnum(row.phase()).writeBoolean(row.isAnswered()).writeByte(row.refunds());
+    out.writeVarint(row.stalledMillis()).writeVarint(row.askedMillis());
+    out.writeVarint(row.lookMillis()).writeVarint(row.decidedMillis());
+    row.writeClaim(out);
   }
 
   static PartyRow read(ByteReader in, Maker maker) {
@@ -81,10 +85,14 @@ final class PartyCodec {
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));
-    row.noteStall(in.readLong());
-    row.setPass(in.readLong());
-    row.setAwaited(in.readBoolean());
-    row.setTimesGivenWay(in.readByte());
+    row.become(in.readEnum(PHASES));
+    row.setAnswered(in.readBoolean());
+    row.setRefunds(in.readByte());
+    row.noteStall(in.readVarint());
+    row.setAsked(in.readVarint());
+    row.setLook(in.readVarint());
+    row.noteLegBooked(in.readVarint());
+    row.readClaim(in);
     return row;
   }
 }

@@ -46,7 +46,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     hashes = new Digests(most);
     archived = new Digests(2 * most);
     credited = new Digests(most);
-    holdings.alsoLoad(parties.room()::touchLine);
+    holdings.alsoLoad(parties.allocator()::touchLine);
   }
 
   @Override

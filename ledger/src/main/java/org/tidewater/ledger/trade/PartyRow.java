@@ -5,6 +5,7 @@ import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.liquidity.Approach;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
@@ -40,6 +41,7 @@ final class PartyRow extends OrderRow {
 
   private static final Giving[] GIVINGS = Giving.values();
   private static final Getting[] GETTINGS = Getting.values();
+  private static final Phase[] PHASES = Phase.values();
   private static final Course[] COURSES = Course.values();
 
   private static final RowLayout LAYOUT = new RowLayout(OrderRow.WORDS);
@@ -52,14 +54,16 @@ final class PartyRow extends OrderRow {
   private static final Field SHADOWED = LAYOUT.flag();
   private static final Field COUNTED = LAYOUT.flag();
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
-  private static final Field AWAITED = LAYOUT.flag();
+  private static final Field ANSWERED = LAYOUT.flag();
   private static final Field GETTING_CUTOFF = LAYOUT.moment();
   private static final Field FAILURES = LAYOUT.bits(8);
-  private static final Field GIVEN_WAY = LAYOUT.bits(3);
+  private static final Field PHASE = LAYOUT.bits(5);
+  private static final Field REFUNDS = LAYOUT.bits(2);
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field STALLED = LAYOUT.word();
-  private static final Field PASS = LAYOUT.word();
+  private static final Field ASKED = LAYOUT.word();
+  private static final Field LOOK = LAYOUT.word();
   private static final Field PRIORITY_REVISION = LAYOUT.word();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
@@ -80,6 +84,14 @@ final class PartyRow extends OrderRow {
     setTimer(Timers.NEVER);
     setPriority(priority);
     setPriorityRevision(Revision.FIRST);
+  }
+
+  Phase phase() {
+    return get(PHASE, PHASES);
+  }
+
+  void become(Phase phase) {
+    set(PHASE, phase);
   }
 
   Giving giving() {
@@ -166,10 +178,7 @@ final class PartyRow extends OrderRow {
     set(COUNTED, true);
   }
 
-  /**
-   * False if it is nowhere among the {@link WaitingParties}. Replicas may differ on when it is
-   * true.
-   */
+  /** Whether it can be found by its number. Replicas may differ on when it is true. */
   boolean mayBeWaiting() {
     return is(MAY_BE_WAITING);
   }
@@ -182,16 +191,10 @@ final class PartyRow extends OrderRow {
     return is(HELD);
   }
 
-  /** Whether it starts on a date or a release, and not as it arrives. */
-  boolean startsLate() {
-    return notBeforeMillis() > get(INSTRUCTED)
-        || !hold().revision().equals(Revision.FIRST)
-        || (restsUntilMillis() > 0 && scope().isInternal());
-  }
-
-  /** Whether it does so, and goes to the roots. */
+  /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
   boolean isDeferred() {
-    return !scope().isInternal() && startsLate();
+    return !scope().isInternal()
+        && (notBeforeMillis() > get(INSTRUCTED) || !hold().revision().equals(Revision.FIRST));
   }
 
   HoldState hold() {
@@ -205,7 +208,8 @@ final class PartyRow extends OrderRow {
     }
   }
 
-  int priority() {
+  @Override
+  public int priority() {
     return (int) get(PRIORITY);
   }
 
@@ -251,46 +255,54 @@ final class PartyRow extends OrderRow {
     set(STALLED, Math.max(millis, get(STALLED)));
   }
 
-  /** Whether its counterparty was there when it last asked, but it could not lock. */
-  boolean isAwaited() {
-    return is(AWAITED);
+  /** Whether its counterparty was there when it last asked. */
+  boolean isAnswered() {
+    return is(ANSWERED);
   }
 
-  void setAwaited(boolean awaited) {
-    set(AWAITED, awaited);
+  void setAnswered(boolean answered) {
+    set(ANSWERED, answered);
   }
 
-  /** Until when it may pass soft liens. */
-  long passMillis() {
-    return get(PASS);
+  /** Since when its counterparty has been asked in vain; or 0. */
+  long askedMillis() {
+    return get(ASKED);
   }
 
-  void setPass(long untilMillis) {
-    set(PASS, untilMillis);
+  void setAsked(long millis) {
+    set(ASKED, millis);
   }
 
-  /** How often it has put its next lock off for a lull. */
-  int timesGivenWay() {
-    return (int) get(GIVEN_WAY);
+  /** When it next looks at whether its own route is why it has no answer; or 0. */
+  long lookMillis() {
+    return get(LOOK);
   }
 
-  void setTimesGivenWay(int times) {
-    set(GIVEN_WAY, times);
+  void setLook(long millis) {
+    set(LOOK, millis);
   }
 
-  /** A transfer's payer hears only refunds, whether its receiver is absent or late. */
-  boolean isRefusedPayer() {
-    return priority() > 0 && failures() > 0 && !has(Direction.IN);
+  /** How many of its locks have come back since it was last short, up to three. */
+  int refunds() {
+    return (int) get(REFUNDS);
+  }
+
+  void setRefunds(int refunds) {
+    set(REFUNDS, refunds);
+  }
+
+  @Override
+  public Approach approach() {
+    if (!has(Direction.IN)) {
+      return Approach.LOCKS;
+    }
+    return priority() > 0 && !isAnswered() ? Approach.ASKS_AHEAD : Approach.ASKS;
   }
 
   // Its milestones.
 
   long instructedMillis() {
     return get(INSTRUCTED);
-  }
-
-  long dueMillis() {
-    return Math.max(instructedMillis(), notBeforeMillis());
   }
 
   void noteInstructed(long nowMillis) {
@@ -324,7 +336,7 @@ final class PartyRow extends OrderRow {
     }
   }
 
-  /** When its first leg was booked; 0 before that, or if the snapshot did not say. */
+  /** When its first leg was booked; 0 before that, or if an earlier release booked it. */
   long decidedMillis() {
     return get(DECIDED);
   }

@@ -3,10 +3,6 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
-import java.util.Arrays;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
@@ -15,7 +11,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.liquidity.WaitReasons;
+import org.tidewater.ledger.liquidity.Claim;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
@@ -39,47 +35,46 @@ final class PartyViews {
 
   private final Parties parties;
   private final Context context;
-  private final LongPredicate isStranded;
 
   PartyViews(Parties parties, Context context) {
     this.parties = parties;
     this.context = context;
-    this.isStranded = parties.waits()::isStranded;
   }
 
   Wait waitOf(PartyRow row) {
-    return waitOf(row, context.nowMillis(), parties.room(), isStranded);
+    return waitOf(row, context.nowMillis());
   }
 
-  /** What each frozen row waits for now. Any one thread may take the answer. */
-  Supplier<Function<PartyRow, Wait>> freezeWaits() {
-    long nowMillis = context.nowMillis();
-    Supplier<WaitReasons> frozenRoom = parties.room().freezeWaiting();
-    long[] stranded = parties.waits().strandedNumbers();
-    return () -> {
-      WaitReasons room = frozenRoom.get();
-      Arrays.sort(stranded);
-      return row ->
-          waitOf(row, nowMillis, room, number -> Arrays.binarySearch(stranded, number) >= 0);
+  /** A date opens for a crowd at a pace, so the clock can be ahead of the phase. */
+  static Wait waitOf(PartyRow row, long nowMillis) {
+    if (isPaidAhead(row)) {
+      return LOCKED;
+    }
+    return switch (row.phase()) {
+      case LOCKED -> LOCKED;
+      case HELD -> HELD;
+      case SCHEDULED -> nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
+      case SHORT -> shortOf(row);
+      case RESTING -> isKeptOut(row) ? shortOf(row) : READY;
+      case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis());
+      case STALLED, NO_ROOM, IN_CROWD, IN_PAYER_LINE -> STRANDED;
+      case DUE, SHADOWED, ASKING, ENDING -> READY;
     };
   }
 
-  private static Wait waitOf(
-      PartyRow row, long nowMillis, WaitReasons room, LongPredicate isStranded) {
-    if (row.hasLock() || isPaidAhead(row)) {
-      return LOCKED;
-    } else if (row.isHeld()) {
-      return HELD;
-    } else if (nowMillis < row.notBeforeMillis()) {
-      return SCHEDULED;
-    } else if (!row.mayBeWaiting()) {
-      return READY;
-    } else if (room.isShort(row.number())) {
-      return row.tree(OUT) == Tree.CASH ? NO_CASH : NO_SHARES;
-    } else if (room.pauseEndMillis(row.number()) != 0) {
-      return new Wait(Status.PENDING, Standing.Cause.PAUSE, room.pauseEndMillis(row.number()));
-    }
-    return isStranded.test(row.number()) ? STRANDED : READY;
+  /**
+   * One whose counterparty is absent looks for funds again and again, in place of joining a line.
+   */
+  private static boolean isKeptOut(PartyRow row) {
+    return row.isLooking() && row.claim() == Claim.NONE && row.refunds() > 0;
+  }
+
+  private static Wait shortOf(PartyRow row) {
+    return row.tree(OUT) == Tree.CASH ? NO_CASH : NO_SHARES;
+  }
+
+  long nowMillis() {
+    return context.nowMillis();
   }
 
   Instruction of(PartyRow row, Abridgement abridgement) {

@@ -7,7 +7,6 @@ import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.wire.ByteReader;
@@ -203,14 +202,6 @@ final class PayerLine {
 
   boolean isEmpty() {
     return waiting.isEmpty();
-  }
-
-  boolean contains(long number) {
-    return !waiting.isEmpty() && waiting.contains(number);
-  }
-
-  Stream<Long> numbers() {
-    return waiting.stream();
   }
 
   void remove(long number) {

@@ -104,6 +104,7 @@ public final class Reception {
       case Access.Signed signed -> serveSigned(signed);
       case Command.Restrict restrict -> restrict(restrict);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
+      case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
       case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
@@ -319,7 +320,7 @@ public final class Reception {
         order.held()
             ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
             : HoldState.NEVER_HELD;
-    parties.room().stir(request.entropy());
+    parties.allocator().pauses().stir(request.entropy());
     PartyRow row = parties.start(request, hash, shadowed, hold);
     context.runErrands();
     return row.isFinished()
@@ -388,6 +389,7 @@ public final class Reception {
   public void distrustPast() {
     // The hold that was lost may have been anyone's, so no desk may release this one.
     parties.forEachUnfinished(party -> party.setHold(party.row().hold().heldBy(Subtree.WHOLE)));
+    parties.allocator().pauses().policies().forgetAll();
     credentials.revokeAllAfterRestore();
     archive.resumeFromBackup();
   }

@@ -3,7 +3,6 @@ package org.tidewater.ledger.trade;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -42,14 +41,6 @@ final class StrandedParties {
       inSecurities.remove(number);
       inCash.remove(number);
     }
-  }
-
-  boolean contains(long number) {
-    return !isEmpty() && (inSecurities.contains(number) || inCash.contains(number));
-  }
-
-  Stream<Long> numbers() {
-    return Stream.concat(inSecurities.stream(), inCash.stream());
   }
 
   boolean canResume() {

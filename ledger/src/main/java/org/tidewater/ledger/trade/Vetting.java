@@ -126,7 +126,7 @@ final class Vetting {
     return unless(
         parties.weight() < context.limits().openInstructions()
             && parties.pacer().admits(order)
-            && parties.waits().hasTimeFor(order)
+            && parties.gate().hasTimeFor(order)
             && parties.hasRoomToExpect(order),
         Refusal.OVERLOADED,
         Field.NONE);

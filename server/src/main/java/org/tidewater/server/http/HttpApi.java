@@ -33,6 +33,7 @@ import org.tidewater.server.http.control.DeskEndpoints;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.http.control.LimitEndpoints;
 import org.tidewater.server.http.control.MembershipEndpoints;
+import org.tidewater.server.http.control.PauseEndpoints;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
@@ -192,6 +193,8 @@ public final class HttpApi {
       case METRICS -> ReadSteps.take(caller, reply, () -> sendMetrics(caller, reply));
       case RAISE_LIMIT -> LimitEndpoints.raise(caller, body, reply);
       case PREPARE_RAISE -> LimitEndpoints.prepare(caller, body, reply);
+      case PAUSE -> PauseEndpoints.show(request, reply);
+      case SET_PAUSE -> PauseEndpoints.set(request, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case ACCEPT_LOSS -> ProcedureEndpoints.acceptLoss(caller, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);

@@ -45,6 +45,7 @@ import org.tidewater.api.json.LockPage;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Receipt;
@@ -146,6 +147,7 @@ class OpenApiTest {
             Condition.class,
             Condition.LinkCondition.class,
             Condition.Gap.class,
+            PauseSettings.class,
             LedgerStatus.class,
             LedgerStatus.Work.class)
         .forEach(type -> types.put(type.getSimpleName(), type));
@@ -256,6 +258,11 @@ class OpenApiTest {
     call(Endpoint.CONDITION, "condition", null);
     call(Endpoint.CONDITION, "condition?consistency=fresh", null);
     call(Endpoint.RESUME, "resume?drain_revision=1", new Procedure.Child(null));
+    call(
+        Endpoint.SET_PAUSE,
+        "pause?pause_revision=0",
+        new PauseSettings.Setting("f", PauseSettings.Policy.MINUTE));
+    call(Endpoint.PAUSE, "pause?account=f/a", null);
     call(Endpoint.PREPARE_RAISE, "limits/prepare", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.RAISE_LIMIT, "limits/raise", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));

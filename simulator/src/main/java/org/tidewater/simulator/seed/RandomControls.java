@@ -1,13 +1,20 @@
 package org.tidewater.simulator.seed;
 
+import java.util.List;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PausePolicy;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedClients;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Dice;
 
-/** Holds, releases, priorities and settlement dates, drawn for one deal in four. */
+/**
+ * Holds, releases, priorities, settlement dates and pause policies, drawn for one deal in three.
+ */
 record RandomControls(Simulation simulation, Dice dice) {
   /**
    * Call it before the parties are instructed.
@@ -42,6 +49,14 @@ record RandomControls(Simulation simulation, Dice dice) {
         simulation.after(
             dice.nextBoolean() ? midFlightMillis : laterMillis,
             () -> clients.prioritise(party, priority));
+        yield bothMillis;
+      }
+      case 4 -> {
+        List<PausePolicy> policies = List.of(PausePolicy.values());
+        PausePolicy policy = policies.get(Math.floorMod(laterMillis, policies.size()));
+        Command.SetPause change = new Command.SetPause(Subtree.WHOLE, policy, Revision.ANY);
+        simulation.after(
+            midFlightMillis, () -> clients.submit(party.ledger(), List.of(change), _ -> {}));
         yield bothMillis;
       }
       default -> bothMillis;

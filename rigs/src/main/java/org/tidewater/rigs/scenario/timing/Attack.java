@@ -5,7 +5,7 @@ import org.tidewater.protocol.value.Tree;
 
 /** What the attacker does, and to what kind of firm. */
 enum Attack {
-  /** Each desk ends its own pause, by a hold and a release, as soon as it is funded. */
+  /** The firm's operator has turned the pause off. */
   UNDEFENDED("no pause (control)", Verdict.MUST_SUCCEED),
   WATCH("parent watches", Verdict.MUST_FAIL),
   /** Credits arrive in a central account, and a program moves each to its desk at once. */

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RecentCredits;
-import org.tidewater.ledger.liquidity.PauseDraw;
+import org.tidewater.ledger.liquidity.Pauses;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
@@ -143,7 +143,7 @@ final class LinkObserver implements BareNetwork.Tap {
         lags.add(
             new Sighting.Lag(
                 payment.atMillis() - credit.atMillis(),
-                PauseDraw.windowMillis(gapMillis, Math.max(0, lastMillis - credit.atMillis())),
+                Pauses.windowMillis(gapMillis, Math.max(0, lastMillis - credit.atMillis())),
                 delayed.contains(credit.hash())));
       }
     }

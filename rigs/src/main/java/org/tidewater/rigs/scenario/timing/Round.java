@@ -16,11 +16,13 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
@@ -139,6 +141,9 @@ final class Round {
   }
 
   private void open() {
+    if (attack == Attack.UNDEFENDED) {
+      network.apply(FIRM, new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.FIRST));
+    }
     for (Asset each : List.of(SHARE, EURO)) {
       network.apply(rootOf(each), new Command.Open(MAIN));
       for (LedgerName client : List.of(FIRM, MARKET)) {
@@ -178,16 +183,12 @@ final class Round {
     HashLock credit = credit(attack == Attack.SWEPT ? MAIN : desk, units);
     linkObserver.suspect(credit);
     linkObserver.follow(deal.hash(), credit);
-    linkObserver.whenCredited(
-        credit, () -> network.at(nowMillis(), () -> react(deal, desk, units)));
+    linkObserver.whenCredited(credit, () -> network.at(nowMillis(), () -> react(desk, units)));
   }
 
-  private void react(Deal deal, AccountPath desk, long units) {
+  private void react(AccountPath desk, long units) {
     if (attack == Attack.SWEPT) {
       move(desk, units);
-    } else if (attack == Attack.UNDEFENDED) {
-      network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), true, Revision.FIRST));
-      network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), false, Revision.FIRST.next()));
     }
   }
 

@@ -59,6 +59,8 @@ public enum Endpoint {
   PEERS("GET", "peers"),
   RAISE_LIMIT("POST", "limits/raise"),
   PREPARE_RAISE("POST", "limits/prepare"),
+  PAUSE("GET", "pause"),
+  SET_PAUSE("POST", "pause"),
   CLEAR_ALARMS("POST", "alarms/clear"),
   REQUIRE_TOTALS("POST", "totals/require"),
   WAIVE_TOTALS("POST", "totals/waive"),
@@ -135,6 +137,7 @@ public enum Endpoint {
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
+      case PAUSE, SET_PAUSE -> true;
       default -> false;
     };
   }
@@ -149,7 +152,8 @@ public enum Endpoint {
       case OPEN_BATCH, INSTRUCT_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
           RequestOrder.Kind.WRITE;
       case CANCEL, HOLD, RELEASE, PRIORITISE -> RequestOrder.Kind.WRITE;
-      case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS -> RequestOrder.Kind.WRITE;
+      case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS, SET_PAUSE ->
+          RequestOrder.Kind.WRITE;
       default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.ALONE;
     };
   }
@@ -190,6 +194,8 @@ public enum Endpoint {
       case DRAIN -> List.of("drain_revision");
       case RESUME -> List.of("suspension_revision", "drain_revision");
       case CLEAR_ALARMS -> List.of("alarm_revision");
+      case PAUSE -> List.of("account");
+      case SET_PAUSE -> List.of("pause_revision");
       case REQUIRE_TOTALS, WAIVE_TOTALS -> List.of("totals_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->

@@ -15,13 +15,13 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 
 /** Locks for absent counterparties overlap, and one that needs the whole account still settles. */
-class LullTest {
+class BlindLocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
   private final TestNetwork net = TestNetwork.standard();
 
   @Test
-  void aTinyLienDoesNotTakeALargePaymentsTurnAmongBids() {
+  void aTinyPriorityDoesNotTakeALargePaymentsTurnAmongBids() {
     SmallBids bids = new SmallBids(net);
     bids.pass(1_000);
     Split all = split(EURO, SmallBids.BALANCE);
@@ -64,7 +64,7 @@ class LullTest {
 
   @Test
   void aPurchaseSettlesAmongFortyAbsentPaymentsOnASlowRoute() {
-    assertThat(new ContestRules(new Contest(10_376).play()).breaches()).isEmpty();
+    assertThat(NaiveAllocator.breachesOf(new Contest(10_376).play())).isEmpty();
   }
 
   /** Set {@code dins} to the last seed for a longer search. */
@@ -79,8 +79,30 @@ class LullTest {
   }
 
   @Test
-  void aHigherPaymentThatOutranItsReceiverDoesNotWaitForALull() {
-    assertThat(new ContestRules(new Contest(1_149).play()).breaches()).isEmpty();
+  void aHigherPaymentThatOutranItsReceiverDoesNotMakeWay() {
+    assertThat(NaiveAllocator.breachesOf(new Contest(1_149).play())).isEmpty();
+  }
+
+  @Test
+  void aPurchaseOfTheWholeAccountSettlesAmongEverNewPaymentsThatOutrankIt() {
+    Din din = new Din(Din.Large.PURCHASE, 0, Din.Tiny.PAYMENTS, 1, 13_000, false, false, 1_224);
+
+    assertThat(din.play()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void aPaymentNearItsDeadlineKeepsItsFundsAsLongAsAnyOther() {
+    assertThat(NaiveAllocator.breachesOf(new Contest(21_107).play())).isEmpty();
+  }
+
+  @Test
+  void aPaymentThatOutrunsItsReceiverKeepsItsRankAmongAbsentees() {
+    assertThat(NaiveAllocator.breachesOf(new Contest(2_556).play())).isEmpty();
+  }
+
+  @Test
+  void hurriedPaymentsThatMeetAStallDoNotTakeTurnsWithinOneCommand() {
+    assertThat(NaiveAllocator.breachesOf(new Contest(2_527).play())).isEmpty();
   }
 
   @Test

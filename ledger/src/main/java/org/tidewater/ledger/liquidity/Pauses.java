@@ -1,8 +1,9 @@
 package org.tidewater.ledger.liquidity;
 
 import java.util.function.BooleanSupplier;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -13,7 +14,7 @@ import org.tidewater.protocol.wire.Sha256;
  * credit would see the trade follow, and could measure the account. A pause is spread evenly over a
  * window that depends only on what the parent sees: credits, the whole leg, and the deadline.
  */
-public final class PauseDraw {
+public final class Pauses {
   /** The window spans this many gaps between credits, any of which could then be the one. */
   private static final int GAPS = 8;
 
@@ -29,10 +30,10 @@ public final class PauseDraw {
   /** It takes at most this part of the time left, so that a chain of short trades still settles. */
   private static final int MOST_PARTS = 4;
 
-  private static final long MOST_MILLIS = 3_600_000;
+  private static final long MOST_MILLIS = PausePolicy.FULL.mostMillis();
 
   private final Context context;
-  private final Instructions instructions;
+  private final PausePolicies policies = new PausePolicies();
   private final BooleanSupplier hasDesks;
 
   // The key. A trade's own secret would not do, since the whole route learns it afterwards.
@@ -40,30 +41,45 @@ public final class PauseDraw {
   private long keyLow;
   private long draws;
 
-  PauseDraw(Context context, Instructions instructions, BooleanSupplier hasDesks) {
+  Pauses(Context context, BooleanSupplier hasDesks) {
     this.context = context;
-    this.instructions = instructions;
     this.hasDesks = hasDesks;
   }
 
-  void stir(long entropy) {
+  /** Takes random bits that no outsider will ever see. */
+  public void stir(long entropy) {
     long mixed = keyHigh ^ entropy;
     keyHigh = keyLow;
     keyLow = mixed;
   }
 
-  boolean hasKey() {
+  /** False until it has been stirred. */
+  public boolean hasKey() {
     return (keyHigh | keyLow) != 0;
   }
 
-  /** How long one that has just been funded is to pause. */
-  long pauseMillis(Waiter waiter) {
-    Leg leg = instructions.leg(waiter.number());
-    if (isTotalKnownToAll() && !context.recentCredits().couldPointToACredit(leg)) {
-      return 0;
+  public PausePolicies policies() {
+    return policies;
+  }
+
+  /**
+   * When the pause of one that has just been funded ends. One that {@code resumes} keeps any end
+   * that it had, as far as its policy now allows, or its owner could draw until a pause was short.
+   */
+  long endMillis(Claimant one, ResolvedLeg stake, boolean resumes) {
+    long nowMillis = context.nowMillis();
+    long mostMillis = policies.of(stake).mostMillis();
+    long earlierMillis = resumes ? one.pauseEndMillis() : 0;
+    if (earlierMillis != 0 && earlierMillis <= nowMillis + mostMillis) {
+      return earlierMillis;
     }
-    long gapMillis = context.recentCredits().gapMillis(leg, context.nowMillis());
-    return draw(windowMillis(gapMillis, leftMillis(waiter, context.ladder().allowanceMillis())));
+    Leg leg = one.leg();
+    if (mostMillis == 0
+        || (isTotalKnownToAll() && !context.recentCredits().couldPointToACredit(leg))) {
+      return nowMillis;
+    }
+    long gapMillis = context.recentCredits().gapMillis(leg, nowMillis);
+    return nowMillis + draw(Math.min(windowMillis(gapMillis, spareMillis(one)), mostMillis));
   }
 
   /**
@@ -83,35 +99,20 @@ public final class PauseDraw {
   }
 
   /** How long the pauses of others may hold this one back. */
-  long patienceMillis(Waiter waiter) {
-    return leftMillis(waiter, context.ladder().shortestAttemptMillis()) / MOST_PARTS;
+  long mostMillisAheadOf(Claimant rival) {
+    return spareMillis(rival) / MOST_PARTS;
   }
 
-  /** The same for those of higher priorities, after which it must wait out their liens. */
-  long patienceBehindLiensMillis(Waiter waiter) {
-    return leftMillis(waiter, context.ladder().allowanceMillis()) / MOST_PARTS;
-  }
-
-  /** From when it has too little time left to wait for what may never come. */
-  long urgentMillis(Waiter waiter) {
-    Ladder ladder = context.ladder();
-    return expiryMillis(waiter) - ladder.allowanceMillis() - ladder.shortestAttemptMillis();
-  }
-
-  /** The time until a margin before its expiry. */
-  private long leftMillis(Waiter waiter, long marginMillis) {
-    return Math.max(0, expiryMillis(waiter) - marginMillis - context.nowMillis());
-  }
-
-  private long expiryMillis(Waiter waiter) {
-    long number = waiter.number();
-    return context
-        .headroom()
-        .expiryMillis(instructions.scope(number), instructions.deadline(number));
+  private long spareMillis(Claimant one) {
+    long expiryMillis = context.headroom().expiryMillis(one.scope(), one.deadline());
+    return Math.max(0, expiryMillis - context.ladder().allowanceMillis() - context.nowMillis());
   }
 
   /** From 0 to the window's end, evenly. */
   long draw(long windowMillis) {
+    if (windowMillis == 0) {
+      return 0;
+    }
     byte[] input =
         new ByteWriter().writeLong(keyHigh).writeLong(keyLow).writeLong(++draws).toArray();
     long bits = new ByteReader(Sha256.newDigest().digest(input)).readLong();

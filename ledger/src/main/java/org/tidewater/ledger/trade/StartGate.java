@@ -7,22 +7,16 @@ import static org.tidewater.protocol.value.Direction.OUT;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.book.ResolvedLeg;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
-import org.tidewater.ledger.liquidity.BlindLocks;
-import org.tidewater.ledger.liquidity.Strength;
-import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
@@ -30,17 +24,14 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Tree;
 
 /**
- * Everywhere that a party waits with nothing locked: for funds, for its parent, or for its turn in
- * a crowd. Each knows it by its number. Most parties never wait, so only one that {@link
- * PartyRow#mayBeWaiting} is indexed by number, or looked for here.
+ * Lets funded parties start only as fast as the network can take them. It never decides who gets
+ * funds. A party waits in one of its queues at a time, which its {@link Phase} names.
  */
-final class WaitingParties {
+final class StartGate {
   private final Context context;
   private final PartyTable table;
   private final Function<Tree, Relay> relays;
-  private final LongConsumer advance;
-  private final StallWatch stalls;
-  private final WaitingRoom room;
+  private final LongConsumer resume;
   private final StrandedParties stranded;
 
   private final CrowdedOut noRoomInSecurities;
@@ -58,24 +49,18 @@ final class WaitingParties {
   /** The party that has just been given room for its EXPECT, within one command. */
   private long admitted;
 
-  WaitingParties(
+  StartGate(
       Context context,
       PartyTable table,
-      Book book,
       Function<Tree, Relay> relays,
       Lag lag,
-      BooleanSupplier hasDesks,
-      LongConsumer advance,
+      LongConsumer resume,
       Consumer<PartyRow> withdraw) {
     this.context = context;
     this.table = table;
     this.relays = relays;
-    this.advance = advance;
+    this.resume = resume;
     this.withdraw = withdraw;
-    this.stalls = new StallWatch(context, lag, table);
-    this.room =
-        new WaitingRoom(
-            context, new EnrolledParties(context, table, book, stalls, advance), hasDesks);
     LongUnaryOperator expiryMillis =
         number -> context.ladder().expiryMillis(table.get(number).deadline());
     for (Route route : Route.values()) {
@@ -91,68 +76,10 @@ final class WaitingParties {
     return tree == Tree.CASH ? noRoomInCash : noRoomInSecurities;
   }
 
-  /** See {@link WaitingRoom}, as for the next few. */
-  boolean waitIfShort(PartyRow row, ResolvedLeg stake) {
-    return mayHaveToWait(row, stake)
-        && (row.isRefusedPayer()
-            ? room.waitIfUncovered(table.enrol(row), row.priority(), stake)
-            : room.waitIfShort(table.enrol(row), row.priority(), stake, row.failures() > 0));
-  }
-
-  boolean waitIfCannotLock(PartyRow row, ResolvedLeg stake) {
-    return mayHaveToWait(row, stake)
-        && room.waitIfCannotLock(table.enrol(row), row.priority(), stake);
-  }
-
-  /** See {@link BlindLocks}, as for the next few. */
-  boolean mayBid(PartyRow row, ResolvedLeg stake) {
-    return !(blindLocks().hasLulls() || (row.priority() > 0 && mayHaveToWait(row, stake)))
-        || blindLocks().mayBid(table.enrol(row), row.priority(), stake);
-  }
-
-  boolean mayRetry(PartyRow row, ResolvedLeg stake) {
-    return !mayHaveToWait(row, stake)
-        || blindLocks().mayRetry(table.enrol(row), row.priority(), stake);
-  }
-
-  boolean callLullToRetry(PartyRow row, ResolvedLeg stake) {
-    return stalls.isOverdue(row)
-        && blindLocks().callLullToRetry(table.enrol(row), row.priority(), stake);
-  }
-
-  /**
-   * A lock that this ledger decides is over within its command. The lulls on a block's accounts may
-   * never all be over at once, so each attempt waits only as long as one lasts.
-   */
-  boolean waitsForLull(PartyRow row, ResolvedLeg stake) {
-    return blindLocks().hasLulls()
-        && row.scope().stepsUp() != 0
-        && row.timesGivenWay() < BlindLocks.MARGINS_OF_A_LULL
-        && blindLocks().waitsForLull(table.enrol(row), row.priority(), stake);
-  }
-
-  private BlindLocks blindLocks() {
-    return room.blindLocks();
-  }
-
-  private boolean mayHaveToWait(PartyRow row, ResolvedLeg stake) {
-    return row.mayBeWaiting() || !stake.isFunded() || room.isContested(stake);
-  }
-
-  void locked(PartyRow row) {
-    if (row.mayBeWaiting()) {
-      room.locked(row.number());
-    }
-  }
-
-  void takeLien(PartyRow row, ResolvedLeg stake, Strength strength) {
-    room.takeLien(table.enrol(row), row.priority(), stake, strength);
-  }
-
-  /** Sets a party aside if either leg needs a parent that is taking no work. */
-  boolean waitIfStranded(PartyRow row) {
+  /** Sets a party aside, and returns its phase, if either leg needs a parent that takes no work. */
+  @Nullable Phase barrier(PartyRow row) {
     if (row.scope().stepsUp() == 0) {
-      return false;
+      return null;
     } else if (row.has(OUT) && relay(row.tree(OUT)).isParentCongested()) {
       stranded.add(row.tree(OUT), table.enrol(row));
     } else if (row.has(IN) && relay(row.tree(IN)).isParentCongested()) {
@@ -160,11 +87,11 @@ final class WaitingParties {
     } else if (row.has(IN) && isCrowdedOut(row)) {
       crowdedOut(row.tree(IN)).add(row);
       row.dropTag();
+      return Phase.NO_ROOM;
     } else {
-      return false;
+      return null;
     }
-    room.leaveLine(row.number());
-    return true;
+    return Phase.STALLED;
   }
 
   private boolean isCrowdedOut(PartyRow row) {
@@ -180,11 +107,6 @@ final class WaitingParties {
 
   /** A party sends its EXPECT. */
   void asks(PartyRow row) {
-    answered(row);
-    stalls.begins(row);
-    if (context.nowMillis() < row.passMillis()) {
-      blindLocks().callLullToAsk(row.number());
-    }
     if (isLate(row) && row.scope().stepsUp() != 0) {
       crowdedOut(row.tree(IN)).asks(row);
     }
@@ -197,20 +119,21 @@ final class WaitingParties {
     }
   }
 
-  /** Whether a party may begin now. Otherwise it is set aside until it may. */
-  boolean takeTurn(PartyRow row) {
-    Crowd crowd = crowd(row.route());
+  /** Queues a party, and returns its phase, unless it may begin now. */
+  @Nullable Phase queue(PartyRow row) {
     if (row.number() == admitted) {
       // The room is a window too, and the crowd's would undo the order that both sides share.
-      return true;
+      return null;
     } else if (!row.isDeferred()) {
-      return !isInLine(row) || row.failures() > 0 || takePayersTurn(row);
-    } else if (crowd.takeTurn(table.enrol(row))) {
-      return true;
+      return !isInLine(row) || row.failures() > 0 || takePayersTurn(row)
+          ? null
+          : Phase.IN_PAYER_LINE;
+    } else if (crowd(row.route()).takeTurn(table.enrol(row))) {
+      return null;
     }
     // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
     row.dropTag();
-    return false;
+    return Phase.IN_CROWD;
   }
 
   private boolean takePayersTurn(PartyRow row) {
@@ -265,46 +188,17 @@ final class WaitingParties {
     if (!row.holdsSecret() && !row.scope().isInternal()) {
       payers(row.route()).ended(row.number(), settled);
     }
-    stop(row);
   }
 
-  void stop(PartyRow row) {
-    if (row.mayBeWaiting()) {
-      room.leave(row.number());
-      stranded.remove(row.number());
-      answered(row);
-      crowd(row.route()).remove(row.number());
-      payers(row.route()).remove(row.number());
+  /** Takes a party out of whichever queue it is in. */
+  void leave(PartyRow row) {
+    switch (row.phase()) {
+      case STALLED -> stranded.remove(row.number());
+      case NO_ROOM -> crowdedOut(row.tree(IN)).remove(row);
+      case IN_CROWD -> crowd(row.route()).remove(row.number());
+      case IN_PAYER_LINE -> payers(row.route()).remove(row.number());
+      default -> {}
     }
-  }
-
-  boolean isStranded(long number) {
-    PartyRow row = table.get(number);
-    return stranded.contains(number)
-        || crowd(row.route()).contains(number)
-        || payers(row.route()).contains(number)
-        || (row.has(IN) && crowdedOut(row.tree(IN)).contains(row));
-  }
-
-  /** All for which {@link #isStranded} holds. */
-  long[] strandedNumbers() {
-    return Stream.of(
-            stranded.numbers(),
-            noRoomInSecurities.numbers(),
-            noRoomInCash.numbers(),
-            crowds.values().stream().flatMap(Crowd::numbers),
-            payers.values().stream().flatMap(PayerLine::numbers))
-        .flatMap(Function.identity())
-        .mapToLong(Long::longValue)
-        .toArray();
-  }
-
-  StallWatch stalls() {
-    return stalls;
-  }
-
-  WaitingRoom room() {
-    return room;
   }
 
   private Crowd crowd(Route route) {
@@ -330,8 +224,6 @@ final class WaitingParties {
   }
 
   void runTimers() {
-    stalls.runTimers();
-    room.runTimers();
     while (stranded.canResume() && hasPace()) {
       resume(stranded.removeNext());
     }
@@ -360,7 +252,7 @@ final class WaitingParties {
 
   private void resume(long number) {
     pace.step(context.nowMillis(), table.get(number).weight());
-    advance.accept(number);
+    resume.accept(number);
   }
 
   long nextTimerMillis() {
@@ -377,30 +269,24 @@ final class WaitingParties {
     }
     return Math.min(
         Math.min(canResume ? pace.nextMillis(nowMillis, nowMillis) : Timers.NEVER, roundMillis),
-        Math.min(Math.min(turnMillis, room.nextTimerMillis()), stalls.nextTimerMillis()));
+        turnMillis);
   }
 
-  List<Section> sections(Book book) {
-    return Stream.concat(
-            room.sections(book).stream(),
-            Stream.of(
-                Section.flat("stranded", stranded::write, stranded::restore),
-                Section.flat(
-                    "no-room-in-securities",
-                    noRoomInSecurities::write,
-                    noRoomInSecurities::restore),
-                Section.flat("no-room-in-cash", noRoomInCash::write, noRoomInCash::restore),
-                Section.flat(
-                    "crowds",
-                    out -> crowds.values().forEach(crowd -> crowd.write(out)),
-                    in -> crowds.values().forEach(crowd -> crowd.restore(in))),
-                Section.flat("starting-pace", pace::write, pace::restore),
-                Section.flat("stalls", stalls::write, stalls::restore),
-                Section.flat(
-                    "payers",
-                    out -> payers.values().forEach(line -> line.write(out)),
-                    in -> payers.values().forEach(line -> line.restore(in)))))
-        .toList();
+  List<Section> sections() {
+    return List.of(
+        Section.flat("stranded", stranded::write, stranded::restore),
+        Section.flat(
+            "no-room-in-securities", noRoomInSecurities::write, noRoomInSecurities::restore),
+        Section.flat("no-room-in-cash", noRoomInCash::write, noRoomInCash::restore),
+        Section.flat(
+            "crowds",
+            out -> crowds.values().forEach(crowd -> crowd.write(out)),
+            in -> crowds.values().forEach(crowd -> crowd.restore(in))),
+        Section.flat("starting-pace", pace::write, pace::restore),
+        Section.flat(
+            "payers",
+            out -> payers.values().forEach(line -> line.write(out)),
+            in -> payers.values().forEach(line -> line.restore(in))));
   }
 
   private Relay relay(Tree tree) {

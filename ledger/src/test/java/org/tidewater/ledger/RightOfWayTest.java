@@ -19,8 +19,8 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Scope;
 
-/** What a lull asks of those who did not call it. */
-class LullBystanderTest {
+/** What a right of way asks of those who do not have it. */
+class RightOfWayTest {
   private static final long BALANCE = 100_000;
   private static final long DAY_MILLIS = 86_400_000;
   private static final long APART_MILLIS = 125;
@@ -41,6 +41,7 @@ class LullBystanderTest {
     earlier.forEach(Handle::cancel);
     links.pass(1_000);
 
+    net.bids = false;
     Handle high = buy(BALANCE, 9, false);
     assertThat(high.status()).as("with no bid").isEqualTo(PENDING);
     Handle low = pay(split(EURO, BALANCE), 0, false);
@@ -51,10 +52,10 @@ class LullBystanderTest {
   }
 
   @Test
-  void aBlockGivesWayForASecondInAllToLullsThatAreOutOfStep() {
+  void aBlockGivesWayForAtMostASecondInAll() {
     List<AccountPath> accounts = Orders.open(net, "alpha", "cash/%d", 4);
     Orders.fund(net, "alpha", Orders.spread(EURO, accounts, BALANCE));
-    // A receiver that never answers keeps a part of each locked, so every lull lasts its second.
+    // A receiver that never answers keeps a part of each locked.
     Handle silent = net.expect("gamma", EURO, 4_000);
     net.run();
     net.hold(hop -> hop.from().equals("gamma"));
@@ -68,7 +69,6 @@ class LullBystanderTest {
 
     Handle block = pay(Orders.spread(EURO, accounts, 100), 0, false);
     payTinySums(accounts, 500);
-    assertThat(block.status()).isEqualTo(PENDING);
     net.restoreTwin("alpha");
     payTinySums(accounts, 500);
 
@@ -92,6 +92,23 @@ class LullBystanderTest {
     }
 
     assertThat(whole.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void aReceiptHasNoPartInIt() {
+    net.bids = true;
+    net.fund("alpha", EURO, BALANCE);
+    buy(1, 0, true);
+    Handle whole = pay(split(EURO, BALANCE), 0, false);
+
+    for (int round = 0; round < 30; round++) {
+      buy(1, 0, true);
+      Handle receipt = net.expect("alpha", EURO, 1);
+      net.pass(APART_MILLIS);
+      receipt.cancel();
+    }
+
+    assertThat(whole.status()).isNotEqualTo(SHORT);
   }
 
   private void payTinySums(List<AccountPath> accounts, long millis) {

@@ -1,0 +1,72 @@
+# One phase, and one allocator
+
+**Decision: a party has one stored phase. One allocator gives out funds, and one timed rule says whether a counterparty is ready.** The [manual](../docs/liquidity.md#who-gets-funds) has the rules.
+
+## The problem
+
+Funds were given out by earmarks, turns, three strengths of lien, passes and lulls, and a stall watch had four limits of its own. Thirty-five bug pages involve them, and fixes bred eight of those.
+The model of them, `ContestRules`, had nine allowances that the manual did not state, and still failed on 3 seeds of 7,000. No field said where a party waited, so ending a wait meant clearing five places.
+With tight cash a dealer spent 56 µs a side against 12, over half of it looking at up to 128 rivals after every change.
+
+## The design
+
+| Part | Owns |
+|---|---|
+| `Phase`, `Phases` | What a party waits for. Leaving a phase leaves its queue, and a status is read from the row alone |
+| `Allocator`, `Funds`, `Review` | Who has which `Claim`: a place in line, a reservation, or funds kept from lower priorities |
+| `Readiness`, `Patience` | The timed rule. Patience runs from the first asking or from the account's doubt, whichever came first |
+| `StartGate` | How fast funded parties may start. It never decides who gets funds |
+
+A claim is four words of the party's own row. A line is only an index of those rows, rebuilt on a restore, so a snapshot lists no members and a freeze copies nothing.
+The index is a treap whose nodes sum up their sub-trees. "The most urgent one that this balance could pay" is then one descent, where it was a scan.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Everybody who is covered asks, and the first answer wins | Reasoned. It was [measured before](liquidity-lockup.md#whom-a-credit-wakes) at 3.7 attempts a trade, and the first of many pauses points to the credit |
+| A claim lapses only once it has held somebody back | Reasoned. The route would have to be probed at that moment, and the PING would point to the credit |
+| Each absentee has its own 2 s | Reasoned. Nine priorities add up to 18 s. So the time is shared on an account |
+| Keep a payer's 20 s | It breaks the promise of 2 s. This is what users lose: a receiver that is over 1.75 s late can cost a payment its funds |
+| Where locks keep coming back, fund the first waiter against the balance | Built, to do without a right of way for waiters. Behind one lock that was stuck, a reservation then held the rest of the account for a whole pause |
+| Merge the four queues of the gate | Not built. They are congestion control, with their own measured windows. They are now behind one class, and a party is in one at a time |
+
+## What we guessed wrong
+
+- We hoped to do with no lull at all. A payment that needs a whole account, and whose receiver is late, never gets a try among bids unless something stops them. The right of way is what is left of lulls: one holder for a line, and no exceptions by kind of payer.
+- An absent payer first never joined a line. Its own futile lock made higher newcomers short, they paused, and nothing hurried them. It now joins if a pause or a turn is what stops it.
+- Rivals first hurried a pause only if the unlocked funds could pay them. Among bids they never could.
+- A payer that was refunded once on a doubted account counted as absent. In contest 2556 a ready payment of priority 8 had only outrun its receiver, and expired. It now has two tries.
+- Waking a party twice, for its funds and for a hurried pause, pulled it out of a stall's queue. Three payments then took turns until the pace ran out (contest 2527).
+
+## The model
+
+`NaiveAllocator` sees only look-ups and balances, after every command, and knows when each counterparty was really there. It has one method for each rule, and the manual's figures.
+To search further: `.ci/module ledger -Dtest=NaiveWaitingTest -Dcontests=20000`, or `-Dtest=BlindLocksTest -Ddins=600`.
+
+## Measured
+
+On bare ledgers, seeds 1 to 10, with the [manual's command](../docs/liquidity.md#share-of-the-ideal-count). The other seven workloads moved by under 3% in wait and not at all in count.
+
+| Workload | Worst share, 0.3.0 | Now | Worst p99 in ms, 0.3.0 | Now |
+|---|---|---|---|---|
+| `dealer` | 100.00% | 99.81% | 560 | 636 |
+| `resale` | 100.00% | 100.00% | 1,329 | 760 |
+| `trickle` | 99.78% | 99.78% | 1,140 | 1,736 |
+| `oversold` | 99.82% | 99.92% | 1,038 | 1,065 |
+| `thin-market` | 99.06% | 99.21% | p95: 3,114 | 2,916 |
+
+We did not find out why `trickle` waits longer. `timing-leak` gives 0.19, as before. The cost of a side at a tight dealer has not been measured again.
+
+## The pause
+
+The API keeps `pending` and the cause `network` for a paused instruction, and adds `paused_until`. A seventh open status would have broken programs that know six.
+Showing the end made a new leak possible: an owner could hold and release, or change a priority, until a draw was short. So the end outlasts both.
+A new policy does not touch pauses under way, since that would walk every open instruction in one command.
+
+## For matching by name
+
+- `UNMATCHED` is one more phase, imposed before `HELD`. Like that one it has no claim.
+- A match says that the counterparty has instructed, but not that it can pay. An unmatched party never reaches the allocator, which closes `absent-party-holds-funds` by name. `Readiness.untilMillis` is the one place to give a matched one longer.
+- Claims and queues know a party by its number and slot, never by its hash, except the gate's wait for room. So a reissue leaves its claim, changes the row's hash and units, and enters `DUE`.
+- A party's records are still rows of the relay, and a step still makes short-lived handles and messages.

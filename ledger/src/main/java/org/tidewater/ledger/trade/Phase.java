@@ -1,0 +1,31 @@
+package org.tidewater.ledger.trade;
+
+/**
+ * What an open instruction is waiting for. {@link Phases} has one function for each. Snapshots
+ * store a phase by its place here, so a new one goes last.
+ */
+enum Phase {
+  /** Nothing: it is finding its next phase, within one command. */
+  DUE,
+  HELD,
+  SCHEDULED,
+  SHORT,
+  PAUSED,
+  /** A parent that it needs is taking no work. */
+  STALLED,
+  /** Its parent has no room for its EXPECT. */
+  NO_ROOM,
+  /** Another instruction here has its ticket. */
+  SHADOWED,
+  /** It backs off after a failure, or makes way for a moment. */
+  RESTING,
+  /** It fell due with others, and waits for its turn in their {@link Crowd}. */
+  IN_CROWD,
+  /** Its route has a queue, and it waits in the {@link PayerLine}. */
+  IN_PAYER_LINE,
+  /** Its EXPECT is out, and it waits for its counterparty. */
+  ASKING,
+  LOCKED,
+  /** It will start no more attempts, and waits for its last record to end. */
+  ENDING
+}
