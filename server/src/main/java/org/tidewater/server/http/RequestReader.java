@@ -2,6 +2,7 @@ package org.tidewater.server.http;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Incoming incoming;
 
   private boolean keepsAlive;
+  private boolean saidGoodbye;
+  private long heardNanos = System.nanoTime();
 
   RequestReader(HttpApi api, HttpConnection connection) {
     this.api = api;
@@ -60,6 +64,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     if (connection.isEnding()) {
       return;
     }
+    heardNanos = System.nanoTime();
     if (part instanceof HttpRequest head) {
       begin(head);
     } else if (part instanceof HttpContent content) {
@@ -73,7 +78,17 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   /** The first event of a quiet spell comes even if a long reply is slowly leaving. */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof IdleStateEvent quiet)) {
+    if (event instanceof SslCloseCompletionEvent) {
+      saidGoodbye = true;
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      // The TLS engine sends nothing after a goodbye, and an incomplete request never will be
+      // whole.
+      if (saidGoodbye || incoming != null) {
+        connection.close();
+      } else {
+        connection.onInputEnded(System.nanoTime() - heardNanos);
+      }
+    } else if (!(event instanceof IdleStateEvent quiet)) {
       context.fireUserEventTriggered(event);
     } else if (!quiet.isFirst()
         && (quiet.state() == IdleState.READER_IDLE

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -155,7 +156,13 @@ final class ApiRig implements AutoCloseable {
     return socket;
   }
 
-  /** The same with no socket and no TLS. Its time passes only when a test says. */
+  /** TLS over a connection that the test can end by itself. */
+  SSLSocket secure(Socket tcp) throws IOException {
+    return (SSLSocket)
+        trust.getSocketFactory().createSocket(tcp, "127.0.0.1", tcp.getPort(), false);
+  }
+
+  /** As {@link #open}, with no socket and no TLS. Its time passes only when a test says. */
   EmbeddedChannel connect(HttpApi api, String text) {
     EmbeddedChannel channel = new EmbeddedChannel();
     bare.add(channel);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.Socket;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,27 @@ class SurroundingToolsTest extends WithClient {
       rig.replicas.getFirst().slow = false;
 
       assertThat(head(socket)).startsWith("HTTP/1.1 200 OK");
+    }
+  }
+
+  @Test
+  void aClientThatClosesItsSideAfterItsRequestsIsAnsweredAndThenLetGo() throws Exception {
+    String body = "{\"account\": \"half\"}";
+    String open =
+        "POST /v1/ledgers/csd/accounts HTTP/1.1\r\nContent-Length: %d\r\nAuthorization: Bearer %s\r\n\r\n%s"
+            .formatted(body.length(), ApiRig.OPERATOR, body);
+    rig.replicas.getFirst().slow = true;
+    try (Socket tcp = new Socket("127.0.0.1", ClientProfile.socketAddress(rig.profile().addresses().getFirst()).getPort());
+        SSLSocket socket = rig.secure(tcp)) {
+      socket
+          .getOutputStream()
+          .write((open + "GET /v1/ledgers/csd/balances HTTP/1.1\r\n" + TOKEN).getBytes(UTF_8));
+      tcp.shutdownOutput();
+      rig.send(ApiRig.OPERATOR, "GET", "status", "");
+      rig.replicas.getFirst().slow = false;
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("HTTP/1.1 201", "half", "HTTP/1.1 200");
     }
   }
 

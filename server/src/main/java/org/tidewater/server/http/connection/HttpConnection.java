@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -47,6 +48,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Closing with input unread resets the connection, which could lose the last reply. */
   private static final long LINGER_MILLIS = 1_000;
 
+  /**
+   * TCP does not say whether a client has closed only its own side. One that has does so at once,
+   * and one that gives up has first waited.
+   */
+  private static final long HALF_CLOSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Channel channel;
   private final ConnectionRoom room;
   private final RequestOrder order;
@@ -64,11 +71,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean ending;
   private boolean beating;
   private boolean resting;
+  private boolean halfClosed;
   private long sentNanos = System.nanoTime();
 
   public HttpConnection(Channel channel, ConnectionRoom room) {
     this.room = room;
     this.channel = channel;
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     this.order = new RequestOrder(channel.eventLoop());
     this.idleCheck =
         channel.eventLoop().schedule(this::checkIdle, STRANGER_SECONDS, TimeUnit.SECONDS);
@@ -137,6 +146,20 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     ending = true;
   }
 
+  /**
+   * The client will send no more. {@code quietNanos} have passed since its last whole request. One
+   * that asks for heartbeats would not close its side but to hang up.
+   */
+  public void onInputEnded(long quietNanos) {
+    ending = true;
+    halfClosed = true;
+    if (quietNanos > HALF_CLOSE_NANOS
+        || waiting.stream().anyMatch(Reply::wantsHeartbeats)
+        || (waiting.isEmpty() && untaken == 0 && stream == null)) {
+      close();
+    }
+  }
+
   /** No quota covers a caller with no valid token yet, so it may leave few replies untaken. */
   public boolean isStrangerAhead() {
     return !known && load > STRANGER_BUDGET;
@@ -168,6 +191,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 untaken--;
                 reply.release();
                 addLoad(-reply.weight());
+                if (halfClosed && untaken == 0 && waiting.isEmpty() && reply.stream() == null) {
+                  close();
+                }
               });
       if (reply.stream() != null) {
         ending = true;

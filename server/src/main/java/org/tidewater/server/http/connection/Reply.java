@@ -350,6 +350,10 @@ public final class Reply {
     return keepsAlive;
   }
 
+  boolean wantsHeartbeats() {
+    return wantsHeartbeats;
+  }
+
   /** Withheld without a leader, so that the client tries a replica that is not cut off. */
   boolean deservesHeartbeat() {
     return wantsHeartbeats && caller != null && caller.ledger().hasLeader();
