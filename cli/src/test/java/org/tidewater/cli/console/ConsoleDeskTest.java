@@ -163,7 +163,8 @@ class ConsoleDeskTest extends ConsoleFixture {
 
     choose("typo.csv", "<b>ten</b>");
     browser.click("#upload", "Check");
-    browser.sees("#upload", "Nothing in the file was carried out", "Row", "2", "quantity");
+    browser.sees(
+        "#upload", "Nothing in this copy of the file was carried out", "Row", "2", "quantity");
     choose("sales.csv", "10");
     browser.click("#upload", "Check");
     browser.sees("#upload", "1 would be accepted, and 1 refused", "3", "securities_account");
@@ -251,7 +252,7 @@ class ConsoleDeskTest extends ConsoleFixture {
           Files.writeString(file, broken), FileTime.from(Instant.now().minusSeconds(60)));
       browser.fill("#upload", "file", file.toString());
       browser.click("#upload", "Check");
-      browser.sees("#upload .problem", "Nothing in the file");
+      browser.sees("#upload .problem", "Nothing in this copy of the file");
 
       Files.writeString(file, rows.formatted("10"));
       browser.click("#upload", "Send");

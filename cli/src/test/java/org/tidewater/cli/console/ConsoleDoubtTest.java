@@ -27,12 +27,13 @@ class ConsoleDoubtTest extends ConsoleFixture {
       """
       new Response('{"error": {"code": "unavailable", "message": "no leader; try another", "retry": true}}', {status: 503})\
       """;
+  private static final String INSTRUCT = "/instructions\\?after_refusal";
   private static final String LOST = "send().then(() => Promise.reject(new TypeError()))";
 
   private final Instant deadline = Instant.now().plusSeconds(3_600);
 
   @Test
-  void rowsThatMayStillActAreNotCalledRefused() throws IOException {
+  void aRowThatIsRefusedAfterALostAnswerIsRefusedForGood() throws IOException {
     fund(ALDER, "doubt/main");
     signIn(ALDER, live.network().profile(ALDER).token());
     choose("doubt.csv", "doubt/main", "doubt/not-yet");
@@ -42,8 +43,8 @@ class ConsoleDoubtTest extends ConsoleFixture {
 
     browser.click("#upload", "Send");
 
-    browser.sees("#upload-report", "1 sent before, 1 in doubt, and 0 refused. Send the file again");
-    browser.sees("#upload-doubts", "doubt.csv");
+    browser.sees("#upload-report", "1 sent before, and 1 refused");
+    assertThat(browser.text("#upload")).doesNotContain("may still take effect");
   }
 
   @Test
@@ -70,12 +71,70 @@ class ConsoleDoubtTest extends ConsoleFixture {
   }
 
   @Test
+  void aCorrectedFileEndsTheDoubtOfTheRowsThatItAnswersFor() throws IOException {
+    desk("mended");
+    choose("typo.csv", "mended/main", "mended/mian", "mended/left-out");
+    intercept("/files", LOST);
+    browser.click("#upload", "Send");
+    browser.sees("#upload-doubts", "typo.csv", "may still take effect");
+
+    String mended =
+        rows("typo.csv", "mended/main", "mended/mian").replace(",mended/mian", ",mended/main");
+    browser.fill(
+        "#upload", "file", Files.writeString(folder.resolve("mended.csv"), mended).toString());
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "1 accepted, 1 sent before, and 0 refused");
+    browser.sees("#upload-doubts", "typo.csv", "typo.csv-mended/left-out");
+    assertThat(browser.text("#upload-doubts")).doesNotContain("mian");
+
+    String rest = rows("typo.csv", "mended/left-out");
+    browser.fill("#upload", "file", Files.writeString(folder.resolve("rest.csv"), rest).toString());
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "0 accepted, and 1 refused");
+    assertThat(browser.text("#upload")).doesNotContain("may still take effect");
+  }
+
+  @Test
+  void aMalformedFileLeavesNoDoubtOnceThatIsKnown() throws IOException {
+    desk("malformed");
+    browser.click("header", "Upload a file");
+    String bad = rows("bad", "malformed/main").replace("sell", "swap");
+    browser.fill("#upload", "file", Files.writeString(folder.resolve("swap.csv"), bad).toString());
+    intercept("/files", LOST);
+    browser.click("#upload", "Send");
+    browser.sees("#upload-doubts", "swap.csv");
+
+    browser.click("#upload", "Send");
+
+    browser.sees("#upload", "Nothing in this copy of the file");
+    assertThat(browser.text("#upload")).doesNotContain("may still take effect");
+  }
+
+  @Test
+  void aRefusalEndsAnInstructionsDoubtAndAPressThatSentNothingLeavesNone() {
+    desk("final");
+    startInstruction("Sell", "refused-for-good", "final/absent");
+    intercept("/whoami", "Promise.reject(new TypeError())");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct .problem", "Nothing was sent");
+    assertThat(browser.text("#instruct")).doesNotContain("may still take effect");
+    intercept(INSTRUCT, LOST);
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct-doubts", "refused-for-good");
+
+    browser.click("#instruct", "Instruct");
+
+    browser.sees("#instruct .problem", "Securities account");
+    assertThat(browser.text("#instruct")).doesNotContain("may still take effect");
+  }
+
+  @Test
   void aFileIsHeldToTheTotalsInItsForm() throws IOException {
     desk("totals");
     choose("totals.csv", "totals/main");
     browser.fill("#upload", "count", "2");
     browser.click("#upload", "Send");
-    browser.sees("#upload", "Nothing in the file", "gives 2, but the rows number 1");
+    browser.sees("#upload", "Nothing in this copy of the file", "gives 2, but the rows number 1");
     browser.fill("#upload", "count", "1", "control_total", "250.00");
     browser.click("#upload", "Send");
     browser.sees("#upload-report", "1 accepted");
@@ -86,12 +145,17 @@ class ConsoleDoubtTest extends ConsoleFixture {
     fund(ALDER, "alone/main");
     signIn(ALDER, live.network().profile(ALDER).token());
     choose("alone.csv", "alone/main");
+    // The page first reads from the ledger, and without a majority would send nothing.
+    intercept("/files", "gate.then(send)");
+    browser.countCalls("/files");
+    browser.click("#upload", "Send");
+    browser.eventually(() -> assertThat(browser.calls()).isEqualTo(1L));
     List<NodeProcess> others = live.network().processesOf(ALDER).subList(1, 3);
     try {
       for (NodeProcess process : others) {
         process.pause();
       }
-      browser.click("#upload", "Send");
+      letGo();
       browser.sees("#upload-report", "0 accepted, 1 ", "and 0 refused. Send the file again");
     } finally {
       for (NodeProcess process : others) {
@@ -105,10 +169,10 @@ class ConsoleDoubtTest extends ConsoleFixture {
   void aLaterErrorDoesNotHideThatAnInstructionMayAct() {
     desk("twice");
     startInstruction("Sell", "keep-me", "twice/main");
-    intercept("/instructions$", LOST);
+    intercept(INSTRUCT, LOST);
     browser.click("#instruct", "Instruct");
     browser.sees("#instruct .problem", "did not answer");
-    intercept("/instructions$", NO_LEADER);
+    intercept(INSTRUCT, NO_LEADER);
     browser.click("#instruct", "Instruct");
     browser.sees("#instruct", "No leader", "keep-me", "may still take effect", "trade twice");
 
@@ -125,7 +189,7 @@ class ConsoleDoubtTest extends ConsoleFixture {
   void aPressThatTheBrowserSentTwiceIsNotCalledARepeat() {
     desk("reset");
     startInstruction("Sell", "pressed-once", "reset/main");
-    intercept("/instructions$", "send().then(send)");
+    intercept(INSTRUCT, "send().then(send)");
 
     browser.click("#instruct", "Instruct");
 
@@ -137,7 +201,7 @@ class ConsoleDoubtTest extends ConsoleFixture {
   void norIsItCalledRefusedIfItsSecondCopyFoundNoLeader() {
     desk("cut");
     startInstruction("Sell", "cut-off", "cut/main");
-    intercept("/instructions$", "send().then(() => " + NO_LEADER + ")");
+    intercept(INSTRUCT, "send().then(() => " + NO_LEADER + ")");
     browser.click("#instruct", "Instruct");
     browser.sees("#instruct", "No leader", "cut-off", "may still take effect");
 
@@ -245,7 +309,7 @@ class ConsoleDoubtTest extends ConsoleFixture {
     String text = rows("w", "words/main").replace(",10,", ",1.000,").replace(".00,", ",");
     browser.fill("#upload", "file", Files.writeString(folder.resolve("bad.csv"), text).toString());
     browser.click("#upload", "Check");
-    browser.sees("#upload", "Nothing in the file", "“Decimal mark”");
+    browser.sees("#upload", "Nothing in this copy of the file", "“Decimal mark”");
     assertThat(browser.text("#upload")).doesNotContain("--decimal-mark");
 
     browser.fill("#upload", "file", Files.writeString(folder.resolve("next.csv"), "").toString());
@@ -313,7 +377,7 @@ class ConsoleDoubtTest extends ConsoleFixture {
     String reference = "gateway-" + name;
     desk(reference);
     startInstruction("Sell", reference, reference + "/main");
-    intercept("/instructions$", "send().then(() => " + timedOut + ")");
+    intercept(INSTRUCT, "send().then(() => " + timedOut + ")");
     browser.click("#instruct", "Instruct");
     browser.sees("#instruct", "did not answer", reference, "may still take effect");
     browser.click("#instruct", "Instruct");

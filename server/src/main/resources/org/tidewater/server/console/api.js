@@ -13,13 +13,18 @@ export const leavesDoubt = (code) => ['unknown_outcome', 'unreachable', 'unavail
 
 export class ApiError extends Error {
   /** `problems` lists a malformed file's errors by row. */
-  constructor({ code, field, message }, problems = []) {
+  constructor({ code, field, message }, problems = [], status = 0) {
     super(field && field !== 'Authorization' ? `${field}: ${message}` : capitalised(message));
-    Object.assign(this, { code, field, reason: message, problems });
+    Object.assign(this, { code, field, reason: message, problems, status });
   }
 
   get inDoubt() {
     return leavesDoubt(this.code);
+  }
+
+  /** Whether this refusal of an instruction holds for its earlier copies too. */
+  get isFinal() {
+    return this.status === 409 || this.status === 422;
   }
 }
 
@@ -48,7 +53,10 @@ export class Ledger {
 
   /** The parameter that lets instructions take references which refusals have used up until now. */
   async newTry() {
-    return { after_refusal: (await this.get('whoami')).last_refusal };
+    const me = await this.get('whoami').catch((error) => {
+      throw error.inDoubt ? new ApiError({ code: 'unsent', message: `Nothing was sent. ${error.message}` }) : error;
+    });
+    return { after_refusal: me.last_refusal };
   }
 
   /** Returns the response. */
@@ -79,7 +87,7 @@ export class Ledger {
     if (response.ok || response.headers.has('tidewater-in-doubt')) return response;
     const refusal = await documentOf(response, request);
     // A gateway's own error may be JSON too, even with a code. Only the ledger's says whether to retry.
-    throw typeof refusal?.error?.retry === 'boolean' ? new ApiError(refusal.error, refusal.problems) : unanswered(request);
+    throw typeof refusal?.error?.retry === 'boolean' ? new ApiError(refusal.error, refusal.problems, response.status) : unanswered(request);
   }
 }
 

@@ -3,34 +3,33 @@
 import { el, redraw } from './dom.js';
 
 export class Doubts {
-  #names = new Map();
+  #keys = new Set();
   #place;
   #advice;
 
-  /** `advice` words the doubt about one name, such as a reference. */
+  /** `advice` words the doubt about one key, such as a reference. */
   constructor(place, advice) {
     this.#place = place;
     this.#advice = advice;
   }
 
-  /** Whether the thing with this key is in doubt, or another of its name. */
-  has(key, name = key) {
-    return this.#names.has(key) || [...this.#names.values()].includes(name);
+  has(key) {
+    return this.#keys.has(key);
   }
 
-  set(key, inDoubt, name = key) {
-    if (inDoubt) this.#names.set(key, name);
-    else this.#names.delete(key);
-    redraw(this.#place, [...new Set(this.#names.values())].map((each) => el('p', {}, this.#advice(each))));
-    this.#place.hidden = this.#names.size === 0;
+  set(key, inDoubt) {
+    if (inDoubt) this.#keys.add(key);
+    else this.#keys.delete(key);
+    redraw(this.#place, [...this.#keys].map((each) => el('p', {}, this.#advice(each))));
+    this.#place.hidden = this.#keys.size === 0;
   }
 
-  /** Calls `send` with whether it is in doubt already, and notes a failure that leaves it so. */
-  async during(key, send, name = key) {
+  /** Calls `send`, and notes a failure that leaves the key in doubt, or that ends its doubt. */
+  async during(key, send) {
     try {
-      return await send(this.has(key, name));
+      return await send();
     } catch (error) {
-      if (error.inDoubt) this.set(key, true, name);
+      if (error.inDoubt || error.isFinal) this.set(key, error.inDoubt);
       throw error;
     }
   }

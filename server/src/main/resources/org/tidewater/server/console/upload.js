@@ -2,7 +2,7 @@
 
 import { ApiError, leavesDoubt } from './api.js';
 import { byId, clearProblem, download, el, labelOf, onSubmit, quoted, redraw, showResult } from './dom.js';
-import { Doubts } from './doubts.js';
+import { FileDoubts } from './file-doubts.js';
 import { grouped, UNSETTLED } from './format.js';
 
 const ERRORS_SHOWN = 100;
@@ -11,8 +11,7 @@ export function offerUploadForm(session) {
   const dialog = byId('upload');
   const form = dialog.querySelector('form');
   const report = byId('upload-report');
-  const doubts = new Doubts(byId('upload-doubts'), (name) =>
-    ['Rows of ', el('b', {}, quoted(name)), ' may still take effect. Send the same file again, with the same references.']);
+  const doubts = new FileDoubts(byId('upload-doubts'), (file) => rehearse(session, file));
   const clear = () => {
     if (form.ariaBusy) return;
     clearProblem(form);
@@ -26,8 +25,8 @@ export function offerUploadForm(session) {
   onSubmit(form, async ({ file, ...conventions }, action) => {
     redraw(report, 'Working…');
     try {
-      const digest = await digestOf(form.elements.file);
-      const [summary, errors] = await (action === 'send' ? send(session, file, digest, conventions, doubts) : check(session, file, conventions));
+      const chosen = await read(form.elements.file, conventions);
+      const [summary, errors] = await (action === 'send' ? send(session, chosen, doubts) : check(session, chosen));
       redraw(report, quoted(file.name), ': ', summary, errorTable(form, errors));
       showResult(form);
     } catch (error) {
@@ -39,26 +38,32 @@ export function offerUploadForm(session) {
 }
 
 /** A browser will not read a file that has changed since it was chosen, and reports that as a failure of the network. */
-async function digestOf(input) {
+async function read(input, conventions) {
   try {
-    return new Uint8Array(await crypto.subtle.digest('SHA-256', await input.files[0].arrayBuffer())).join();
+    const [file] = input.files;
+    const bytes = await file.arrayBuffer();
+    const digest = new Uint8Array(await crypto.subtle.digest('SHA-256', bytes)).join();
+    return { name: file.name, body: new Blob([bytes]), conventions, key: JSON.stringify([digest, conventions]) };
   } catch {
     input.value = '';
     throw new ApiError({ field: 'file', message: 'it has changed or moved since you chose it, so nothing was sent. Choose it again.' });
   }
 }
 
-async function check(session, file, conventions) {
-  const rows = rowsOf(await session.ledger.upload({ ...conventions, dry_run: 'true' }, file));
+const rehearse = async (session, { body, conventions }) => rowsOf(await session.ledger.upload({ ...conventions, dry_run: 'true' }, body));
+
+async function check(session, file) {
+  const rows = await rehearse(session, file);
   return [tally(rows, 'would be accepted', 0), errorsOf(rows)];
 }
 
-/** An edited file may hold rows that are in doubt, but only the same content can end that doubt. */
-async function send(session, file, digest, conventions, doubts) {
-  const answer = await doubts.during(digest, () => session.ledger.upload(conventions, file), file.name);
-  const rows = rowsOf(answer);
+async function send(session, file, doubts) {
+  let answer;
+  const rows = await doubts.during(file, async () => {
+    answer = await session.ledger.upload(file.conventions, file.body);
+    return rowsOf(answer);
+  });
   const inDoubt = rows.filter((row) => leavesDoubt(row.error_code)).length;
-  doubts.set(digest, inDoubt > 0, file.name);
   await download(`${file.name.replace(/\.[^.]*$/, '')}-answer.csv`, new Response(answer));
   session.changed();
   return [[tally(rows, 'accepted', inDoubt), ' The answer is in your downloads.'], errorsOf(rows)];

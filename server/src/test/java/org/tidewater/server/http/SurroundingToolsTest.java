@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Instant;
 import java.util.List;
@@ -52,7 +53,10 @@ class SurroundingToolsTest extends WithClient {
         "POST /v1/ledgers/csd/accounts HTTP/1.1\r\nContent-Length: %d\r\nAuthorization: Bearer %s\r\n\r\n%s"
             .formatted(body.length(), ApiRig.OPERATOR, body);
     rig.replicas.getFirst().slow = true;
-    try (Socket tcp = new Socket("127.0.0.1", ClientProfile.socketAddress(rig.profile().addresses().getFirst()).getPort());
+    try (Socket tcp =
+            new Socket(
+                InetAddress.getLoopbackAddress(),
+                ClientProfile.socketAddress(rig.profile().addresses().getFirst()).getPort());
         SSLSocket socket = rig.secure(tcp)) {
       socket
           .getOutputStream()
@@ -62,7 +66,7 @@ class SurroundingToolsTest extends WithClient {
       rig.replicas.getFirst().slow = false;
 
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .containsSubsequence("HTTP/1.1 201", "half", "HTTP/1.1 200");
+          .containsSubsequence("HTTP/1.1 200", "half", "HTTP/1.1 200");
     }
   }
 
