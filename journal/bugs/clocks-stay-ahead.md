@@ -20,17 +20,19 @@ A running group goes on from the time that it carries, and one that has just sta
 While every parent is silent, a ledger that has restarted whole serves no client. So only a child can be waiting for it, and it leaps only once some child's time is as late (`ChildClocks`). Any one will do, so no child can hold up another.
 We first thought that such a ledger had to follow its clocks, since it cannot tell their error from an outage. It cannot, but with no neighbour and no client nobody is the worse for its waiting.
 
+The keeper's clock is a third opinion. It holds back any leap that no parent has taken, and at a root it outweighs the other root, since the two may share a time source. A keeper whose clock is slow can therefore stop a restart after an outage, as a parent's can, until it is put right or the operator vouches.
+
 Three cases are left. In each, two histories show the ledger the same clocks, disks and messages, and in one of them waiting or keeping the earlier time would be wrong.
 
 | The log follows a wrong time if | The history that looks the same |
 |---|---|
-| A neighbour that it asks shares the error | An honest outage of both |
-| It serves clients, and no parent answers. It is then new, was vouched for, or has seen the step last ten minutes | Its machines were frozen for that long, by a pause that no clock of theirs counted. It would go on backdating its clients' work |
+| A parent shares the error. Or another neighbour does, and the keeper shares it too or is silent | An honest outage of both |
+| It serves clients, and neither a parent nor its keeper answers. It is then new, was vouched for, or has seen the step last ten minutes | Its machines were frozen for that long, by a pause that no clock of theirs counted. It would go on backdating its clients' work |
 | The error is under a minute | The parent's clocks are that far behind. Waiting would stop every restart that met such a parent, for longer than the error could |
 
 ## Test
 
-`LogTimeTest.clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem` and the tests after it. `KnownIssuesTest.rootsThatStartedWithAllTheirClocksAheadHaveTheRightTimeOnceTheyDo`, in `replica`, shows what is left, and is expected to fail.
+`LogTimeTest.clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem` and the tests after it, and `ComebackTest.theKeepersClockKeepsRootsThatShareAnErrorFromLoggingIt`. `KnownIssuesTest.rootsThatStartedWithAllTheirClocksAheadHaveTheRightTimeOnceTheyDo`, in `replica`, shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -14,15 +14,15 @@ Only a parent can say whether all the disks are old.
 
 ## Fix
 
-None is possible while old books must never be served as fresh.
+A covered ledger proves its start with [its keeper](../keeper.md) and its referee, and needs no other parent. For the referee itself, or for an uncovered ledger, no fix is possible while old books must never be served as fresh.
 
 1. The parent goes down. The group stops, and starts again on its own disks.
 2. The group goes on past that moment, and a transfer from that parent settles. The parent goes down, and the machines are put back to that moment and started.
 
 The machines are the same in both, and the parent is silent. The transfer moved no other link, so every other neighbour answers alike. A fresh read that is served in the first therefore lacks an acknowledged settlement in the second.
 
-Serving only the other parent's tree fails in the same way for a write, whose reference the lost entries may have used. Claims, outcomes and timers do go on meanwhile.
+Serving only the other parent's tree fails in the same way for a write, whose reference the lost entries may have used. Claims, outcomes and timers do go on meanwhile, unless the silent parent is the referee of a ledger that has been covered.
 
 ## Test
 
-`KnownIssuesTest.aGroupThatRestartsWholeServesWhileAParentIsDown`, in `replica`. It is expected to fail.
+`ComebackTest.aLedgerThatRestartsWholeServesWhileItsOtherParentIsAway`. `KnownIssuesTest.aGroupThatRestartsWholeServesWhileAParentIsDown`, in `replica`, has no keeper, and is expected to fail.

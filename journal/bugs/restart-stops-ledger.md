@@ -14,7 +14,9 @@ It cannot prove from its own disk that the disk is not an old copy, and one othe
 
 ## Fix
 
-None is possible while a replica may return with an old disk. Call the survivor L, the one that restarts F, and the silent one X.
+At a covered ledger, [the keeper](../keeper.md) stands in for the silent replica. The two close its run and take a turn at the referee, so nothing can have left the ledger without them.
+
+The cash root has no referee, and an uncovered ledger no run. There no fix is possible while a replica may return with an old disk. Call the survivor L, the one that restarts F, and the silent one X.
 
 1. X dies. F stops, and starts again on its own disk.
 2. L is cut off at the moment when F stopped in the first history. F and X elect X, and acknowledge a write. X dies, and F starts on a copy of its disk from that moment.
@@ -25,4 +27,4 @@ A record outside the data directory, such as [the one in `known/`](old-directori
 
 ## Test
 
-`KnownIssuesTest.twoOfThreeServeAfterOneOfThemRestarts`, in `replica`. It is expected to fail.
+`ComebackTest.twoOfThreeGoOnAfterOneOfThemRestarts`. `KnownIssuesTest.twoOfThreeServeAfterOneOfThemRestarts`, in `replica`, has no keeper, and is expected to fail.

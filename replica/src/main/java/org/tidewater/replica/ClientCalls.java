@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
@@ -190,14 +189,7 @@ final class ClientCalls {
   }
 
   private @Nullable Failure whyNotServing() {
-    if (!member.isCaughtUp()) {
-      return member.isGroupOld() ? Failure.WITHHELD : Failure.UNAVAILABLE;
-    }
-    Recovery recovery = member.ledger().recovery();
-    if (!recovery.isServing()) {
-      return Failure.WITHHELD;
-    }
-    return recovery.awaitsParent() ? Failure.PARENT_UNHEARD : null;
+    return member.fitness().refusal();
   }
 
   long agreedMillis() {
@@ -235,7 +227,7 @@ final class ClientCalls {
   /** Passes on what applying entries has brought. */
   void tell() {
     reads.finishThrough(member.appliedIndex());
-    if (member.isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
+    if (member.fitness().isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
       notifiedOutcomes = member.ledger().outcomeCount();
       eventListeners.forEach(loop.later());
     }

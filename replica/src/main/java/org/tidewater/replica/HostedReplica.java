@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -24,13 +23,14 @@ import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.config.KeeperConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.cover.Turns;
+import org.tidewater.replica.cover.CoverStatus;
 import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.member.Fitness;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.read.FreshReads;
@@ -386,13 +386,13 @@ final class HostedReplica implements Replica {
   }
 
   private ReplicaStatus.Phase phase() {
-    if (member.isDiverged()) {
+    Fitness fitness = member.fitness();
+    if (fitness == Fitness.DIVERGED) {
       return ReplicaStatus.Phase.DIVERGED;
-    }
-    if (!member.isCaughtUp() || !member.raft().isCurrent()) {
-      return member.isProbing() && !member.isGroupOld()
-          ? ReplicaStatus.Phase.PROBING
-          : ReplicaStatus.Phase.CATCHING_UP;
+    } else if (fitness == Fitness.PROBING || fitness == Fitness.WITH_KEEPER) {
+      return ReplicaStatus.Phase.PROBING;
+    } else if (!fitness.isCaughtUp() || !member.raft().isCurrent()) {
+      return ReplicaStatus.Phase.CATCHING_UP;
     }
     return member.readyLeader() == member.self() && member.raft().shownLeader() == member.self()
         ? ReplicaStatus.Phase.LEADER
@@ -424,7 +424,7 @@ final class HostedReplica implements Replica {
   }
 
   private boolean isHalted() {
-    return member.ledger().recovery().stage() == Recovery.Stage.HALTED;
+    return member.fitness() == Fitness.HALTED;
   }
 
   @Override
@@ -446,7 +446,7 @@ final class HostedReplica implements Replica {
       return starting;
     }
     return leadership == null || leadership.isOver()
-        ? Turns.statusOf(member)
+        ? CoverStatus.of(member)
         : leadership.keeper(loop.nowMillis());
   }
 

@@ -99,7 +99,14 @@ final class Leadership {
     this.descent = new DescentGauge(ledger, loop.nowMillis());
     this.neighbourClocks =
         new NeighbourClocks(
-            ledger, raft, links, uplink, descent, loop.ports().observer(), loop.nowMillis());
+            ledger,
+            raft,
+            links,
+            uplink,
+            member.keeper(),
+            descent,
+            loop.ports().observer(),
+            loop.nowMillis());
     this.handover = new Handover(raft);
     this.referee = new Referee(member, barriers, this::log);
     uplink.carriers().keySet().forEach(this::watch);
@@ -248,9 +255,9 @@ final class Leadership {
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
     if (ledger.recovery().isServing()) {
-      due = Math.min(due, neighbourClocks.step(serving, nowMillis));
+      due = Math.min(due, neighbourClocks.step(serving, turns.keeperTripMillis(), nowMillis));
     }
-    raft.setOpen(serving && turns.isStarted() && raft.clock().hasTime());
+    raft.setOpen(serving && turns.isOpen(nowMillis) && raft.clock().hasTime());
     if (!guard.isOpen()) {
       return due;
     }

@@ -117,7 +117,8 @@ public interface Replica {
    * lost. At the leader of a ledger that has restarted whole, it also stands in for a parent that
    * is unheard.
    *
-   * @return false, with nothing changed, if its start found damage that only a peer can make up for
+   * @return false, with nothing changed, if its start found damage that only a peer can make up
+   *     for, if its own mark or the keeper shows that the disk is old, or if the ledger is halted
    */
   boolean vouchForDisk();
 

@@ -8,12 +8,14 @@ import static org.tidewater.replica.Rig.SELLER;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
@@ -290,5 +292,39 @@ class ComebackTest extends KeptNetwork {
     rig.run(10_000);
     wipe(SELLER);
     assertHas(SELLER, "vouched");
+  }
+
+  @Test
+  void theKeepersClockKeepsRootsThatShareAnErrorFromLoggingIt() {
+    List<Machine> roots =
+        Stream.concat(rig.group(CSD).stream(), rig.group(RESERVE).stream()).toList();
+    for (Machine machine : roots) {
+      machine.clockErrorMillis = 3_600_000;
+      machine.restartWith(machine.disk);
+    }
+    rig.run(5_000);
+    assertThat(rig.leader(RESERVE).replica().clockAlarms())
+        .contains(ClockAlarm.NEIGHBOUR_TIME_DIFFERS);
+    roots.forEach(machine -> machine.clockErrorMillis = 0);
+    rig.run(30_000);
+
+    assertThat(rig.leader(RESERVE).replica().inspect().nowMillis())
+        .isLessThanOrEqualTo(rig.wallMillis());
+    assertTrades("after");
+  }
+
+  @Test
+  void aVouchFailsIfTheReplicasOwnMarkShowsThatItsDiskIsOld() {
+    keeper.kill();
+    Machine follower = rig.followers(SELLER).getFirst();
+    follower.keepsMark = true;
+    rig.run(2_000);
+    MemoryDisk old = follower.disk.backup();
+    rig.commit(follower, Orders.open("local"));
+    rig.leader(SELLER).kill();
+    follower.restartWith(old);
+    rig.run(5_000);
+
+    assertThat(follower.replica().vouchForDisk()).isFalse();
   }
 }

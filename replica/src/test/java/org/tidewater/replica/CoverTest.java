@@ -71,6 +71,7 @@ class CoverTest extends KeptNetwork {
     }
     assertThat(status(SELLER))
         .isEqualTo(new KeeperStatus(State.TURNING, 0, Obstacle.REFEREE_SILENT));
+    assertThat(rig.group(SELLER)).noneMatch(machine -> machine.replica().isOpen());
 
     rig.drop = _ -> false;
     open(SELLER, "granted");

@@ -125,7 +125,7 @@ public final class ConditionCommand extends LedgerCommand {
                       .formatted(now.booksAt(), String.join(", ", now.unheard()))
                   + unwitnessed(now);
           case HALTED ->
-              " is halted: its books are from %s, and may lack work that was acknowledged; see docs/runbooks/restore.md"
+              " is halted: its books are from %s, and may lack work that was acknowledged; see docs/runbooks/disaster.md"
                   .formatted(now.booksAt());
           case BEHIND ->
               " is frozen: its books are from %s, and it has lost messages since. Only a later disk or backup can bring it back; see docs/runbooks/disaster.md"

@@ -64,9 +64,7 @@ public final class Turns {
   /** The last entry that this logged. Nothing more is decided until it is applied. */
   private long loggedIndex;
 
-  private @Nullable Runnable unfenced;
-  private long fenceRound;
-  private boolean fenceAsked;
+  private final Fence fence = new Fence();
   private boolean proved;
   private long steppedMillis;
 
@@ -154,7 +152,7 @@ public final class Turns {
       feed.name();
       member.gate().clear(feed.keptIndex());
     }
-    fence(nowMillis);
+    stepFence(nowMillis);
     if (nowMillis >= heldUntilMillis && feed == null) {
       heldUntilMillis = NEVER;
       member.raft().holdAfter(NEVER);
@@ -248,7 +246,8 @@ public final class Turns {
   }
 
   private void halt(Protecting.Cause cause) {
-    warn("halts, since " + obstacleOf(cause).text() + "; see docs/runbooks/restore.md");
+    warn(
+        "halts, since " + CoverStatus.obstacleOf(cause).text() + "; see docs/runbooks/disaster.md");
     log(new Protecting.Halted(cause));
     turnByMillis = NEVER;
     start = Start.UNTURNED;
@@ -298,7 +297,7 @@ public final class Turns {
       heldUntilMillis = nowMillis + HOLD_MILLIS;
     }
     feed = null;
-    fenceAsked = false;
+    fence.askAgain();
     levelSinceMillis = NEVER;
   }
 
@@ -348,7 +347,7 @@ public final class Turns {
     obstacle = covers ? null : obstacle;
     turnByMillis = NEVER;
     levelSinceMillis = NEVER;
-    fenceAsked = false;
+    fence.askAgain();
     if (referee != null) {
       referee.drop();
     }
@@ -360,7 +359,9 @@ public final class Turns {
             ? referee.receive(answer, nowMillis)
             : null;
     if (referee == null || asked == null || isLogging() || !recovery.isServing()) {
-      fenceAsked &= asked == null;
+      if (asked != null) {
+        fence.askAgain();
+      }
       return;
     }
     Protection.Finding finding = protection.judge(answer.held());
@@ -371,7 +372,7 @@ public final class Turns {
             || (finding == Protection.Finding.FORGOTTEN && protection.isReloaded()))) {
       halt(Protecting.Cause.OUTDATED);
     } else if (protection.isGranted()) {
-      fenceAsked &= protection.isCovered();
+      fence.askAgain();
       turnAnew(nowMillis);
     } else {
       proved &= finding == Protection.Finding.EARLIER;
@@ -386,8 +387,8 @@ public final class Turns {
     } else if (!protection.hasTurned() && !protection.owesTurn()) {
       start = Start.DONE;
     }
-    if (fenceAsked && !protection.isCovered()) {
-      fenced();
+    if (!protection.isCovered()) {
+      fence.refereeAgrees();
     }
   }
 
@@ -402,41 +403,32 @@ public final class Turns {
   /** Runs {@code done} once it is known that no other machines had taken over before this call. */
   public void confirm(Runnable done) {
     if (isKept()) {
-      unfenced = done;
-      fenceAsked = false;
-      fence(steppedMillis);
+      fence.await(done);
+      stepFence(steppedMillis);
     } else {
       done.run();
     }
   }
 
-  private void fence(long nowMillis) {
-    if (unfenced == null || !isStarted() || !protection.isInForce() || turnByMillis != NEVER) {
+  private void stepFence(long nowMillis) {
+    if (!fence.isAwaited() || !isStarted() || !protection.isInForce() || turnByMillis != NEVER) {
       return;
     }
-    if (!protection.isCovered()) {
-      if (referee == null || !protection.hasTurned() || protection.isWaived()) {
-        fenced();
-      } else if (!fenceAsked && !isLogging()) {
-        fenceAsked = true;
-        referee.ask(protection.tag(), protection.tag(), nowMillis);
+    if (protection.isCovered()) {
+      if (feed != null && isFeedingItsCover(feed)) {
+        fence.askKeeper(feed);
       }
-    } else if (feed != null && isFeedingItsCover(feed)) {
-      fenceRound = fenceAsked ? fenceRound : feed.ask();
-      fenceAsked = true;
-      if (feed.hasAnswered(fenceRound)) {
-        fenced();
-      }
+    } else if (referee == null || !protection.hasTurned() || protection.isWaived()) {
+      fence.pass();
+    } else if (!isLogging()) {
+      fence.askReferee(referee, protection.tag(), nowMillis);
     }
   }
 
-  private void fenced() {
-    Runnable done = unfenced;
-    unfenced = null;
-    fenceAsked = false;
-    if (done != null) {
-      done.run();
-    }
+  /** Whether answers can leave, or soon will. */
+  public boolean isOpen(long nowMillis) {
+    return isStarted()
+        && (protection.isInForce() || referee == null || !referee.isSilent(nowMillis));
   }
 
   public boolean awaitsReferee() {
@@ -457,7 +449,7 @@ public final class Turns {
   }
 
   public KeeperStatus status(long nowMillis) {
-    KeeperStatus logged = statusOf(member);
+    KeeperStatus logged = CoverStatus.of(member);
     boolean silent = referee != null && referee.isSilent(nowMillis);
     Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
     long kept = feed == null ? 0 : feed.keptIndex();
@@ -469,30 +461,6 @@ public final class Turns {
               isStarted() ? State.UNCOVERED : State.TURNING, 0, obstacle != null ? obstacle : why);
       case COVERED ->
           new KeeperStatus(isStarted() && kept > 0 ? State.COVERED : State.TURNING, kept, obstacle);
-    };
-  }
-
-  /** What any replica can tell from its books. */
-  public static KeeperStatus statusOf(GroupMember member) {
-    Protection protection = member.ledger().recovery().protection();
-    Protecting.Cause cause = protection.haltedBy();
-    if (cause != null) {
-      return new KeeperStatus(State.HALTED, 0, obstacleOf(cause));
-    } else if (member.keeper() == null && !protection.hasTurned()) {
-      return KeeperStatus.NONE;
-    } else if (!protection.isInForce()) {
-      return new KeeperStatus(State.TURNING, 0, null);
-    }
-    return protection.isCovered()
-        ? new KeeperStatus(State.COVERED, Math.max(0, member.gate().clearedIndex()), null)
-        : new KeeperStatus(State.UNCOVERED, 0, null);
-  }
-
-  private static Obstacle obstacleOf(Protecting.Cause cause) {
-    return switch (cause) {
-      case OUTDATED -> Obstacle.OUTDATED;
-      case BROKEN_RUN -> Obstacle.BROKEN_RUN;
-      case NO_REFEREE -> Obstacle.NO_REFEREE;
     };
   }
 

@@ -57,7 +57,7 @@ public final class Keeper {
         LedgerName ledger = envelope.to();
         if (envelope.frame() instanceof KeeperFrame.Request request
             && isMember.test(from, ledger)) {
-          KeeperFrame.Reply reply = runsOf(ledger).answer(request, clock.monotonicMillis());
+          KeeperFrame.Reply reply = runsOf(ledger).answer(request);
           if (reply instanceof KeeperFrame.Found) {
             send(from, List.of(new Envelope(ledger, ledger, 0, reply))); // It may fill a packet.
           } else if (reply != null) {
@@ -91,7 +91,7 @@ public final class Keeper {
   private Runs runsOf(LedgerName ledger) throws IOException {
     Runs runs = ledgers.get(ledger);
     if (runs == null) {
-      runs = new Runs(new Locker(vault, ledger), observer);
+      runs = new Runs(new Locker(vault, ledger), clock, observer);
       ledgers.put(ledger, runs);
     }
     return runs;

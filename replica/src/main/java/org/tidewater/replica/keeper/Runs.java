@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeeperFrame.Verdict;
@@ -23,6 +24,7 @@ final class Runs {
   private static final int TAKING_MILLIS = 10_000;
 
   private final Locker locker;
+  private final Clock clock;
   private final Observer observer;
   private final Register register;
   private @Nullable Run named;
@@ -30,7 +32,8 @@ final class Runs {
   private boolean damaged;
   private long takingUntilMillis;
 
-  Runs(Locker locker, Observer observer) throws IOException {
+  Runs(Locker locker, Clock clock, Observer observer) throws IOException {
+    this.clock = clock;
     this.locker = locker;
     this.observer = observer;
     register = new Register(locker);
@@ -44,8 +47,8 @@ final class Runs {
   }
 
   /** Null if it has nothing to say. */
-  KeeperFrame.@Nullable Reply answer(KeeperFrame.Request request, long nowMillis)
-      throws IOException {
+  KeeperFrame.@Nullable Reply answer(KeeperFrame.Request request) throws IOException {
+    long nowMillis = clock.monotonicMillis();
     return switch (request) {
       case KeeperFrame.Survey(long nonce) -> holdings(nonce);
       case KeeperFrame.Close close -> close(close, nowMillis);
@@ -80,7 +83,8 @@ final class Runs {
         nonce,
         named == null ? null : named.account(),
         opened == null ? null : opened.account(),
-        damaged);
+        damaged,
+        clock.wallMillis());
   }
 
   private KeeperFrame.Holdings close(KeeperFrame.Close close, long nowMillis) throws IOException {

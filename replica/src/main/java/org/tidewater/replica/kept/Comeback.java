@@ -263,7 +263,7 @@ public final class Comeback {
     if (obstacle != why) {
       obstacle = why;
       observer.warn(
-          ledger + ": cannot start, since " + why.text() + "; see docs/runbooks/restore.md");
+          ledger + ": cannot start, since " + why.text() + "; see docs/runbooks/disaster.md");
     }
   }
 

@@ -3,6 +3,7 @@ package org.tidewater.replica.kept;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -29,10 +30,15 @@ public final class KeeperLine {
     CONTENTS
   }
 
+  /** An older reading of the keeper's clock is dropped, since that may have been put right. */
+  private static final int TIME_FRESH_MILLIS = 3_000;
+
   private final Route route;
   private final Sealer sealer;
   private final Rules rules;
   private final RandomGenerator random;
+  private long timeOffsetMillis;
+  private long timeFreshUntilMillis;
 
   public KeeperLine(Route route, Sealer sealer, Rules rules, RandomGenerator random) {
     this.route = route;
@@ -43,6 +49,22 @@ public final class KeeperLine {
 
   void send(KeeperFrame.Request request) {
     route.send(0, request);
+  }
+
+  public void askTime() {
+    send(new KeeperFrame.Survey(nonce()));
+  }
+
+  public void hearTime(long wallMillis, long nowMillis) {
+    timeOffsetMillis = wallMillis - nowMillis;
+    timeFreshUntilMillis = nowMillis + TIME_FRESH_MILLIS;
+  }
+
+  /** The keeper's clock has reached at least this, if it has answered lately. */
+  public OptionalLong timeMillis(long nowMillis) {
+    return nowMillis < timeFreshUntilMillis
+        ? OptionalLong.of(nowMillis + timeOffsetMillis)
+        : OptionalLong.empty();
   }
 
   long nonce() {

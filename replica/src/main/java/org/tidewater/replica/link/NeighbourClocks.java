@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.LogClock;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.wire.LinkFrame;
 
@@ -17,7 +19,7 @@ import org.tidewater.replica.wire.LinkFrame;
  * tell by itself that most of its clocks are wrong, or that they have just been put right. So its
  * log leaps ahead, as after an outage, only if no parent that answers contradicts that. While all
  * are silent it needs a child's word, unless it has clients to serve or its disks have seen such a
- * time.
+ * time. Its keeper's clock can hold back any leap that no parent has taken already.
  */
 public final class NeighbourClocks {
   private static final int CALM_MILLIS = 10_000;
@@ -80,6 +82,7 @@ public final class NeighbourClocks {
   private final Observer observer;
   private final List<Parent> parents;
   private final ChildClocks children;
+  private final @Nullable KeeperLine keeper;
   private long askedMillis;
 
   /** The {@link LogClock#settingMillis setting} with which the parents have been compared. */
@@ -93,18 +96,21 @@ public final class NeighbourClocks {
 
   private long servingSinceMillis = NEVER;
   private boolean warned;
+  private boolean vetoedByKeeper;
 
   public NeighbourClocks(
       Ledger ledger,
       RaftGroup raft,
       LinkEnds links,
       Uplink uplink,
+      @Nullable KeeperLine keeper,
       DescentGauge gauge,
       Observer observer,
       long nowMillis) {
     this.ledger = ledger;
     this.raft = raft;
     this.gauge = gauge;
+    this.keeper = keeper;
     this.observer = observer;
     this.clock = raft.clock();
     this.parents =
@@ -120,21 +126,28 @@ public final class NeighbourClocks {
    * Returns when more is due. Asking in any turn would tell a parent when there is work here.
    *
    * @param serving whether the ledger's books wait for no parent, so that it takes clients' work
+   * @param keeperTripMillis what an answer from the keeper takes, if every commit waits for one
    */
-  public long step(boolean serving, long nowMillis) {
+  public long step(boolean serving, long keeperTripMillis, long nowMillis) {
     servingSinceMillis = serving ? Math.min(servingSinceMillis, nowMillis) : NEVER;
     OptionalLong leap = clock.leapMillis();
     if (leap.isPresent() && isBorneOut(leap.getAsLong(), nowMillis)) {
       clock.accept(leap.getAsLong());
     } else if (leap.isPresent() || clock.isSplit()) {
+      vetoedByKeeper = leap.isPresent() && keeperLeadMillis(leap.getAsLong(), nowMillis) > 0;
+      if (vetoedByKeeper && keeper != null) {
+        // Clocks that are put right are then believed at once.
+        keeper.timeMillis(nowMillis).ifPresent(clock::hearNeighbour);
+      }
       leap.ifPresent(leapMillis -> warnOfVeto(leapMillis, nowMillis));
       return enquire(nowMillis);
     }
     unsureSinceMillis = NEVER;
     warned = false;
+    vetoedByKeeper = false;
     children.forget();
     parents.forEach(parent -> parent.offsetMillis = NEVER);
-    gauge.noteGroup(raft.lastTripMillis(), nowMillis);
+    gauge.noteGroup(Math.max(raft.lastTripMillis(), keeperTripMillis), nowMillis);
     passNewsOn(nowMillis);
     int pauseMillis = pauseMillis();
     if (nowMillis - askedMillis >= pauseMillis) {
@@ -187,7 +200,14 @@ public final class NeighbourClocks {
 
   private boolean isBorneOut(long leapMillis, long nowMillis) {
     long leastMillis = leapMillis - LogClock.LEAP_MILLIS;
-    boolean contradicted = false;
+    if (ledger.nowMillis() >= leastMillis) {
+      return true;
+    }
+    boolean contradicted = keeperLeadMillis(leapMillis, nowMillis) > 0;
+    // The other root is no authority, since it may share the error and be waiting to leap too.
+    if (ledger.config().otherRoot() != null && (contradicted || awaitsKeeper(nowMillis))) {
+      return false;
+    }
     for (Parent parent : parents) {
       if (parent.offsetMillis != NEVER) {
         long itsMillis = nowMillis + parent.offsetMillis;
@@ -201,8 +221,22 @@ public final class NeighbourClocks {
     boolean needsNoWord =
         servingSinceMillis <= nowMillis - SILENCE_MILLIS || clock.savedMillis() >= leastMillis;
     boolean unaided = needsNoWord && unsureSinceMillis <= nowMillis - SILENCE_MILLIS;
-    return ledger.nowMillis() >= leastMillis
-        || (!contradicted && (unaided || children.bearOut(leapMillis, nowMillis)));
+    return !contradicted && (unaided || children.bearOut(leapMillis, nowMillis));
+  }
+
+  private boolean awaitsKeeper(long nowMillis) {
+    return keeper != null
+        && keeper.timeMillis(nowMillis).isEmpty()
+        && unsureSinceMillis > nowMillis - SILENCE_MILLIS;
+  }
+
+  /** How far a leap is ahead of a keeper's clock that contradicts it, or 0. */
+  private long keeperLeadMillis(long leapMillis, long nowMillis) {
+    long itsMillis = keeper == null ? NEVER : keeper.timeMillis(nowMillis).orElse(NEVER);
+    boolean contradicts =
+        itsMillis < leapMillis - LogClock.LEAP_MILLIS
+            && itsMillis >= ledger.nowMillis() - LogClock.LEAP_MILLIS;
+    return contradicts ? leapMillis - itsMillis : 0;
   }
 
   /** Not before each parent has had its time to bear the leap out. */
@@ -211,17 +245,25 @@ public final class NeighbourClocks {
       return;
     }
     warned = true;
+    long keeperLeadMillis = keeperLeadMillis(leapMillis, nowMillis);
+    if (keeperLeadMillis > 0) {
+      warnOfLead(keeperLeadMillis, "its keeper");
+    }
     for (Parent parent : parents) {
-      if (parent.offsetMillis != NEVER) {
-        observer.warn(
-            "%s: %s, since its clocks are %d s ahead of those of %s; see docs/runbooks/vouch.md"
-                .formatted(
-                    ledger.config().name(),
-                    clock.hasTime() ? "goes on from its earlier time" : "logs nothing",
-                    (leapMillis - nowMillis - parent.offsetMillis) / 1_000,
-                    parent.end.link().neighbour()));
+      if (parent.offsetMillis != NEVER && (keeperLeadMillis == 0 || parent.differs)) {
+        warnOfLead(leapMillis - nowMillis - parent.offsetMillis, parent.end.link().neighbour());
       }
     }
+  }
+
+  private void warnOfLead(long leadMillis, Object other) {
+    observer.warn(
+        "%s: %s, since its clocks are %d s ahead of those of %s; see docs/runbooks/vouch.md"
+            .formatted(
+                ledger.config().name(),
+                clock.hasTime() ? "goes on from its earlier time" : "logs nothing",
+                leadMillis / 1_000,
+                other));
   }
 
   /**
@@ -251,6 +293,9 @@ public final class NeighbourClocks {
         if (open) {
           parent.end.seekLeader(nowMillis);
         }
+      }
+      if (keeper != null) {
+        keeper.askTime();
       }
       if (unsureSinceMillis <= nowMillis - SILENCE_MILLIS && servingSinceMillis == NEVER) {
         children.ask(nowMillis);
@@ -314,8 +359,11 @@ public final class NeighbourClocks {
     }
   }
 
-  /** Whether a parent's time was far from this ledger's when they were last compared. */
+  /**
+   * Whether a parent's time or the keeper's was far from this ledger's when they were last
+   * compared.
+   */
   public boolean differ() {
-    return parents.stream().anyMatch(parent -> parent.differs);
+    return vetoedByKeeper || parents.stream().anyMatch(parent -> parent.differs);
   }
 }

@@ -77,6 +77,7 @@ public final class GroupMember {
   private final @Nullable Comeback comeback;
 
   private Stage stage = Stage.PROBING;
+  private Fitness fitness = Fitness.PROBING;
   private boolean caughtUp;
   private boolean awaitsOwnDisk;
 
@@ -205,6 +206,9 @@ public final class GroupMember {
   }
 
   public void receive(KeeperFrame.Reply reply) {
+    if (keeper != null && reply instanceof KeeperFrame.Holdings holdings) {
+      keeper.hearTime(holdings.wallMillis(), now());
+    }
     if (comeback != null && stage == Stage.PROBING) {
       comeback.receive(reply, now());
     }
@@ -440,7 +444,10 @@ public final class GroupMember {
     }
   }
 
-  /** Returns false if the disk is known to be damaged: nobody's word brings back what it lost. */
+  /**
+   * Returns false if the disk is known to be damaged or old: nobody's word brings back what it
+   * lost.
+   */
   public boolean vouch() {
     if (rejoin.isVoting()) {
       return true;
@@ -458,6 +465,11 @@ public final class GroupMember {
       rejoin.waive();
     } else if (context.store().isDoubted()) {
       observer.warn(config.name() + ": refused an operator's word, since this disk is damaged");
+      return false;
+    } else if (log.mark().isAfter(raft().last())) {
+      observer.warn(
+          "%s: refused an operator's word, since this disk lacks entry %d, which this replica once applied"
+              .formatted(config.name(), log.mark().index()));
       return false;
     } else {
       Position lacked = rejoin.vouch();
@@ -482,8 +494,26 @@ public final class GroupMember {
     return context.self();
   }
 
-  public boolean isCaughtUp() {
-    return caughtUp && !crossCheck.isDisputed();
+  public Fitness fitness() {
+    Fitness now = assess();
+    if (now != fitness && !fitness.mayBecome(now)) {
+      throw new IllegalStateException(config.name() + " went from " + fitness + " to " + now);
+    }
+    fitness = now;
+    return now;
+  }
+
+  private Fitness assess() {
+    if (isDiverged()) {
+      return Fitness.DIVERGED;
+    } else if (caughtUp && !crossCheck.isDisputed()) {
+      return Fitness.of(ledger().recovery());
+    } else if (isGroupOld()) {
+      return Fitness.DISKS_OLD;
+    } else if (stage != Stage.PROBING) {
+      return Fitness.CATCHING_UP;
+    }
+    return comebackStatus() == null ? Fitness.PROBING : Fitness.WITH_KEEPER;
   }
 
   public CrossCheck crossCheck() {
@@ -526,12 +556,8 @@ public final class GroupMember {
   }
 
   /** Whether every disk of the group is known to lack a request that was once applied. */
-  public boolean isGroupOld() {
+  private boolean isGroupOld() {
     return rejoin.lacked() != null;
-  }
-
-  public boolean isProbing() {
-    return stage == Stage.PROBING;
   }
 
   /** A copy replaces it, as it does the {@link #ledger}, but never under a leader. */
@@ -594,7 +620,7 @@ public final class GroupMember {
       Position lacked = rejoin.lacked();
       if (lacked != null && !known) {
         observer.warn(
-            "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/runbooks/restore.md"
+            "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/runbooks/disaster.md"
                 .formatted(config.name(), lacked.index()));
       }
       raft().clock().reportSaved(peer, standing.savedMillis());

@@ -62,7 +62,8 @@ final class KeeperCodec {
               .writeLong(m.nonce())
               .writeNullable(m.named(), KeptRun::write)
               .writeNullable(m.opened(), KeptRun::write)
-              .writeBoolean(m.damaged());
+              .writeBoolean(m.damaged())
+              .writeLong(m.wallMillis());
       case KeeperFrame.Kept m -> {
         m.run().write(out.writeByte(21));
         out.writeInt(m.term()).writeLong(m.round()).writeEnum(m.verdict());
@@ -120,7 +121,8 @@ final class KeeperCodec {
               in.readLong(),
               in.readNullable(KeptRun::read),
               in.readNullable(KeptRun::read),
-              in.readBoolean());
+              in.readBoolean(),
+              in.readLong());
       case 21 ->
           new KeeperFrame.Kept(
               CoverTag.read(in),

@@ -32,7 +32,12 @@ public sealed interface KeeperFrame extends Frame {
    * @param opened a later one, whose turn is yet to be
    * @param damaged it could not read what it had stored of this ledger
    */
-  record Holdings(long nonce, @Nullable KeptRun named, @Nullable KeptRun opened, boolean damaged)
+  record Holdings(
+      long nonce,
+      @Nullable KeptRun named,
+      @Nullable KeptRun opened,
+      boolean damaged,
+      long wallMillis)
       implements Reply {
     public @Nullable KeptRun newest() {
       return opened != null ? opened : named;

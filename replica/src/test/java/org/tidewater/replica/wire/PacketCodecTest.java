@@ -40,7 +40,7 @@ class PacketCodecTest {
     return Stream.of(
         new KeeperFrame.Survey(1),
         new KeeperFrame.Close(1, TAG, true),
-        new KeeperFrame.Holdings(1, kept, null, true),
+        new KeeperFrame.Holdings(1, kept, null, true, 2),
         new KeeperFrame.Open(TAG, 1, CoverTag.NONE, sealed, position, true),
         new KeeperFrame.Append(TAG, 1, run, 2, true, 3),
         new KeeperFrame.Kept(TAG, 1, 2, KeeperFrame.Verdict.GAP, 3, 4, true, 5),

@@ -63,8 +63,8 @@ public final class ProcedureEndpoints {
       throw new ApiException(
           ErrorCode.DISK_DAMAGED,
           null,
-          "this replica found damage on its disk, which may have held an acknowledged write; bring"
-              + " the missing replica back, or replace it and accept that loss");
+          "this replica found damage on its disk, or knows that it is old, so it may lack an acknowledged"
+              + " write; its log says which. Bring the missing replica back, or see docs/runbooks/disaster.md");
     }
     reply.ok(new Done(true));
   }
