@@ -36,7 +36,11 @@ final class Block {
     Map<String, String> theirs = row.columns();
     for (Column column : Column.values()) {
       String name = column.title();
-      if (!OWN_TO_EACH_ROW.contains(name) && !Objects.equals(mine.get(name), theirs.get(name))) {
+      boolean namedOnce =
+          (column == Column.PARTY || column == Column.COUNTERPARTY) && !theirs.containsKey(name);
+      if (!OWN_TO_EACH_ROW.contains(name)
+          && !namedOnce
+          && !Objects.equals(mine.get(name), theirs.get(name))) {
         problems.add(
             new Problem(
                 row.number(), name, "differs from row " + first.number() + " of its block"));

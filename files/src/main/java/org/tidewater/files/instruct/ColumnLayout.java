@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
@@ -247,13 +248,30 @@ final class ColumnLayout {
       return null;
     }
     Column meant = columns.get(position);
-    if (use == Use.ECHO && meant != null && !cell.equals(text(row, meant))) {
+    if (use == Use.ECHO
+        && meant != null
+        && !cell.equals(text(row, meant))
+        && !namesOtherwise(row, position, meant)) {
       return "but another column also gives the %s, and differs; make them agree, or"
           .formatted(meant.title());
     } else if (use == Use.UNKNOWN && !isRowNumber(cell, position)) {
       return "and is not known; rename it, or if it has no bearing on settlement,";
     }
     return null;
+  }
+
+  /** One party has a code, a name, a BIC and an LEI, and those cannot be compared. */
+  private boolean namesOtherwise(CsvRecord row, int position, Column meant) {
+    return (meant == Column.PARTY || meant == Column.COUNTERPARTY)
+        && !text(row, meant).isEmpty()
+        && !kindOfName(position).equals(kindOfName(positions.getOrDefault(meant, position)));
+  }
+
+  private String kindOfName(int position) {
+    return Stream.of("name", "bic", "lei")
+        .filter(Titles.key(name(position))::endsWith)
+        .findAny()
+        .orElse("");
   }
 
   /** Data frames and reports number their rows in a first column with no title. */

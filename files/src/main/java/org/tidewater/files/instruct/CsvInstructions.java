@@ -111,7 +111,7 @@ final class CsvInstructions {
     return new RowAction() {
       @Override
       public void acceptTitle(CsvRecord row) {
-        keep(row, TotalRows.labelled(row, separator));
+        keep(row, TotalRows.above(layout, row));
       }
 
       @Override

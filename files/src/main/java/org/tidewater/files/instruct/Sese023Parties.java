@@ -1,11 +1,14 @@
 package org.tidewater.files.instruct;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.tidewater.files.Problems;
 import org.tidewater.files.iso.Element;
-import org.tidewater.protocol.value.PartyName;
 
 /**
  * Whom a settlement instruction names. A chain runs from the depository to the party that trades,
@@ -30,6 +33,12 @@ final class Sese023Parties {
           "LEI",
           "AltrnId/AltrnId");
 
+  private static final List<String> BICS =
+      NAMES.stream().filter(path -> path.contains("BIC")).toList();
+  private static final int BIC_OF_FIRM = 8;
+  private static final int BIC_WITH_BRANCH = 11;
+
+  private final Map<Column, Element> named = new EnumMap<>(Column.class);
   private final Element message;
   private final InstructionDraft draft;
 
@@ -49,17 +58,28 @@ final class Sese023Parties {
     refuseThirdParty(Column.COUNTERPARTY, cashParty(!delivers));
   }
 
+  /** Only a BIC or an LEI proves a difference. A name or a private id has many spellings. */
   private void refuseThirdParty(Column column, String path) {
-    String trading = draft.get(column);
-    for (Element party : message.all(path)) {
-      Optional<String> name = nameOf(party);
-      if (trading != null && name.isPresent() && !PartyName.areSame(trading, name.get())) {
-        draft.refuse(
-            path,
-            "%s: cash moves only between the parties that trade, and this one is %s"
-                .formatted(Problems.quote(name.get()), Problems.quote(trading)));
+    Element trading = named.get(column);
+    for (Element party : trading == null ? List.<Element>of() : message.all(path)) {
+      for (List<String> kind : List.of(BICS, List.of("LEI"))) {
+        Optional<String> ours = firstOf(requireNonNull(trading), kind);
+        Optional<String> theirs = firstOf(party, kind);
+        if (ours.isPresent()
+            && theirs.isPresent()
+            && !firm(ours.get()).equalsIgnoreCase(firm(theirs.get()))) {
+          draft.refuse(
+              path,
+              "%s: cash moves only between the parties that trade, and this one is %s"
+                  .formatted(Problems.quote(theirs.get()), Problems.quote(ours.get())));
+        }
       }
     }
+  }
+
+  /** Leaves out a BIC's branch. */
+  private static String firm(String code) {
+    return code.length() == BIC_WITH_BRANCH ? code.substring(0, BIC_OF_FIRM) : code;
   }
 
   private static String cashParty(boolean delivers) {
@@ -76,6 +96,7 @@ final class Sese023Parties {
 
   private void read(Column column, String path, List<Element> parties) {
     Optional<String> name = nameOf(parties.getFirst());
+    named.put(column, parties.getFirst());
     if (parties.size() > 1) {
       draft.refuse(column, path + " is there more than once");
     } else if (name.isEmpty()) {
@@ -92,7 +113,11 @@ final class Sese023Parties {
   }
 
   private static Optional<String> nameOf(Element party) {
-    return NAMES.stream()
+    return firstOf(party, NAMES);
+  }
+
+  private static Optional<String> firstOf(Element party, List<String> paths) {
+    return paths.stream()
         .flatMap(path -> party.texts(path).stream())
         .filter(text -> !text.isEmpty())
         .findFirst();

@@ -2,10 +2,13 @@ package org.tidewater.files.instruct;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Total;
 import org.tidewater.files.csv.CsvRow;
 import org.tidewater.files.csv.Titles;
@@ -14,21 +17,26 @@ import org.tidewater.files.csv.Titles;
 final class TotalRows {
   private static final Set<String> SUM_LABELS = Set.of("total", "totals", "grandtotal", "sum");
 
-  /** A label and a number, in one cell or in two, with nothing else in their row. */
-  private static final Pattern LABELLED =
-      Pattern.compile(
-          "[#\\h,;|]*+(\\p{Alpha}[\\p{Alpha} _-]{0,30}?)[:=\\h,;|]++(\\d[\\d.,'’\\h]{0,60}?)[\\h,;|]*+");
+  /** The text before a number, and that number. */
+  private static final Pattern FIGURE =
+      Pattern.compile("\\G(\\D*+)(\\d(?:[\\d.,'’\\h]*\\d)?(?:[eE][-+]?\\d+)?)");
+
+  private static final Pattern WORD = Pattern.compile("\\p{L}+");
+  private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
+  private static final int LONGEST_LABEL = 3;
+
+  /** Two labels and their figures. A fuller row below the header is an instruction. */
+  private static final int MOST_CELLS = 4;
 
   private TotalRows() {}
 
-  /** What a row such as {@code Record count: 3} states, as it is written. Empty for any other. */
-  static Map<Total, String> labelled(CsvRecord row, char separator) {
-    Matcher line = LABELLED.matcher(String.join(String.valueOf(separator), row.getFields()));
-    Total total = line.matches() ? Total.labelled(line.group(1)) : null;
-    return total == null ? Map.of() : Map.of(total, line.group(2));
+  /** What a row above the header states, as it is written. */
+  static Map<Total, String> above(ColumnLayout layout, CsvRecord row) {
+    Map<Total, String> sums = sums(layout, row);
+    return sums.isEmpty() ? labelled(layout, row) : sums;
   }
 
-  /** The same, for a row below the header, which may also be a spreadsheet's row of sums. */
+  /** The same, for a row below the header. */
   static Map<Total, String> of(ColumnLayout layout, CsvRecord row) {
     if (!layout.text(row, Column.SIDE).isEmpty()
         && !layout.text(row, Column.REFERENCE).isEmpty()
@@ -36,10 +44,40 @@ final class TotalRows {
             && layout.text(row, Column.SETTLEMENT_DATE).isEmpty())) {
       return Map.of();
     }
-    Map<Total, String> labelled = labelled(row, layout.header().separator());
-    return labelled.isEmpty() ? sums(layout, row) : labelled;
+    return row.getFields().stream().filter(cell -> !cell.isBlank()).count() > MOST_CELLS
+        ? sums(layout, row)
+        : above(layout, row);
   }
 
+  /** Each number that follows a label, as in {@code Total amount: USD 5,000.00}. */
+  private static Map<Total, String> labelled(ColumnLayout layout, CsvRecord row) {
+    Map<Total, String> stated = new EnumMap<>(Total.class);
+    String line = String.join(String.valueOf(layout.header().separator()), row.getFields());
+    for (Matcher figure = FIGURE.matcher(line); figure.find(); ) {
+      Total total = labelIn(figure.group(1));
+      if (total != null) {
+        stated.putIfAbsent(total, figure.group(2));
+      }
+    }
+    return stated;
+  }
+
+  /** A label of one word must stand alone, or "Records for 8 January" would be a count. */
+  private static @Nullable Total labelIn(String text) {
+    List<String> words = WORD.matcher(text).results().map(MatchResult::group).toList();
+    for (int end = words.size(); end > 1; end--) {
+      for (int start = Math.max(0, end - LONGEST_LABEL); start < end - 1; start++) {
+        Total total = Total.labelled(String.join("", words.subList(start, end)));
+        if (total != null) {
+          return total;
+        }
+      }
+    }
+    List<String> others = words.stream().filter(CURRENCY.asMatchPredicate().negate()).toList();
+    return others.size() == 1 ? Total.labelled(others.getFirst()) : null;
+  }
+
+  /** A spreadsheet's row of sums. */
   private static Map<Total, String> sums(ColumnLayout layout, CsvRecord row) {
     Map<Total, String> sums = new EnumMap<>(Total.class);
     boolean hasLabel = false;

@@ -94,6 +94,11 @@ class DamagedFileTest {
         "Record count: 2",
         "count,2,,,,,,",
         "# rows=2",
+        "Control total,5001.00,USD",
+        "Record count,2,Control total,5001.00",
+        "Total amount (USD): USD 5,001.00",
+        "Control total,\"$5,001.00\"",
+        "Total,,,200,5001.00,,,",
         "Control total,\"5,001.00\"",
         "Total amount: 5,001.00",
         "Total quantity,200"
@@ -115,6 +120,31 @@ class DamagedFileTest {
     refused(TWO + "Total,,,200,500", "control_total: row 4 gives 500");
     refused(TWO + "Total,,US0378331005,200,5001.00,,,a\n", "row 4, side");
     assertThat(read(TWO + "Total" + TERMS + "\n")).hasSize(3);
+  }
+
+  @Test
+  void aTitleIsNoTotalAndATotalThatCannotBeReadIsRefused() {
+    assertThat(read("Records for 8 January\n" + TWO)).hasSize(2);
+    refused("Control total,5.00E+03\n" + TWO, "row 1, control_total", "exponent");
+  }
+
+  @Test
+  void aPartyMayBeNamedInTwoWaysOrOnceForABlock() {
+    String both = HEADER + ",Counterparty,Counterparty Name\nA" + TERMS;
+    assertThat(read(both + ",BIRC,Birch Bank\n").getFirst()).containsEntry("counterparty", "BIRC");
+    refused(both + ",,Birch Bank\n", "also gives the counterparty");
+    assertThat(
+            read(HEADER + ",block,Counterparty\nA" + TERMS + ",y,Birch\nA" + TERMS + "2,y,\n")
+                .getFirst())
+        .containsEntry("counterparty", "Birch");
+
+    String chain =
+        "<RcvgSttlmPties><Pty1><Id><AnyBIC>BIRCGB2L</AnyBIC></Id></Pty1></RcvgSttlmPties>";
+    for (String id :
+        List.of("<NmAndAdr><Nm>Birch Bank</Nm></NmAndAdr>", "<AnyBIC>BIRCGB2LCSH</AnyBIC>")) {
+      String cash = "<CshPties><Dbtr><Id>" + id + "</Id></Dbtr></CshPties>";
+      assertThat(read(sale("A").replace("<SttlmAmt>", chain + cash + "<SttlmAmt>"))).hasSize(1);
+    }
   }
 
   @Test
