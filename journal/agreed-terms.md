@@ -22,7 +22,8 @@ A ticker or a CUSIP is another name for the ISIN, which governs. A cash creditor
 ## Dates
 
 The ticket has the moment from which its issuer will settle, and not only the day, so that the taker's advice is right for a time too.
-A stored time has no zone, and midnight in Tokyo is 15:00 UTC on the day before. Storing the zone would have made repeats of older instructions conflict. So a time in the last 14 hours of a day also agrees with the next day. The later one binds, so nothing is ignored.
+A stored time has no zone, and midnight in Tokyo is 15:00 UTC on the day before. Storing the zone would have made repeats of older instructions conflict. At first a time in the last 14 hours of a day also agreed with the next day. A tester showed that this took 09:00 in New York on the 12th for the 13th.
+So the days compared are UTC days, as everywhere else. An eastern morning against a plain date is refused, which is the safe mistake until the network has a time zone.
 
 The taker is not made `scheduled` by the ticket's date. That status has always meant its own date, and programs rely on that. Its advice says `FUTU`.
 

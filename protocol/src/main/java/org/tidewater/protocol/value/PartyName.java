@@ -36,6 +36,11 @@ public record PartyName(String value) {
     return key(name).equals(key(other));
   }
 
+  /** Whether it only fills a cell, as a dash or N/A does. */
+  public boolean isPlaceholder() {
+    return key(value).isEmpty() || areSame(value, "N/A");
+  }
+
   /** What stands for it in the ticket of this hash, which is never {@link Ticket#UNNAMED}. */
   public int digest(HashLock salt) {
     ByteWriter text = new ByteWriter();

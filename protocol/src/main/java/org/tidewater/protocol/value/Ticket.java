@@ -37,9 +37,6 @@ public record Ticket(
   private static final int MAX_LENGTH = 200;
   private static final long DAY_MILLIS = 86_400_000;
 
-  /** How long before its UTC day a day opens in the easternmost zone. */
-  private static final long EVE_MILLIS = 14 * 3_600_000;
-
   public Ticket {
     if ((securities == null && cash == null)
         || (securities != null && securities.tree() != Tree.SECURITIES)
@@ -62,14 +59,11 @@ public record Ticket(
     this(LEVEL, hash, internal, securities, cash, deadline, 0, UNNAMED, UNNAMED);
   }
 
-  /**
-   * False if this and the other side's settlement date are both stated, and on different days. A
-   * time is kept without its zone, so a late one may be the next day's morning in the east.
-   */
+  /** False if this and the other side's settlement date are both stated, on different UTC days. */
   public boolean allowsDate(long otherMillis) {
-    long earlier = Math.min(notBeforeMillis, otherMillis);
-    long later = Math.max(notBeforeMillis, otherMillis);
-    return earlier == 0 || earlier >= later - later % DAY_MILLIS - EVE_MILLIS;
+    return notBeforeMillis == 0
+        || otherMillis == 0
+        || notBeforeMillis / DAY_MILLIS == otherMillis / DAY_MILLIS;
   }
 
   /** False if both digests are of names, and those differ. */

@@ -100,8 +100,7 @@ public final class Orders {
             Fields.optional("internal", request.internal(), Scope::internal), Scope.NETWORK);
     PartyNames names =
         new PartyNames(
-            Fields.optional("party", request.party(), PartyName::new),
-            Fields.optional("counterparty", request.counterparty(), PartyName::new));
+            name("party", request.party()), name("counterparty", request.counterparty()));
     return Fields.required(
             "priority",
             Objects.requireNonNullElse(request.priority(), 0),
@@ -115,13 +114,22 @@ public final class Orders {
   /**
    * The same, at a ledger. A file's row names only the other side, so the ledger's name stands for
    * this one. Beside a BIC or an LEI it does not, as the other side would give a code for it too.
+   * Nor does it between two desks of that ledger.
    */
   public static Order.Settle settle(InstructionRequest request, LedgerName ledger) {
     Order.Settle order = settle(request);
     PartyName other = order.names().counterparty();
-    return order.names().party() == null && other != null && !isCode(other.value())
+    return order.names().party() == null
+            && other != null
+            && !isCode(other.value())
+            && order.scope().stepsUp() != 0
         ? order.named(new PartyNames(new PartyName(ledger.value()), other))
         : order;
+  }
+
+  private static @Nullable PartyName name(String field, @Nullable String text) {
+    PartyName name = Fields.optional(field, text, PartyName::new);
+    return name == null || name.isPlaceholder() ? null : name;
   }
 
   private static boolean isCode(String name) {

@@ -30,6 +30,6 @@ final class TermsJudge implements ClientHistory.Listener {
   }
 
   private static boolean differ(long oneMillis, long otherMillis) {
-    return oneMillis != 0 && otherMillis != 0 && Math.abs(oneMillis - otherMillis) >= DAY_MILLIS;
+    return oneMillis != 0 && otherMillis != 0 && oneMillis / DAY_MILLIS != otherMillis / DAY_MILLIS;
   }
 }

@@ -1,0 +1,51 @@
+package org.tidewater.server.translate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.api.json.InstructionField;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
+
+class NamedPartiesTest {
+  private static final InstructionRequest SALE =
+      InstructionRequest.deliver("sale", Instant.parse("2031-03-18T12:00:00Z"))
+          .leg(Asset.of("XS0000000017"), 10, "desk")
+          .build();
+
+  @Test
+  void aSideThatNamesTheOtherGoesByItsLedgersName() {
+    assertThat(names(SALE, "Birch"))
+        .isEqualTo(new PartyNames(new PartyName("alder"), new PartyName("Birch")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"N/A", "n.a.", "-", "—"})
+  void aPlaceholderNamesNobody(String placeholder) {
+    assertThat(names(SALE, placeholder)).isEqualTo(PartyNames.NONE);
+  }
+
+  @Test
+  void theLedgersNameDoesNotStandForOneOfTwoDesksInIt() {
+    assertThat(names(SALE.with(InstructionField.INTERNAL, 0), "Income").party()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "bic-names-nobody", withExceptions = AssertionError.class)
+  void aSideThatGivesOnlyTheOthersBicCanBeCheckedToo() {
+    assertThat(names(SALE, "BIRCGB2L").party()).isNotNull();
+  }
+
+  private static PartyNames names(InstructionRequest request, String counterparty) {
+    return Orders.settle(
+            request.with(InstructionField.COUNTERPARTY, counterparty), new LedgerName("alder"))
+        .names();
+  }
+}
