@@ -35,16 +35,23 @@ So each head has the record's number and a checksum of its own, and a start slid
 
 ## Figures
 
-`bench --wipe` on `small`, 500 trades a second, on 8 cores of a busy machine. The time runs from the kill until the ledger is covered and serves a fresh read, and includes starting three JVMs.
+`bench --wipe`, one run each, recorded at `9b6349ff`. The time runs from the kill until the ledger is covered and serves a fresh read, and includes starting three JVMs. Every run passed its checks, and settled all of the ideal count.
 
-| Wiped | Back in | Settled, of the ideal count |
-|---|---|---|
-| A custodian | 11 s | All 28,823 |
-| The cash root | 10 s | All 28,823 |
+| Workload | Machine | Wiped | Back in |
+|---|---|---|---|
+| `full`, 5,000 a second | 32 idle cores | The largest custodian | 11.0 s, with nobody told late |
+| `full` | The same | The cash root | 9.3 s, with nobody told late |
+| `small`, 500 a second | 8 cores of a busy machine | A custodian | 11.1 s |
+| `small` | The same | The cash root | 10.2 s |
+
+One keeper, with one loop, covered all 667 ledgers of `full`. With `--faults 1` the servers took 4.35 ms of processor time a trade, against 3.92 at `92ed2d29`, and the wait's median and p99 were 182 and 737 ms, against 209 and 748.
+That is one run of each, the earlier on a noisier host, and other changes lie between them. So the keeper costs at most about a tenth more processor time, and no wait that this could show.
 
 ## Left undone
 
 - A base has no cards. If a ledger and its neighbour have both moved every machine, neither knows the other's addresses, and an operator must pass `--neighbour-card`.
+- When the cash root is lost with other ledgers, none of them can be proved, although all were covered. With both roots and an institution lost at once, the cash root came back, and the other two then waited for each other until an operator should excuse one. Nothing was served wrongly.
+- `bench --wipe` has not been run at 5,000 a second for a fund, an institution, a bank or the depository.
 - A keeper has one loop, no metrics of its own, and reads a restore's records on that loop. It reads all its files through at a start.
 - A keeper's certificate lasts ten years, and the only way to change it is `replace --keeper`, with a restart of each replica in turn.
 - A ledger key cannot be changed.

@@ -26,15 +26,15 @@ tests:
           - exp_labels: {severity: page, job: tidewater-cove, instance: "c:1"}
             exp_annotations: {summary: "c:1 does not answer"}
 
-  - name: a leader stays uncovered, and another is covered again at once
+  - name: a leader stays uncovered, and another has only just become so
     interval: 15s
     input_series:
       - {series: 'tidewater_replica_leader{ledger="alder"}', values: 1x8}
       - {series: 'tidewater_covered{ledger="alder"}', values: 1 0x7}
       - {series: 'tidewater_replica_leader{ledger="birch"}', values: 1x8}
-      - {series: 'tidewater_covered{ledger="birch"}', values: 1 0 1x6}
+      - {series: 'tidewater_covered{ledger="birch"}', values: 1x7 0}
     alert_rule_test:
-      - eval_time: 1m
+      - eval_time: 2m
         alertname: TidewaterUncovered
         exp_alerts:
           - exp_labels: {severity: page, ledger: alder}

@@ -138,8 +138,8 @@ final class RecoveryWatch {
       throws IOException {
     if (!lossAccepted) {
       throw new IOException(
-          "%s has loaded its keeper's log to entry %d, and waits: %s. If it was covered when it was lost, nothing is missing. If not, its last moves, cancels and instructions may be. To go on, run this again with --accept-local-loss; see %s"
-              .formatted(ledger, cover.keptIndex(), cover.reason(), RUNBOOK));
+          "%s waits for your word: %s. Nothing is missing only if it was covered when it was lost, and its keeper has kept its data and not crashed. Otherwise its last moves, cancels and instructions may be. To go on, run this again with --accept-local-loss; see %s"
+              .formatted(ledger, cover.reason(), RUNBOOK));
     }
     leader.acceptLoss().join();
     unproved.add(ledger);
