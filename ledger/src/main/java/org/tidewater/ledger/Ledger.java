@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.book.BalanceSheet;
+import org.tidewater.ledger.book.Shortfalls;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -49,7 +50,6 @@ import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
-import org.tidewater.ledger.view.Shortfalls;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 

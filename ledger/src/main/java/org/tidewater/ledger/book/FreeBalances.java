@@ -1,14 +1,14 @@
 package org.tidewater.ledger.book;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Asset;
 
 /** What accounts have that is not locked, for one read. Each account is checked for damage once. */
 public final class FreeBalances {
   private final Accounts accounts;
-  private final Map<AccountPath, long[]> checked = new HashMap<>();
+  private final Map<AccountPath, long[]> checked = new TreeMap<>();
 
   FreeBalances(Accounts accounts) {
     this.accounts = accounts;

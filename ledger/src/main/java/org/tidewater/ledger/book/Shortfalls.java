@@ -1,17 +1,17 @@
-package org.tidewater.ledger.view;
+package org.tidewater.ledger.book;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.AbstractList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.book.FreeBalances;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Shortfall;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Row;
 
 /** Adds to the view of a short instruction which account is short, and by how much. */
