@@ -60,7 +60,7 @@ import org.tidewater.protocol.value.Tree;
  * <p>To follow a trade, read {@link Applier}, {@code trade.Party}, then {@code relay.Relay}, then
  * the two venues in {@code match}.
  */
-public final class Ledger {
+public final class Ledger implements StateMachine {
   private final Parts parts;
   private final Applier applier;
 
@@ -74,146 +74,138 @@ public final class Ledger {
     applier = new Applier(parts);
   }
 
-  /** What counts against its memory limit. */
+  @Override
   public long usedBytes() {
     return parts.usedBytes();
   }
 
-  /** How often this replica has looked at an account. */
+  @Override
   public long work() {
     return parts.book.visits();
   }
 
-  /** The most of that which one entry has caused, with its timers. */
+  @Override
   public long mostWorkOfAnEntry() {
     return applier.mostVisits();
   }
 
+  @Override
   public Scales scales() {
     return new Scales(parts);
   }
 
-  /** Runs the timers that are due, then the command. An exception means a broken invariant. */
+  @Override
   public Result apply(long timeMillis, Command command) {
     return applyAll(timeMillis, List.of(command)).getFirst();
   }
 
-  /** The same for each in turn, and much faster than one at a time. */
+  @Override
   public List<Result> applyAll(long timeMillis, List<Command> commands) {
     return applier.applyAll(timeMillis, commands);
   }
 
-  /**
-   * Whether a leader should take more of this neighbour's messages. A child that sends and never
-   * acknowledges would grow its outbox without bound, so it must wait. What is logged is applied.
-   */
+  @Override
   public boolean listensTo(Link link) {
     return link.backlog() <= 2L * parts.context.limits().unacknowledged()
         || config().trusts(link.neighbour());
   }
 
+  @Override
   public LedgerConfig config() {
     return parts.context.config();
   }
 
-  /** As they are now, which may be higher than its configuration's. */
+  @Override
   public Limits limits() {
     return parts.context.limits();
   }
 
-  /**
-   * Of all that it has given out, and of its settings as they stand. Replicas that have applied the
-   * same entries have the same, so a peer confirms the settings that a read went by.
-   */
+  @Override
   public long digest() {
     return parts.digest.value() ^ parts.context.settingsDigest();
   }
 
-  /** The log's clock, which never goes back. */
+  @Override
   public long nowMillis() {
     return parts.context.nowMillis();
   }
 
-  /**
-   * The earliest time at which a {@link Command.Tick} would do something, or {@code
-   * Long.MAX_VALUE}.
-   */
+  @Override
   public long nextTimerMillis() {
     return Math.min(parts.nextWorkMillis(), parts.archive.nextTimerMillis());
   }
 
-  /** The children admitted since the ledger was founded. The list only grows, at its end. */
+  @Override
   public List<Newcomer> joined() {
     return parts.roster.joined();
   }
 
-  /** Whether it takes no new work until an operator has acted. */
+  @Override
   public boolean isFrozen() {
     return parts.context.isFrozen() || !parts.recovery.isServing();
   }
 
-  /** Why it would refuse every new instruction, or null if it would not. */
+  @Override
   public @Nullable Refusal whyClosed() {
     return parts.reception.whyClosed();
   }
 
-  /** The number of a client's latest refusal that a new try can follow, or 0. */
+  @Override
   public long lastRefusal(ClientId client) {
     return parts.archive.lastRefusal(client);
   }
 
-  /** Looks at every asset, so it is for metrics. */
+  @Override
   public Exposure exposure(long wallMillis) {
     return parts.trees.exposure(parts.book, wallMillis);
   }
 
-  /** How much longer than the ladder's descent its own parties allow for an outcome. */
+  @Override
   public long wideningMillis() {
     return parts.context.headroom().extraMillis();
   }
 
-  /** For reading, as is {@link #closures}. */
+  @Override
   public Recovery recovery() {
     return parts.recovery;
   }
 
+  @Override
   public Closures closures() {
     return parts.context.closures();
   }
 
-  /** Rises when alarms are cleared, and when one is raised that was not. */
+  @Override
   public TotalsRule totalsRule() {
     return parts.context.totalsRule();
   }
 
+  @Override
   public Revision alarmRevision() {
     return parts.context.alarmRevision();
   }
 
-  /** The time of the last entry that an earlier release applied, or 0. */
+  @Override
   public long upgradedMillis() {
     return parts.context.upgradedMillis();
   }
 
-  /** A child's open EXPECTs and locks, in both trees. */
+  @Override
   public int recordsOf(LedgerName child) {
     return parts.trees.recordsOf(child);
   }
 
-  /** For reading outboxes and positions. */
+  @Override
   public Links links() {
     return parts.links;
   }
 
-  /**
-   * Whom a fresh read must ask first; null if the books here are fresh.
-   *
-   * @param asker the neighbour whose SYNC this is, or null for a read here
-   */
+  @Override
   public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
     return parts.trees.syncTarget(tree, asker);
   }
 
+  @Override
   public Balances balances(BalanceQuery query) {
     if (parts.context.isFrozen()) {
       return new Balances.Refused(Refusal.FROZEN);
@@ -222,7 +214,7 @@ public final class Ledger {
     return parts.book.sheet(query).page(positions(child -> parts.links.get(child).sent()));
   }
 
-  /** Every row that a query with no limit gives, as of now. Any thread may take the answer. */
+  @Override
   public Supplier<Balances> allBalances(BalanceQuery query) {
     if (parts.context.isFrozen()) {
       return () -> new Balances.Refused(Refusal.FROZEN);
@@ -239,12 +231,12 @@ public final class Ledger {
     return new BalanceSheet.Positions(parts.trees.parentPositions(), sentToChild);
   }
 
-  /** The locks on accounts in those of the given trees that this ledger is in. */
+  @Override
   public Scan<Locks> locks(Locks.Query query, Set<Tree> inTrees) {
     return lockLister(query, inTrees).page();
   }
 
-  /** The same with no pages. Any thread may take the answer, once. */
+  @Override
   public Scan<Supplier<Locks>> allLocks(Locks.Query query, Set<Tree> inTrees) {
     return lockLister(query, inTrees).all();
   }
@@ -254,14 +246,14 @@ public final class Ledger {
         parts.parties, query, inTrees.stream().filter(config().role()::isIn).toList());
   }
 
-  /** Looks at every open instruction. {@code wallMillis} judges what is overdue. */
+  @Override
   public Scan<OpenInstructions> openInstructions(OpenInstructions.Query query, long wallMillis) {
     return new OpenWorkLister(parts.parties)
         .open(query, wallMillis)
         .map(page -> shortfalls().explain(page));
   }
 
-  /** All that the query matches, as of now. Any thread may take the answer, once. */
+  @Override
   public Supplier<OpenInstructions> allOpenInstructions(
       OpenInstructions.Query query, long wallMillis) {
     Supplier<OpenInstructions> all = new OpenWorkLister(parts.parties).allOpen(query, wallMillis);
@@ -269,29 +261,28 @@ public final class Ledger {
     return () -> frozen.explainEachInTurn(all.get());
   }
 
-  /** For reading only. */
+  @Override
   public PausePolicies pausePolicies() {
     return parts.parties.allocator().pauses().policies();
   }
 
+  @Override
   public Credentials credentials() {
     return parts.reception.credentials();
   }
 
+  @Override
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
     Instruction found = parts.reception.lookUp(client, reference, Abridgement.NONE);
     return found == null ? null : shortfalls().explain(found);
   }
 
-  /** The same, with a block's order {@link Abridgement#BRIEF}, and no shortfall. */
+  @Override
   public @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
     return parts.reception.lookUp(client, reference, Abridgement.BRIEF);
   }
 
-  /**
-   * A brief view with its whole order and any shortfall, or null if the ledger has forgotten it
-   * since.
-   */
+  @Override
   public @Nullable Instruction inFull(ClientId client, Instruction brief) {
     if (brief.order().weight() == 1) {
       return shortfalls().explain(brief);
@@ -306,10 +297,7 @@ public final class Ledger {
     return new Shortfalls(parts.book.freeBalances());
   }
 
-  /**
-   * What each instruction would be told if it alone were logged now, and there were room for it.
-   * One that would be new gets {@link Result#DONE}. Nothing changes.
-   */
+  @Override
   public List<Result> rehearse(List<? extends Command.Request> instructions, long wallMillis) {
     long nowMillis = Math.max(wallMillis, nowMillis());
     return instructions.stream()
@@ -317,39 +305,39 @@ public final class Ledger {
         .toList();
   }
 
-  /** Up to {@code limit} accounts in order: within {@code top}, and past {@code after}. */
+  @Override
   public List<AccountPath> accounts(
       @Nullable AccountPath top, @Nullable AccountPath after, int limit) {
     return parts.book.paths(top, after, limit);
   }
 
-  /** The places of the requests that would be refused as overloaded, if they were sent on now. */
+  @Override
   public BitSet wouldPutOff(
       List<? extends Command.Request> requests, long wallMillis, Pacer.Ahead ahead) {
     return parts.reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()), ahead);
   }
 
-  /** Up to {@code limit} of a client's outcomes that follow the event numbered {@code after}. */
+  @Override
   public Events events(ClientId client, long after, int limit) {
     return parts.archive.events(client, after, limit);
   }
 
-  /** The first of those events, in a few milliseconds. */
+  @Override
   public Events someEvents(ClientId client, long after, int limit) {
     return parts.archive.someEvents(client, after, limit);
   }
 
-  /** The same, for an event stream. */
+  @Override
   public Notices notices(ClientId client, long after, int limit) {
     return parts.archive.notices(client, after, limit);
   }
 
-  /** The journal as it is now, for another thread to read. */
+  @Override
   public Postings postings() {
     return parts.journal.freeze();
   }
 
-  /** The journal with the balances at its end. It returns at once. */
+  @Override
   public Export export() {
     return new Export(
         config().name(),
@@ -359,12 +347,12 @@ public final class Ledger {
         postings());
   }
 
-  /** Grows with every outcome of any client: a cheap way to see that there are new events. */
+  @Override
   public long outcomeCount() {
     return parts.archive.added();
   }
 
-  /** For status calls. {@code wallMillis} judges what is overdue. */
+  @Override
   public Health health(long wallMillis) {
     List<Relay.Tally> tallies = parts.trees.tallies(wallMillis);
     Map<Alarm, Long> alarms = parts.context.alarms();
@@ -384,22 +372,22 @@ public final class Ledger {
         parts.trees.attempts());
   }
 
-  /** Where its sealed pages of history are. */
+  @Override
   public Shelf shelf() {
     return parts.shelf;
   }
 
-  /** The pages on its shelf that it keeps. */
+  @Override
   public List<Extent> extents() {
     return parts.extents();
   }
 
-  /** Encodes the whole state before it returns, so it is not for a ledger that is serving. */
+  @Override
   public List<byte[]> snapshot() {
     return freeze().chunks();
   }
 
-  /** This moment's state. It returns at once, and another thread does the work. */
+  @Override
   public Snapshot freeze() {
     return SnapshotCodec.freeze(parts);
   }

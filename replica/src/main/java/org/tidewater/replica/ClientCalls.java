@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.Scope;
@@ -87,7 +87,7 @@ final class ClientCalls {
 
   private final class OwnGroup implements OverloadFilter.Group {
     @Override
-    public Ledger books() {
+    public LedgerReader books() {
       return member.ledger();
     }
 
@@ -115,7 +115,7 @@ final class ClientCalls {
   }
 
   <T> void readFresh(
-      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+      Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     wake.run();
     member.noteClient();
     Consumer<Answer<T>> gate = onceConfirmed(Failure.NOT_FRESH, done);
@@ -131,7 +131,7 @@ final class ClientCalls {
 
   /** A query that throws, as on a damaged page of history, still leaves its caller an answer. */
   private <T> void runAfter(
-      Answer<Long> barrier, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+      Answer<Long> barrier, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     Answer<T> answer = new Answer.Failed<>(Failure.UNAVAILABLE);
     try {
       answer =
@@ -143,7 +143,7 @@ final class ClientCalls {
     }
   }
 
-  <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
+  <T> Answer<T> readAsItStands(Function<LedgerReader, T> query) {
     keepUp();
     Failure failure = whyNotServing();
     return failure == null

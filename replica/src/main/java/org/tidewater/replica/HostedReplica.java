@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
@@ -313,12 +313,12 @@ final class HostedReplica implements Replica {
 
   @Override
   public <T> void readFresh(
-      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+      Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     clients.readFresh(trees, scope, query, done);
   }
 
   @Override
-  public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
+  public <T> Answer<T> readAsItStands(Function<LedgerReader, T> query) {
     return clients.readAsItStands(query);
   }
 
@@ -405,7 +405,7 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public Ledger inspect() {
+  public LedgerReader inspect() {
     return member.ledger();
   }
 

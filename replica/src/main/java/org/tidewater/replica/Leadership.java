@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -47,7 +47,7 @@ final class Leadership {
   private final GroupMember member;
   private final RaftGroup raft;
   private final Confirmation confirmation;
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final int term;
   private final PeerSender peers;
   private final EntryBody body;
@@ -112,7 +112,7 @@ final class Leadership {
     uplink.carriers().keySet().forEach(this::watch);
   }
 
-  private static Pace.Place place(Ledger ledger, HostContext loop) {
+  private static Pace.Place place(LedgerReader ledger, HostContext loop) {
     LedgerConfig config = ledger.config();
     boolean root = config.otherRoot() != null;
     boolean leaf = !root && config.neighbours().stream().allMatch(config::trusts);

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.Set;
 import java.util.function.Consumer;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -96,7 +96,7 @@ public final class LookUp {
         });
   }
 
-  private Instruction find(Ledger books) {
+  private Instruction find(LedgerReader books) {
     return requireNonNullElse(books.lookUpBriefly(client, own.reference()), own);
   }
 

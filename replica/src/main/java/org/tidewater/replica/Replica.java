@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
@@ -54,13 +54,14 @@ public interface Replica {
    * and to either party of a settlement in the given trees. With no trees it asks no other ledger,
    * so it may lack an outcome that is on its way here.
    */
-  default <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+  default <T> void readFresh(
+      Set<Tree> trees, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     readFresh(trees, Scope.NETWORK, query, done);
   }
 
   /** The same for the settlements that are decided within a scope. No ledger above it is asked. */
   <T> void readFresh(
-      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done);
+      Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done);
 
   /**
    * The time that a majority's clocks have reached, as far as this replica has heard. Answers go by
@@ -77,7 +78,7 @@ public interface Replica {
    * Runs a query at once on the committed books here, which may be stale, and which no peer need
    * have confirmed. Fails if rejoining.
    */
-  <T> Answer<T> readAsItStands(Function<Ledger, T> query);
+  <T> Answer<T> readAsItStands(Function<LedgerReader, T> query);
 
   /**
    * Says whether a majority has had the same books as stand here now, so that what was read from
@@ -109,7 +110,7 @@ public interface Replica {
   Position mark();
 
   /** The committed books even while rejoining. For metrics and checks, never for a client. */
-  Ledger inspect();
+  LedgerReader inspect();
 
   /**
    * An operator's word that this replica's disk is the one that it last wrote, so that it may vote

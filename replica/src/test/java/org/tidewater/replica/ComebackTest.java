@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.ClockAlarm;
@@ -63,7 +63,7 @@ class ComebackTest extends KeptNetwork {
 
     assertHas(CSD, "main");
     for (Machine machine : rig.group(CSD)) {
-      Ledger books = machine.replica().inspect();
+      LedgerReader books = machine.replica().inspect();
       assertThat(IntStream.range(0, 4_000)).allMatch(i -> Orders.has(books, "issue-" + i));
     }
     restart(CSD);

@@ -40,7 +40,7 @@ class ConfirmationTest {
     Rig rig = Rig.alone(3);
     Machine odd = leads ? rig.leader(Rig.CSD) : rig.followers(Rig.CSD).getFirst();
     Machine sound = rig.followers(Rig.CSD).getLast();
-    odd.replica().inspect().limitMemory(12_345);
+    ((Ledger) odd.replica().inspect()).limitMemory(12_345);
 
     assertThat(rig.<Integer>read(odd, books -> books.limits().memoryMib()))
         .isNotEqualTo(new Answer.Ok<>(12_345));
@@ -283,7 +283,7 @@ class ConfirmationTest {
   }
 
   private static void openUnlogged(Machine machine, String account) {
-    Ledger books = machine.replica().inspect();
+    Ledger books = (Ledger) machine.replica().inspect();
     books.apply(books.nowMillis(), Orders.open(account));
   }
 }

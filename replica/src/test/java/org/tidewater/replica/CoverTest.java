@@ -9,7 +9,7 @@ import static org.tidewater.replica.Rig.SELLER;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
@@ -67,7 +67,8 @@ class CoverTest extends KeptNetwork {
     for (Machine machine : rig.group(SELLER)) {
       assertThat(rig.submit(machine, Orders.open("unkept")))
           .isEqualTo(Rig.failed(Failure.UNKNOWN_OUTCOME));
-      assertThat(rig.read(machine, Ledger::nowMillis)).isEqualTo(Rig.failed(Failure.NOT_FRESH));
+      assertThat(rig.read(machine, LedgerReader::nowMillis))
+          .isEqualTo(Rig.failed(Failure.NOT_FRESH));
     }
     assertThat(status(SELLER))
         .isEqualTo(new KeeperStatus(State.TURNING, 0, Obstacle.REFEREE_SILENT));
@@ -108,7 +109,7 @@ class CoverTest extends KeptNetwork {
     rig.run(3_000);
     cutReferee();
     keeper.unanswered.add(SELLER);
-    assertThat(rig.read(rig.leader(SELLER), Ledger::nowMillis))
+    assertThat(rig.read(rig.leader(SELLER), LedgerReader::nowMillis))
         .isEqualTo(Rig.failed(Failure.NOT_FRESH));
   }
 
@@ -116,9 +117,9 @@ class CoverTest extends KeptNetwork {
   void whileUncoveredItAsksTheReferee() {
     keeper.kill();
     await(SELLER, State.UNCOVERED);
-    assertThat(rig.read(rig.leader(SELLER), Ledger::nowMillis)).isInstanceOf(Answer.Ok.class);
+    assertThat(rig.read(rig.leader(SELLER), LedgerReader::nowMillis)).isInstanceOf(Answer.Ok.class);
     cutReferee();
-    assertThat(rig.read(rig.leader(SELLER), Ledger::nowMillis))
+    assertThat(rig.read(rig.leader(SELLER), LedgerReader::nowMillis))
         .isEqualTo(Rig.failed(Failure.NOT_FRESH));
   }
 

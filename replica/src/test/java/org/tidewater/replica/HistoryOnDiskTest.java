@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.audit.Auditor;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
@@ -63,7 +63,7 @@ class HistoryOnDiskTest {
   void aTornWriteOfASmallPageSparesTheSyncedOneBeforeIt() {
     MemoryDisk disk = new MemoryDisk();
     disk.tearsPages = true;
-    Ledger books = leader.replica().inspect();
+    LedgerReader books = leader.replica().inspect();
     DiskShelf shelf = new DiskShelf(disk, books.config());
     shelf.write(Series.POSTINGS, 0, books.shelf().read(Series.POSTINGS, 0));
     shelf.syncNow(List.of(new Extent(Series.POSTINGS, 0, 1)));
@@ -423,7 +423,7 @@ class HistoryOnDiskTest {
   @Test
   void aSnapshotNeverNamesAPageWhoseWriteWasLostInSilence() throws IOException {
     MemoryDisk disk = new MemoryDisk();
-    Ledger books = leader.replica().inspect();
+    LedgerReader books = leader.replica().inspect();
     DiskShelf shelf = new DiskShelf(disk, books.config());
     shelf.write(Series.POSTINGS, 0, books.shelf().read(Series.POSTINGS, 0));
     DiskShelf.Unsynced written = shelf.takeUnsynced();

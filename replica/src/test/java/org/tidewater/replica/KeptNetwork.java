@@ -3,7 +3,7 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
@@ -54,8 +54,8 @@ abstract class KeptNetwork {
   void assertServesNobody(LedgerName ledger) {
     for (Machine machine : rig.group(ledger)) {
       assertThat(rig.submit(machine, Orders.open("late"))).isInstanceOf(Answer.Failed.class);
-      assertThat(rig.read(machine, Ledger::nowMillis)).isInstanceOf(Answer.Failed.class);
-      assertThat(machine.replica().readAsItStands(Ledger::nowMillis))
+      assertThat(rig.read(machine, LedgerReader::nowMillis)).isInstanceOf(Answer.Failed.class);
+      assertThat(machine.replica().readAsItStands(LedgerReader::nowMillis))
           .isInstanceOf(Answer.Failed.class);
     }
   }

@@ -1,7 +1,7 @@
 package org.tidewater.replica;
 
 import java.util.List;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -47,11 +47,11 @@ final class Orders {
     }
   }
 
-  static boolean has(Ledger ledger, String reference) {
+  static boolean has(LedgerReader ledger, String reference) {
     return status(ledger, reference) != null;
   }
 
-  static Status status(Ledger ledger, String reference) {
+  static Status status(LedgerReader ledger, String reference) {
     Instruction instruction = ledger.lookUp(DESK, new Reference(reference));
     return instruction == null ? null : instruction.status();
   }

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 
@@ -69,7 +69,7 @@ class RandomFaultsTest {
       rig.unreliability = 0;
       group.forEach(this::revive);
       rig.assertAgreed(Rig.CSD);
-      Ledger books = rig.leader(Rig.CSD).replica().inspect();
+      LedgerReader books = rig.leader(Rig.CSD).replica().inspect();
       acknowledged.stream().filter(write -> !Orders.has(books, write)).forEach(violations::add);
       return this;
     }

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -111,7 +111,7 @@ class ReadTest {
     return rig.drop;
   }
 
-  private static Status trade(Ledger ledger) {
+  private static Status trade(LedgerReader ledger) {
     return Orders.status(ledger, "trade");
   }
 }

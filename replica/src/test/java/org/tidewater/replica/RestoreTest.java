@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -115,7 +115,7 @@ class RestoreTest {
     Orders.expectInVain(rig, Rig.SELLER, "waiting", 600_000);
     restore(Rig.SELLER, backUp(Rig.SELLER));
     rig.run(5_000);
-    Ledger books = rig.leader(Rig.SELLER).replica().inspect();
+    LedgerReader books = rig.leader(Rig.SELLER).replica().inspect();
     assertThat(books.recovery().isServing()).isTrue();
     assertThat(books.lookUp(Orders.DESK, new Reference("waiting")).status()).isEqualTo(Status.HELD);
   }

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Branch;
@@ -322,7 +322,7 @@ public final class Rig {
     return result;
   }
 
-  <T> Answer<T> read(Machine at, Function<Ledger, T> query) {
+  <T> Answer<T> read(Machine at, Function<LedgerReader, T> query) {
     return await(done -> at.replica().readFresh(EnumSet.allOf(Tree.class), query, done));
   }
 

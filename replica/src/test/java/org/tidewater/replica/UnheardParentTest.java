@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.operate.Recovery;
@@ -212,7 +212,7 @@ class UnheardParentTest {
     return rig.leader(Rig.SELLER);
   }
 
-  private Ledger books() {
+  private LedgerReader books() {
     return seller().replica().inspect();
   }
 }

@@ -9,6 +9,8 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMembers;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tngtech.archunit.core.domain.AccessTarget;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
@@ -20,8 +22,17 @@ import com.tngtech.archunit.lang.ArchRule;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.StateMachine;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.network.topology.LedgerConfigs;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.replica.log.EntryBody;
 
 /** The lines that docs/architecture.md draws. */
 class ArchitectureTest {
@@ -164,6 +175,43 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage("org.tidewater.network..", "org.tidewater.cli..")
         .check(PRODUCT);
+  }
+
+  /** A backup is the one thing that is changed outside the log, before any replica has it. */
+  @Test
+  void onlyTheLogChangesALedger() {
+    changeNoLedger(BackupReader.class, EntryBody.class).check(PRODUCT);
+    assertThatThrownBy(() -> changeNoLedger(EntryBody.class).check(PRODUCT))
+        .hasMessageContaining("markFromBackup");
+    assertThatThrownBy(() -> changeNoLedger(BackupReader.class).check(PRODUCT))
+        .hasMessageContaining("applyAll");
+  }
+
+  private static ArchRule changeNoLedger(Class<?>... except) {
+    return noClasses()
+        .that()
+        .resideInAnyPackage(REPLICA, "org.tidewater.server..")
+        .and()
+        .doNotBelongToAnyOf(except)
+        .should()
+        .accessTargetWhere(describe("it changes a ledger", ArchitectureTest::changesALedger));
+  }
+
+  /** What a reader can reach has no query that gives nothing, or a command's result. */
+  private static boolean changesALedger(JavaAccess<?> access) {
+    return access.getTarget() instanceof AccessTarget.CodeUnitAccessTarget target
+        && Stream.of(
+                StateMachine.class,
+                Recovery.class,
+                Credentials.class,
+                Closures.class,
+                Links.class,
+                Link.class)
+            .anyMatch(target.getOwner()::isAssignableTo)
+        && !target.getName().equals("<init>")
+        && (target.getName().matches("apply.*|accept")
+            || target.getRawReturnType().isEquivalentTo(void.class)
+            || target.getRawReturnType().isEquivalentTo(Result.class));
   }
 
   @Test

@@ -107,7 +107,7 @@ class DivergenceTest {
   }
 
   private void tamperWith(SimulatedMachine machine) {
-    Ledger books = machine.replica(sim.ledger(ALICE)).orElseThrow().inspect();
+    Ledger books = (Ledger) machine.replica(sim.ledger(ALICE)).orElseThrow().inspect();
     books.apply(books.nowMillis(), new Command.Open(new AccountPath("unlogged")));
   }
 

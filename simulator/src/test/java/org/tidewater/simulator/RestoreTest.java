@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.link.Link;
@@ -238,7 +238,7 @@ class RestoreTest {
     return positions(books());
   }
 
-  private static List<Long> positions(Ledger books) {
+  private static List<Long> positions(LedgerReader books) {
     return books.links().all().stream()
         .flatMap(link -> Stream.of(link.sent(), link.received()))
         .toList();
@@ -248,7 +248,7 @@ class RestoreTest {
     return books().links().all().stream().map(Link::neighbour).toList();
   }
 
-  private Ledger books() {
+  private LedgerReader books() {
     return sim.cluster().books(victim);
   }
 }

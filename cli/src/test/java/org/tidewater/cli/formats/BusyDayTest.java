@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.cli.live.CommandRun;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -86,18 +86,18 @@ class BusyDayTest {
     try (BusyNetwork network = new BusyNetwork(configFiles, STOPPED_MILLIS)) {
       for (String name : LEDGERS) {
         for (Replica replica : network.replicas(name)) {
-          Ledger ledger = replica.inspect();
+          LedgerReader ledger = replica.inspect();
           StoredAnswers.assertSaysTheSame(release + "busy/" + name, ledger);
           for (JsonNode said : stored(name, "look-ups")) {
             assertKeeps(name + " " + reference(said), said, state(ledger, said));
           }
         }
       }
-      Ledger harbor = network.replicas("harbor").getFirst().inspect();
+      LedgerReader harbor = network.replicas("harbor").getFirst().inspect();
       assertThat(harbor.joined()).singleElement().matches(c -> c.name().value().equals("cedar"));
       assertThat(harbor.closures().of(new LedgerName("cedar")).closed()).isTrue();
       assertThat(harbor.health(STOPPED_MILLIS).locks()).isPositive();
-      Ledger caldera = network.replicas("caldera").getFirst().inspect();
+      LedgerReader caldera = network.replicas("caldera").getFirst().inspect();
       assertThat(caldera.health(STOPPED_MILLIS).attempts().queued()).isPositive();
       assertThat(caldera.nowMillis()).isBetween(STOPPED_MILLIS - 1_000, STOPPED_MILLIS);
     }
@@ -231,7 +231,7 @@ class BusyDayTest {
   private void assertEnded(BusyNetwork network) throws IOException {
     Map<String, Boolean> races = new HashMap<>();
     for (String name : LEDGERS) {
-      Ledger ledger = network.books(name);
+      LedgerReader ledger = network.books(name);
       JsonNode expected = stored(name, "closing-statuses");
       for (JsonNode said : stored(name, "look-ups")) {
         String reference = reference(said);
@@ -256,7 +256,7 @@ class BusyDayTest {
   }
 
   private static void assertAtRest(BusyNetwork network, String name) {
-    Ledger ledger = network.books(name);
+    LedgerReader ledger = network.books(name);
     Health health = ledger.health(network.wallMillis());
     assertThat(
             List.of(health.openInstructions(), health.expects(), health.locks(), health.matching()))
@@ -276,7 +276,7 @@ class BusyDayTest {
     }
   }
 
-  private void assertHistoryGoesOn(String name, Ledger ledger) throws IOException {
+  private void assertHistoryGoesOn(String name, LedgerReader ledger) throws IOException {
     StoredAnswers.assertHasTheStatement(release + "busy/" + name, ledger);
     var events = ledger.events(OPERATOR, 0, 999);
     assertThat(events.outcomes().stream().map(Instruction::event))
@@ -341,12 +341,12 @@ class BusyDayTest {
     return new ClientId(said.get("client").asString());
   }
 
-  private static Instruction lookUp(Ledger ledger, JsonNode said) {
+  private static Instruction lookUp(LedgerReader ledger, JsonNode said) {
     return requireNonNull(
         ledger.lookUp(client(said), new Reference(reference(said))), reference(said));
   }
 
-  private static JsonNode state(Ledger ledger, JsonNode said) {
+  private static JsonNode state(LedgerReader ledger, JsonNode said) {
     return toJson(InstructionViews.state(client(said), lookUp(ledger, said), ledger.nowMillis()));
   }
 }

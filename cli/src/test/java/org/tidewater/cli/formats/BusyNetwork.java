@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
@@ -149,7 +149,7 @@ final class BusyNetwork implements Clock, AutoCloseable {
     return replicas(ledger).stream().filter(each -> each.status().isLeader()).findFirst().get();
   }
 
-  Ledger books(String ledger) {
+  LedgerReader books(String ledger) {
     return leader(ledger).inspect();
   }
 

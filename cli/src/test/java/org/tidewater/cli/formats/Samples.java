@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.backup.BackupReader;
@@ -91,11 +91,11 @@ final class Samples {
   }
 
   /** Recovers as a starting process does. That writes to the folder, so it must be a copy. */
-  static Ledger recover(Path node) throws IOException {
+  static LedgerReader recover(Path node) throws IOException {
     return recover(node, HostConfig.NO_OWNER);
   }
 
-  static Ledger recover(Path node, String owner) throws IOException {
+  static LedgerReader recover(Path node, String owner) throws IOException {
     HostConfig config = config(node).ownedBy(owner);
     try (DataDirectory data = DataDirectory.lock(node.resolve("data"))) {
       Ports ports =

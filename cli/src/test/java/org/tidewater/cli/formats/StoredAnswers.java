@@ -14,7 +14,7 @@ import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Statement;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.posting.StatementQuery;
@@ -43,7 +43,7 @@ final class StoredAnswers {
 
   private StoredAnswers() {}
 
-  static void assertSaysTheSame(String name, Ledger ledger) throws IOException {
+  static void assertSaysTheSame(String name, LedgerReader ledger) throws IOException {
     var locks =
         ledger
             .locks(
@@ -62,13 +62,13 @@ final class StoredAnswers {
     assertHasTheStatement(name, ledger);
   }
 
-  static void assertHasTheStatement(String name, Ledger ledger) throws IOException {
+  static void assertHasTheStatement(String name, LedgerReader ledger) throws IOException {
     ByteArrayOutputStream statement = new ByteArrayOutputStream();
     writeStatement(name, ledger, new StatementJson(statement));
     assertStillSays(name, "statement", Json.MAPPER.readTree(statement.toByteArray()));
   }
 
-  static JsonNode balances(Ledger ledger) {
+  static JsonNode balances(LedgerReader ledger) {
     var page = (Balances.Page) ledger.balances(new BalanceQuery(null, null, null, 5, null, PAGE));
     return toJson(LedgerViews.balances(page, Consistency.AS_IT_STANDS, Subtree.WHOLE));
   }
@@ -83,7 +83,7 @@ final class StoredAnswers {
         : Consistency.FRESH;
   }
 
-  private static InstructionPage open(Ledger ledger, Consistency consistency) {
+  private static InstructionPage open(LedgerReader ledger, Consistency consistency) {
     var stages = EnumSet.allOf(OpenInstructions.Stage.class);
     var query =
         new OpenInstructions.Query(Subtree.WHOLE, stages, null, null, null, null, null, PAGE);
@@ -93,7 +93,7 @@ final class StoredAnswers {
         consistency);
   }
 
-  static void writeStatement(String name, Ledger ledger, StatementWriter writer)
+  static void writeStatement(String name, LedgerReader ledger, StatementWriter writer)
       throws IOException {
     Statement.Heading heading =
         Json.MAPPER.treeToValue(stored(name, "statement").get("heading"), Statement.Heading.class);

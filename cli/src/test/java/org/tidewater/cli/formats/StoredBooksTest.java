@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.server.disk.DataDirectory;
@@ -95,13 +95,13 @@ class StoredBooksTest {
 
   @Test
   void upgradedBooksKnowWhichInstructionsAreOlder() throws IOException {
-    Ledger alder = recover("alder");
+    LedgerReader alder = recover("alder");
     assertThat(alder.upgradedMillis()).isPositive().isEqualTo(alder.nowMillis());
   }
 
   @Test
   void theComparisonCanFail() throws IOException {
-    Ledger birch = recover("birch");
+    LedgerReader birch = recover("birch");
     assertThatThrownBy(() -> assertSaysTheSame("alder", birch)).hasMessageContaining("balances");
   }
 
@@ -141,7 +141,7 @@ class StoredBooksTest {
         });
   }
 
-  private Ledger recover(String name) throws IOException {
+  private LedgerReader recover(String name) throws IOException {
     return Samples.recover(Samples.upgraded(name, scratch));
   }
 }

@@ -20,6 +20,7 @@ import org.tidewater.api.operator.Cards;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Page;
 import org.tidewater.ledger.tape.Series;
@@ -62,7 +63,7 @@ class UnknownVersionTest {
 
   @Test
   void aLogEntry() throws IOException {
-    Ledger ledger = Samples.recover(today);
+    Ledger ledger = (Ledger) Samples.recover(today);
     assertThatThrownBy(() -> EntryBody.apply(new byte[] {LATER}, ledger, (_, _) -> {}))
         .hasMessageContaining("a log entry has version 99");
   }
@@ -81,7 +82,7 @@ class UnknownVersionTest {
 
   @Test
   void theBooksInASnapshot() throws IOException {
-    Ledger ledger = Samples.recover(today);
+    LedgerReader ledger = Samples.recover(today);
     List<byte[]> chunks = ledger.snapshot();
     chunks.getFirst()[0] = LATER;
     assertThatThrownBy(() -> Ledger.restore(ledger.config(), chunks, ledger.shelf(), Salt.NONE))

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
@@ -88,7 +89,7 @@ class UpgradeTest {
 
   @Test
   void aLedgerGetsTheMemoryLimitOfItsSmallestHeap() throws Exception {
-    for (Ledger ledger : upgrade(layOutAlder(), Samples.file("alder/log-end.twb"))) {
+    for (LedgerReader ledger : upgrade(layOutAlder(), Samples.file("alder/log-end.twb"))) {
       assertThat(ledger.limits().memoryMib()).isEqualTo(132);
     }
   }
@@ -112,7 +113,7 @@ class UpgradeTest {
         OutputStream out = Files.newOutputStream(later);
         DataDirectory data = DataDirectory.lock(scratch.resolve("unlimited"))) {
       BackupReader backup = new BackupReader(in);
-      Ledger ledger =
+      LedgerReader ledger =
           backup.carryOver(
               config.replicas().getFirst().ledger(),
               data.disk(config.id()),
@@ -137,7 +138,7 @@ class UpgradeTest {
 
   @Test
   void norDoesARestoreOfTheFirstReleasesBackup() throws Exception {
-    Ledger ledger = restoreUnderANewAuthority("alder");
+    LedgerReader ledger = restoreUnderANewAuthority("alder");
 
     assertThat(ledger.limits().memoryMib()).isEqualTo(132);
     assertThat(ledger.recovery().stage()).isEqualTo(Recovery.Stage.FROM_BACKUP);
@@ -155,7 +156,7 @@ class UpgradeTest {
         .hasMessageContaining("the backup is of alder, not of birch");
   }
 
-  private Ledger restoreUnderANewAuthority(@Nullable String adopted) throws Exception {
+  private LedgerReader restoreUnderANewAuthority(@Nullable String adopted) throws Exception {
     Path config = layOutAlder().get(1);
     NetworkFolder.deleteTree(config.resolveSibling("data"));
     NodeConfig node = ConfigFiles.readNode(config);
@@ -180,7 +181,8 @@ class UpgradeTest {
         OutputStream out = Files.newOutputStream(marked);
         DataDirectory data = DataDirectory.lock(scratch.resolve("restored"))) {
       BackupReader backup = new BackupReader(in);
-      Ledger ledger = backup.restore(config.replicas().getFirst().ledger(), data.disk(config.id()));
+      LedgerReader ledger =
+          backup.restore(config.replicas().getFirst().ledger(), data.disk(config.id()));
       Backup.of(ledger, backup.heading().position()).writeTo(out);
     }
 
@@ -193,7 +195,7 @@ class UpgradeTest {
   void upgradedBooksSendNoPingForTheirPast() throws Exception {
     Upgrade.run(configFiles, FIRST_RELEASE);
     try (BusyNetwork network = new BusyNetwork(configFiles, STOPPED_MILLIS)) {
-      Ledger harbor = network.replicas("harbor").getFirst().inspect();
+      Ledger harbor = (Ledger) network.replicas("harbor").getFirst().inspect();
       List<Long> sent = harbor.links().all().stream().map(Link::sent).toList();
       assertThat(harbor.links().get(new LedgerName("meridian")).sent()).isGreaterThan(64);
 
@@ -223,7 +225,7 @@ class UpgradeTest {
     return alder;
   }
 
-  private static List<Ledger> upgrade(List<Path> alder, Path logEnd) throws Exception {
+  private static List<LedgerReader> upgrade(List<Path> alder, Path logEnd) throws Exception {
     Upgrade.run(
         alder,
         (_, out) -> {
@@ -231,7 +233,7 @@ class UpgradeTest {
           return Set.of();
         });
 
-    List<Ledger> books = new ArrayList<>();
+    List<LedgerReader> books = new ArrayList<>();
     for (Path config : alder) {
       books.add(Samples.recover(config.getParent()));
     }

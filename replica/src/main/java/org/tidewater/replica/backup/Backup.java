@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Shelf;
@@ -66,7 +66,7 @@ public record Backup(Heading heading, Enclosures enclosures, Snapshot state, She
   }
 
   /** Call it on the ledger's loop. */
-  public static Backup of(Ledger ledger, Position applied) {
+  public static Backup of(LedgerReader ledger, Position applied) {
     Heading heading = new Heading(ledger.config().name(), applied, ledger.nowMillis());
     return new Backup(heading, Enclosures.NONE, ledger.freeze(), ledger.shelf());
   }

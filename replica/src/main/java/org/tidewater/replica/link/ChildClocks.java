@@ -2,7 +2,7 @@ package org.tidewater.replica.link;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.LogClock;
 import org.tidewater.replica.wire.LinkFrame;
@@ -12,7 +12,7 @@ import org.tidewater.replica.wire.LinkFrame;
  * so none can hold up another's claim.
  */
 final class ChildClocks {
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final LinkEnds links;
   private final Uplink uplink;
   private final Map<LedgerName, Long> nonces = new LinkedHashMap<>();
@@ -20,7 +20,7 @@ final class ChildClocks {
   /** The latest time that any has answered, less this machine's monotonic clock. */
   private long offsetMillis = Long.MIN_VALUE / 2;
 
-  ChildClocks(Ledger ledger, LinkEnds links, Uplink uplink) {
+  ChildClocks(LedgerReader ledger, LinkEnds links, Uplink uplink) {
     this.ledger = ledger;
     this.links = links;
     this.uplink = uplink;

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
@@ -39,7 +39,7 @@ public final class DescentGauge {
   private static final int MOST_MILLIS = 60_000;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final Ladder ladder;
   private final long parents;
   private final Map<LedgerName, Descent> throughParents = new HashMap<>();
@@ -55,7 +55,7 @@ public final class DescentGauge {
   private @Nullable Descent announced;
   private long loggedMillis;
 
-  public DescentGauge(Ledger ledger, long nowMillis) {
+  public DescentGauge(LedgerReader ledger, long nowMillis) {
     LedgerConfig config = ledger.config();
     this.ledger = ledger;
     this.ladder = config.ladder();

@@ -3,7 +3,7 @@ package org.tidewater.replica.link;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
@@ -38,7 +38,7 @@ public final class LinkEnd {
   private static final int STALL_MILLIS = 2_000;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final Link link;
   private final PathChooser paths;
   private int leader = Vote.NOBODY;
@@ -71,7 +71,7 @@ public final class LinkEnd {
   private long ackAt = NEVER;
   private long gapReportedAfter = -1;
 
-  LinkEnd(Ledger ledger, Link link, LinkCarrier carrier, boolean cleared) {
+  LinkEnd(LedgerReader ledger, Link link, LinkCarrier carrier, boolean cleared) {
     this.ledger = ledger;
     this.link = link;
     this.paths = new PathChooser(carrier);

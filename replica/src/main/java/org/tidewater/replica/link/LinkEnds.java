@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryWeight;
@@ -20,12 +20,12 @@ public final class LinkEnds {
   private boolean awaitsAcknowledgement;
 
   /** Announces the new leader to every neighbour. */
-  public LinkEnds(Ledger ledger, Map<LedgerName, LinkCarrier> carriers, boolean cleared) {
+  public LinkEnds(LedgerReader ledger, Map<LedgerName, LinkCarrier> carriers, boolean cleared) {
     carriers.forEach((neighbour, carrier) -> add(ledger, neighbour, carrier, cleared));
   }
 
   /** {@code cleared} says whether the keeper is known to have all that is applied. */
-  public void add(Ledger ledger, LedgerName neighbour, LinkCarrier carrier, boolean cleared) {
+  public void add(LedgerReader ledger, LedgerName neighbour, LinkCarrier carrier, boolean cleared) {
     LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), carrier, cleared);
     byNeighbour.put(neighbour, end);
     ends.add(end);

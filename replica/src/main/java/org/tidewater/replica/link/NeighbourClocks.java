@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.LogClock;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -75,7 +75,7 @@ public final class NeighbourClocks {
     }
   }
 
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final RaftGroup raft;
   private final LogClock clock;
   private final DescentGauge gauge;
@@ -99,7 +99,7 @@ public final class NeighbourClocks {
   private boolean vetoedByKeeper;
 
   public NeighbourClocks(
-      Ledger ledger,
+      LedgerReader ledger,
       RaftGroup raft,
       LinkEnds links,
       Uplink uplink,

@@ -3,7 +3,8 @@ package org.tidewater.replica.log;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
 import org.tidewater.ledger.command.Protecting;
@@ -59,7 +60,7 @@ public final class EntryBody {
     return out.toArray();
   }
 
-  public static void apply(byte[] body, Ledger ledger, Results listener) {
+  public static void apply(byte[] body, StateMachine ledger, Results listener) {
     if (body.length == 0) {
       return;
     }
@@ -81,7 +82,7 @@ public final class EntryBody {
   }
 
   /** Throws {@link MalformedException} unless this ledger's rules wrote every entry. */
-  public static void checkRules(EntryRun run, Ledger ledger) {
+  public static void checkRules(EntryRun run, LedgerReader ledger) {
     for (Entry entry : run.entries()) {
       if (entry.body().length > 0) {
         var _ = open(entry.body(), ledger);
@@ -90,7 +91,7 @@ public final class EntryBody {
   }
 
   /** The turn that this entry is, or null. A turn has a small entry to itself. */
-  public static Protecting.@Nullable Turn turnIn(byte[] body, Ledger ledger) {
+  public static Protecting.@Nullable Turn turnIn(byte[] body, LedgerReader ledger) {
     if (body.length == 0 || body.length > TURN_BYTES) {
       return null;
     }
@@ -103,7 +104,7 @@ public final class EntryBody {
         : null;
   }
 
-  private static ByteReader open(byte[] body, Ledger ledger) {
+  private static ByteReader open(byte[] body, LedgerReader ledger) {
     ByteReader in = new ByteReader(body);
     in.expectVersion(VERSION, "a log entry");
     long stamp = in.readLong();

@@ -3,7 +3,7 @@ package org.tidewater.replica.log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.StateMachine;
 
 /**
  * Rebuilds a replica from a ledger at some position and runs of entries, which come from its own
@@ -14,14 +14,14 @@ public final class LogReplay {
   /** Applied entries that are kept, so that a peer a little behind needs no copy of the ledger. */
   private static final int HISTORY = 16;
 
-  private final Ledger ledger;
+  private final StateMachine ledger;
   private final ArrayDeque<Entry> history = new ArrayDeque<>();
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private Position beforeHistory;
   private Position applied;
   private Lineage lineage;
 
-  public LogReplay(Ledger ledger, Position applied, Lineage lineage) {
+  public LogReplay(StateMachine ledger, Position applied, Lineage lineage) {
     this.ledger = ledger;
     this.lineage = lineage;
     this.applied = applied;
@@ -75,7 +75,7 @@ public final class LogReplay {
     return unapplied.isEmpty() ? applied : unapplied.getLast().position();
   }
 
-  public Ledger ledger() {
+  public StateMachine ledger() {
     return ledger;
   }
 

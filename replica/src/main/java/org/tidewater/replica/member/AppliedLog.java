@@ -3,8 +3,8 @@ package org.tidewater.replica.member;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
@@ -33,7 +33,7 @@ final class AppliedLog {
   private final CrossCheck crossCheck;
   private final Deferral deferral = new Deferral();
   private RaftGroup raft;
-  private Ledger ledger;
+  private StateMachine ledger;
   private Position applied;
   private Lineage lineage;
   private long digest;
@@ -198,7 +198,7 @@ final class AppliedLog {
     return raft;
   }
 
-  Ledger ledger() {
+  StateMachine ledger() {
     return ledger;
   }
 

@@ -3,7 +3,7 @@ package org.tidewater.replica.member;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.config.HostConfig;
@@ -565,7 +565,7 @@ public final class GroupMember {
     return log.raft();
   }
 
-  public Ledger ledger() {
+  public LedgerReader ledger() {
     return log.ledger();
   }
 

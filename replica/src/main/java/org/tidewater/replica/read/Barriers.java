@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
@@ -33,7 +33,7 @@ public final class Barriers {
 
   private record Reach(Tree tree, Scope scope) {}
 
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final RaftGroup raft;
   private final Confirmation confirmation;
   private final Gate gate;
@@ -53,7 +53,7 @@ public final class Barriers {
 
   /** {@code fence} calls back once it knows that no other machines have taken the ledger over. */
   public Barriers(
-      Ledger ledger,
+      LedgerReader ledger,
       RaftGroup raft,
       Confirmation confirmation,
       Gate gate,

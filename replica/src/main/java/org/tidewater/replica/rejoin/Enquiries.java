@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
@@ -22,7 +22,7 @@ import org.tidewater.replica.wire.LinkFrame;
 final class Enquiries {
   private record Asker(LinkEnd end, int replica, LinkFrame.Enquiry enquiry) {}
 
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final RaftGroup raft;
   private final BooleanSupplier isOpen;
   private final Predicate<LedgerName> isUnprovedTo;
@@ -34,7 +34,10 @@ final class Enquiries {
   private boolean confirmed;
 
   Enquiries(
-      Ledger ledger, RaftGroup raft, BooleanSupplier isOpen, Predicate<LedgerName> isUnprovedTo) {
+      LedgerReader ledger,
+      RaftGroup raft,
+      BooleanSupplier isOpen,
+      Predicate<LedgerName> isUnprovedTo) {
     this.isUnprovedTo = isUnprovedTo;
     this.isOpen = isOpen;
     this.ledger = ledger;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.consensus.RaftContext;
@@ -26,7 +26,7 @@ public final class PageExchange {
 
   private final PeerSender peers;
   private final DiskShelf shelf;
-  private final Supplier<Ledger> ledger;
+  private final Supplier<LedgerReader> ledger;
   private final PageRepair repair;
   private final RaftContext context;
 
@@ -37,7 +37,7 @@ public final class PageExchange {
   private final Map<Series, Extent> fetched = new EnumMap<>(Series.class);
 
   public PageExchange(
-      PeerSender peers, RaftContext context, Supplier<Ledger> ledger, Observer observer) {
+      PeerSender peers, RaftContext context, Supplier<LedgerReader> ledger, Observer observer) {
     this.peers = peers;
     this.shelf = context.store().shelf();
     this.ledger = ledger;

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.operate.Recovery;
@@ -109,7 +109,7 @@ public final class RollbackGuard {
     }
   }
 
-  private final Ledger ledger;
+  private final LedgerReader ledger;
   private final Recovery recovery;
   private final Enquiries enquiries;
   private final Map<LedgerName, Watch> watches = new LinkedHashMap<>();
@@ -134,7 +134,7 @@ public final class RollbackGuard {
 
   private boolean lossAccepted;
 
-  public RollbackGuard(Ledger ledger, RaftGroup raft, boolean firstStart, long nowMillis) {
+  public RollbackGuard(LedgerReader ledger, RaftGroup raft, boolean firstStart, long nowMillis) {
     this.ledger = ledger;
     this.recovery = ledger.recovery();
     this.enquiries = new Enquiries(ledger, raft, this::isOpen, this::isUnprovedTo);

@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -25,7 +25,7 @@ import org.tidewater.replica.answer.Answer;
 public final class OverloadFilter {
   /** The replica's group. Once either call has succeeded, the replica's books are fresh. */
   public interface Group {
-    Ledger books();
+    LedgerReader books();
 
     void log(
         List<? extends Command.Request> requests,
@@ -75,7 +75,7 @@ public final class OverloadFilter {
   }
 
   private Result refusalOrRepeat(Command.Request request, long wallMillis) {
-    Ledger books = group.books();
+    LedgerReader books = group.books();
     Command.Instruct sale = (Command.Instruct) Access.unsigned(request);
     // Any other refusal must be logged, or it would not bind the request's copies.
     return books.lookUpBriefly(sale.client(), sale.reference()) != null

@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.Limits;
 
 /** How a process's heap and its ledgers' memory limits follow from each other. */
@@ -65,7 +65,7 @@ public final class Heap {
   }
 
   /** For books that an earlier release filled, which knew no limit or counted less. */
-  public static void warnIfFull(Ledger ledger) {
+  public static void warnIfFull(LedgerReader ledger) {
     if (ledger.usedBytes() >= ledger.limits().memoryBytes() / 100 * NEARLY_FULL_PERCENT) {
       LOG.warn(
           "{} uses {} MiB of its memory limit of {}, so it may refuse new accounts and instructions;"

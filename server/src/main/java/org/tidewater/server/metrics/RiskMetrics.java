@@ -2,7 +2,7 @@ package org.tidewater.server.metrics;
 
 import java.math.BigDecimal;
 import org.tidewater.api.text.AssetCodes;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Exposure;
@@ -29,7 +29,7 @@ final class RiskMetrics {
     page.gauge("locked.securities.units", exposure.lockedUnits());
   }
 
-  static void addClosures(Scrape page, Ledger ledger) {
+  static void addClosures(Scrape page, LedgerReader ledger) {
     Closures closures = ledger.closures();
     page.flag("draining", closures.isDraining());
     page.gauge(
@@ -37,7 +37,7 @@ final class RiskMetrics {
         ledger.links().all().stream().map(Link::neighbour).filter(closures::isSuspended).count());
   }
 
-  static void addMemory(Scrape page, Ledger ledger) {
+  static void addMemory(Scrape page, LedgerReader ledger) {
     page.gauge("memory.used.bytes", ledger.usedBytes());
     page.gauge("memory.limit.bytes", (long) ledger.limits().memoryMib() << 20);
   }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.context.Memory;
@@ -48,7 +48,7 @@ final class MemoryWatch {
   }
 
   private void check(Replica replica, long nowMillis) {
-    Ledger books = replica.inspect();
+    LedgerReader books = replica.inspect();
     ProcessMemory.Use use =
         new ProcessMemory.Use(books.limits().memoryMib(), books.usedBytes(), replica.isCopying());
     Shortage shortage = memory.shortageWith(replica.name(), use);

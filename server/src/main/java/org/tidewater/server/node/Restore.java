@@ -14,7 +14,7 @@ import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.PublicFiles;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
@@ -71,7 +71,7 @@ public final class Restore {
       checkNotReplaced(place, cards);
       checkNotReplaced(place, Cards.read(configFile.resolveSibling(Cards.GIVEN)));
       known.keep(place.host(), cards);
-      Ledger restored = backup.restore(place.ledger(), data.disk(place.host()), admitted);
+      LedgerReader restored = backup.restore(place.ledger(), data.disk(place.host()), admitted);
       Heap.warnIfFull(restored);
       return restored.recovery().forgotten().stream().map(Newcomer::name).toList();
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Json;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
@@ -26,7 +26,7 @@ public final class Conditions {
    * it, and leave a late copy of its opposite free to land.
    */
   public static Condition of(Replica replica, Instant startedAt, Consistency consistency) {
-    Ledger ledger = replica.inspect();
+    LedgerReader ledger = replica.inspect();
     boolean fresh = consistency == Consistency.FRESH;
     Health health = ledger.health(ledger.nowMillis());
     return new Condition(
@@ -64,7 +64,7 @@ public final class Conditions {
     return byName;
   }
 
-  private static Condition.LinkCondition link(Ledger ledger, Link link, boolean fresh) {
+  private static Condition.LinkCondition link(LedgerReader ledger, Link link, boolean fresh) {
     LedgerName neighbour = link.neighbour();
     boolean child = !ledger.config().trusts(neighbour);
 

@@ -16,7 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
@@ -279,7 +279,7 @@ public final class Upgrade implements Closeable {
       try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
         BackupReader backup = new BackupReader(in);
         boolean counted = census.counts(id, replica);
-        Ledger books =
+        LedgerReader books =
             backup.carryOver(
                 replica.ledger(),
                 DataDirectory.diskAt(folder),

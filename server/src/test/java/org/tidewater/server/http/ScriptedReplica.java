@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.tape.PageLostException;
@@ -176,7 +177,7 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public <T> void readFresh(
-      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+      Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     if (cutOffAbove && !trees.isEmpty()) {
       calls.add(() -> done.accept(new Answer.Failed<>(Failure.NOT_FRESH)));
     } else if (!waitingAbove || trees.isEmpty()) {
@@ -185,7 +186,7 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
+  public <T> Answer<T> readAsItStands(Function<LedgerReader, T> query) {
     duringRead.run();
     T found = locked(query);
     if (damaged && found instanceof Notices) {
@@ -299,11 +300,12 @@ final class ScriptedReplica implements Replica {
     call(books -> Backup.of(books, Position.START), done);
   }
 
-  private <T> void call(Function<Ledger, T> work, Consumer<Answer<T>> done) {
+  private <T> void call(Function<? super Ledger, T> work, Consumer<Answer<T>> done) {
     call(work, done, true);
   }
 
-  private <T> void call(Function<Ledger, T> work, Consumer<Answer<T>> done, boolean writes) {
+  private <T> void call(
+      Function<? super Ledger, T> work, Consumer<Answer<T>> done, boolean writes) {
     calls.add(() -> {
       while (!missed.isEmpty()) {
         var _ = locked(books -> books.apply(System.currentTimeMillis(), missed.remove()));
@@ -315,7 +317,7 @@ final class ScriptedReplica implements Replica {
     });
   }
 
-  private <T> T locked(Function<Ledger, T> work) {
+  private <T> T locked(Function<? super Ledger, T> work) {
     synchronized (ledger) {
       return work.apply(ledger);
     }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -150,7 +150,7 @@ public final class RandomCheating {
   /** Frames that no link would carry: in another's name, far out of place, or not frames at all. */
   private void abuseWire(LedgerName to) {
     simulation.faults().count(FaultKind.FORGED_MESSAGE);
-    Ledger victim =
+    LedgerReader victim =
         simulation.cluster().replicas(to).stream().findFirst().map(Replica::inspect).orElse(null);
     if (victim == null || recent.isEmpty()) {
       return;

@@ -7,7 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.tape.PageLostException;
@@ -74,7 +74,7 @@ final class EventFollower implements SimulatedMachine.Watcher {
   }
 
   /** A page that holds blocks may end early, so this reads on until one is empty. */
-  private static Events allAfter(Ledger books, ClientId client, long cursor) {
+  private static Events allAfter(LedgerReader books, ClientId client, long cursor) {
     List<Instruction> outcomes = new ArrayList<>();
     Events page;
     do {

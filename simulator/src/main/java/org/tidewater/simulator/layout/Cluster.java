@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
@@ -94,7 +94,7 @@ public final class Cluster {
   }
 
   /** The committed books of the running replica that has applied most. */
-  public Ledger books(LedgerName ledger) {
+  public LedgerReader books(LedgerName ledger) {
     return replicas(ledger).stream()
         .max(Comparator.comparingLong(replica -> replica.status().appliedIndex()))
         .orElseThrow(() -> new IllegalStateException("no replica of " + ledger + " is running"))

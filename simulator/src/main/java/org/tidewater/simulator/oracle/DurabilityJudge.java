@@ -3,7 +3,7 @@ package org.tidewater.simulator.oracle;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
@@ -46,7 +46,7 @@ final class DurabilityJudge implements ClientHistory.Listener {
 
   /** For the end of a run, when the books must hold exactly what the client knows. */
   void judge(SimulatedParty party) {
-    Ledger books = cluster.books(party.ledger());
+    LedgerReader books = cluster.books(party.ledger());
     Instruction found = books.lookUp(ClientHistory.client(party.ledger()), party.reference());
     if (!party.known().equals(Optional.ofNullable(found))) {
       throw Promise.SAVED_ON_A_MAJORITY.broken(

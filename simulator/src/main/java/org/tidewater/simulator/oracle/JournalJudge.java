@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.audit.Auditor;
 import org.tidewater.ledger.audit.Heading;
 import org.tidewater.ledger.audit.ParentStatement;
@@ -37,7 +37,7 @@ final class JournalJudge {
     }
   }
 
-  private void judge(Ledger books) {
+  private void judge(LedgerReader books) {
     LedgerName name = books.config().name();
     Auditor auditor = new Auditor(books.export(), List.of());
     auditor.heading().parents().stream()
@@ -49,7 +49,7 @@ final class JournalJudge {
     }
   }
 
-  private static ParentStatement statement(Ledger parent, LedgerName child) {
+  private static ParentStatement statement(LedgerReader parent, LedgerName child) {
     AccountPath omnibus = AccountPath.omnibusOf(child);
     var postings = parent.postings();
     StatementReader reader =

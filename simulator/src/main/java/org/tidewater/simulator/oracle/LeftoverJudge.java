@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Alarm;
@@ -128,7 +128,7 @@ final class LeftoverJudge {
   }
 
   private Optional<String> leftOver(LedgerName ledger) {
-    Ledger books = cluster.books(ledger);
+    LedgerReader books = cluster.books(ledger);
     long nowMillis = cluster.world().timeline().wallMillis();
     Health health = books.health(nowMillis);
     boolean alarmed = health.alarms().keySet().stream().anyMatch(alarm -> alarm != Alarm.UNCOVERED);

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -173,7 +173,7 @@ final class LateCopies {
         replica ->
             replica.readFresh(
                 Set.of(),
-                (Ledger books) -> books.lastRefusal(CLIENT),
+                (LedgerReader books) -> books.lastRefusal(CLIENT),
                 answer -> {
                   if (answer instanceof Answer.Ok<Long>(Long seen)) {
                     machine.reply(() -> then.accept(seen));

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
@@ -252,11 +253,8 @@ class JudgesTest {
   }
 
   private void applyBehindTheLog(SimulatedMachine machine, long aheadMillis, Command command) {
-    machine
-        .replica(sim.ledger("bob"))
-        .orElseThrow()
-        .inspect()
-        .apply(sim.world().timeline().wallMillis() + aheadMillis, command);
+    Ledger books = (Ledger) machine.replica(sim.ledger("bob")).orElseThrow().inspect();
+    books.apply(sim.world().timeline().wallMillis() + aheadMillis, command);
   }
 
   /** Hears the run's messages again, with each SETTLED changed. */

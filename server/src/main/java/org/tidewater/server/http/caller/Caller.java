@@ -10,7 +10,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -59,7 +59,7 @@ public record Caller(
   }
 
   /** The books as they stand. A damaged page fails this read alone: another replica has it. */
-  public <T> Answer<T> read(Function<Ledger, T> query) {
+  public <T> Answer<T> read(Function<LedgerReader, T> query) {
     try {
       return replica().readAsItStands(query);
     } catch (PageLostException e) {
@@ -84,7 +84,7 @@ public record Caller(
   }
 
   /** Whether it may read that client's events. */
-  public boolean mayFollow(ClientId other, Ledger books) {
+  public boolean mayFollow(ClientId other, LedgerReader books) {
     return subtree().covers(books.credentials().subtreeOf(other));
   }
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Wire;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
@@ -89,7 +89,7 @@ public final class ServedLedger {
     if (!hasLeader()) {
       return Refusals.of(Failure.UNAVAILABLE);
     }
-    Ledger books = replica.inspect();
+    LedgerReader books = replica.inspect();
     if (!books.isFrozen()) {
       return replica.isOpen() ? whyClosed(books) : STARTING;
     }
@@ -101,7 +101,7 @@ public final class ServedLedger {
   }
 
   /** Never a 429, which a client would wait out and a supervisor might take for health. */
-  private static @Nullable ApiError whyClosed(Ledger books) {
+  private static @Nullable ApiError whyClosed(LedgerReader books) {
     Refusal reason = books.whyClosed();
     if (reason == null) {
       return null;

@@ -16,7 +16,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.text.Tokens;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
@@ -132,7 +132,7 @@ public final class CredentialEndpoints {
     ReadEndpoints.fresh(caller, ledger -> describe(caller, ledger), reply, reply::ok);
   }
 
-  private static WhoAmI describe(Caller caller, Ledger ledger) {
+  private static WhoAmI describe(Caller caller, LedgerReader ledger) {
     SortedSet<ClientId> clients =
         new TreeSet<>(ledger.credentials().clientsWithin(caller.subtree()));
     if (caller.subtree().isWhole()) {

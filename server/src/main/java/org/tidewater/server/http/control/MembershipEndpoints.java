@@ -14,7 +14,7 @@ import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.Peers;
 import org.tidewater.api.operator.PublicFiles;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -112,7 +112,7 @@ public final class MembershipEndpoints {
 
   public void neighbours(Caller caller, Reply reply) {
     caller.requireWholeLedger();
-    Ledger ledger = caller.replica().inspect();
+    LedgerReader ledger = caller.replica().inspect();
     knownOperators.dial(caller.replica().name());
     List<Peers.Host> hosts = knownOperators.peers(caller.replica().name()).hosts();
     reply.ok(
@@ -124,7 +124,7 @@ public final class MembershipEndpoints {
   }
 
   private static Neighbours.Neighbour neighbour(
-      Ledger ledger, LedgerName name, List<Peers.Host> hosts) {
+      LedgerReader ledger, LedgerName name, List<Peers.Host> hosts) {
     List<Peers.Host> its =
         hosts.stream().filter(host -> host.ledger().equals(name.value())).toList();
     return new Neighbours.Neighbour(

@@ -13,7 +13,7 @@ import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.text.AssetCodes;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
@@ -88,7 +88,7 @@ public record BookRead(
         snapshot -> next.accept(() -> page(query, snapshot.get())));
   }
 
-  public <T> void run(Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+  public <T> void run(Function<LedgerReader, T> query, Reply reply, Consumer<T> next) {
     switch (consistency) {
       case FRESH -> ReadEndpoints.fresh(caller, trees(), query, reply, next);
       case AS_IT_STANDS -> ReadEndpoints.asItStands(caller, query, reply, next);

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.view.Events;
@@ -62,7 +62,7 @@ final class EventPage {
     return outcomes.isEmpty() ? after : outcomes.getLast().event();
   }
 
-  private Optional<Events> readOn(Ledger ledger) {
+  private Optional<Events> readOn(LedgerReader ledger) {
     return caller.mayFollow(client, ledger)
         ? Optional.of(ledger.someEvents(client, cursor(), limit - outcomes.size()))
         : Optional.empty();

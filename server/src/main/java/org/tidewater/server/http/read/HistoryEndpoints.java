@@ -8,7 +8,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Statement;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
@@ -137,7 +137,7 @@ public final class HistoryEndpoints {
     return Math.clamp(System.currentTimeMillis(), leastMillis, leastMillis + AGREED_LAG_MILLIS);
   }
 
-  private static @Nullable Long linkPosition(Ledger ledger, @Nullable AccountPath account) {
+  private static @Nullable Long linkPosition(LedgerReader ledger, @Nullable AccountPath account) {
     Link link =
         account != null && account.isOmnibus() ? ledger.links().find(account.child()) : null;
     return link == null ? null : link.sent();
@@ -161,7 +161,7 @@ public final class HistoryEndpoints {
     String fileName = "audit-" + caller.replica().name() + ".twa";
     new BookRead(request)
         .run(
-            Ledger::export,
+            LedgerReader::export,
             reply,
             export ->
                 new DownloadReply(caller, reply, DownloadReply.BINARY, fileName)

@@ -14,7 +14,7 @@ import org.tidewater.api.json.BalanceTree;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Senders;
 import org.tidewater.api.json.Wire;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
@@ -80,7 +80,7 @@ public final class Overviews {
   }
 
   /** Every page has all its totals and at least one whole row, whatever its limit. */
-  private static List<Balances> pagesThatFit(Ledger ledger, List<BalanceQuery> queries) {
+  private static List<Balances> pagesThatFit(LedgerReader ledger, List<BalanceQuery> queries) {
     List<Balances> pages = new ArrayList<>();
     for (long rows = 0; pages.size() < queries.size() && rows <= MOST_ROWS; ) {
       pages.add(ledger.balances(queries.get(pages.size())));
@@ -106,7 +106,7 @@ public final class Overviews {
     ReadEndpoints.fresh(caller, ledger -> senders(caller, ledger, reference), reply, reply::ok);
   }
 
-  private static Senders senders(Caller caller, Ledger ledger, Reference reference) {
+  private static Senders senders(Caller caller, LedgerReader ledger, Reference reference) {
     SortedSet<ClientId> clients = new TreeSet<>(ledger.credentials().clientsWithin(Subtree.WHOLE));
     clients.addAll(caller.ledger().fileClients());
     List<String> senders = new ArrayList<>();

@@ -9,7 +9,7 @@ import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -36,13 +36,17 @@ public final class ReadEndpoints {
 
   /** Runs a query on fresh books of this ledger alone, in the caller's turn. */
   public static <T> void fresh(
-      Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+      Caller caller, Function<LedgerReader, T> query, Reply reply, Consumer<T> next) {
     fresh(caller, Set.of(), query, reply, next);
   }
 
   /** The same, once all that these trees have settled is booked here. */
   public static <T> void fresh(
-      Caller caller, Set<Tree> trees, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+      Caller caller,
+      Set<Tree> trees,
+      Function<LedgerReader, T> query,
+      Reply reply,
+      Consumer<T> next) {
     if (!caller.ledger().turns().hasRoom(caller.quota().requests())) {
       reply.putOff();
       return;
@@ -61,7 +65,7 @@ public final class ReadEndpoints {
 
   /** Runs the query and {@code next} in one turn, since making the answer often costs the most. */
   static <T> void asItStands(
-      Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+      Caller caller, Function<LedgerReader, T> query, Reply reply, Consumer<T> next) {
     ReadSteps.take(caller, reply, () -> ReadSteps.read(caller, query, reply, next));
   }
 
@@ -131,7 +135,7 @@ public final class ReadEndpoints {
     }
     Replica replica = caller.replica();
     replica.keepUp();
-    Ledger ledger = replica.inspect();
+    LedgerReader ledger = replica.inspect();
     ReplicaStatus status = replica.status();
     Health health = ledger.health(replica.agreedMillis());
     Map<String, Long> alarms = LedgerViews.alarms(health, replica.clockAlarms());

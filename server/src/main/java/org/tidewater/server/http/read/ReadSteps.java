@@ -2,7 +2,7 @@ package org.tidewater.server.http.read;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.caller.ReadTurns;
@@ -30,7 +30,8 @@ public final class ReadSteps {
   }
 
   /** Inside a step: reads the books as they stand, and goes on with the result. */
-  static <T> void read(Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+  static <T> void read(
+      Caller caller, Function<LedgerReader, T> query, Reply reply, Consumer<T> next) {
     reply.onAnswer(next).accept(caller.read(query));
   }
 

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tidewater.api.json.ApiException;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -87,7 +87,7 @@ public final class SideJob {
   }
 
   /** A short read of fresh books, which waits for the credential's turn. */
-  public <T> T read(Function<Ledger, T> query) {
+  public <T> T read(Function<LedgerReader, T> query) {
     return switch (this.<T>visit(done -> readFresh(query, done)).join()) {
       case Answer.Failed<T>(Failure failure) -> throw new ApiException(Refusals.of(failure));
       case Answer.Ok<T>(T value) -> value;
@@ -95,7 +95,7 @@ public final class SideJob {
   }
 
   /** Only a read is stopped here. The log judges a write, and its answer says what was done. */
-  private <T> void readFresh(Function<Ledger, T> query, Consumer<Answer<T>> done) {
+  private <T> void readFresh(Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     if (caller.isRevoked()) {
       throw new ApiException(Authenticator.invalidToken());
     }

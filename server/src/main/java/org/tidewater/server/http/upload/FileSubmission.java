@@ -24,7 +24,7 @@ import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.NamedAccounts;
 import org.tidewater.files.instruct.RowVerdict;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
@@ -133,7 +133,7 @@ final class FileSubmission {
 
   private void readTime(Consumer<Answer<Long>> done) {
     noteTime();
-    caller.replica().readFresh(Set.of(), Ledger::nowMillis, done);
+    caller.replica().readFresh(Set.of(), LedgerReader::nowMillis, done);
   }
 
   /** Stops at a batch that fails as a whole, as those after it would only do the same. */

@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.tidewater.files.instruct.InstructionRow;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
@@ -48,7 +48,7 @@ final class SpacedReferences {
   }
 
   static boolean isStoredSpaced(
-      Ledger ledger, ClientId client, String reference, long upgradedMillis) {
+      LedgerReader ledger, ClientId client, String reference, long upgradedMillis) {
     Instruction twin = ledger.lookUpBriefly(client, new Reference(spaced(reference)));
     return twin != null
         && twin.timeline() != null

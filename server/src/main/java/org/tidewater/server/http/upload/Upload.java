@@ -42,7 +42,7 @@ import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
-import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.server.http.caller.Caller;
@@ -199,7 +199,9 @@ public final class Upload implements Body {
   private HttpHeaders answer(SideJob sideJob, ByteChunks out) {
     Declared declared =
         new Declared(
-            totals, encoding, (rule != null ? rule : sideJob.read(Ledger::totalsRule)).required());
+            totals,
+            encoding,
+            (rule != null ? rule : sideJob.read(LedgerReader::totalsRule)).required());
     List<InstructionRow> rows =
         AliasSearch.resolve(
             InstructionFile.read(

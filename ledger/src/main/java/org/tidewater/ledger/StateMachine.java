@@ -1,0 +1,17 @@
+package org.tidewater.ledger;
+
+import java.util.List;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+
+/** A ledger as its log sees it. Only the code that applies committed entries holds one. */
+public interface StateMachine extends LedgerReader {
+  /** How often this replica has looked at an account. */
+  long work();
+
+  /** Runs the timers that are due, then the command. An exception means a broken invariant. */
+  Result apply(long timeMillis, Command command);
+
+  /** The same for each in turn, and much faster than one at a time. */
+  List<Result> applyAll(long timeMillis, List<Command> commands);
+}
