@@ -106,6 +106,16 @@ class BlindLocksTest {
   }
 
   @Test
+  void absentSellersAreAskedTogetherAndNotBidForInTurn() {
+    assertThat(NaiveAllocator.breachesOf(new Contest(6_300).play())).isEmpty();
+  }
+
+  @Test
+  void anAbsentPayersRetryLeavesTheEndOfAPauseClear() {
+    assertThat(NaiveAllocator.breachesOf(new Contest(5_498).play())).isEmpty();
+  }
+
+  @Test
   void oneThatIsShortStopsNoBid() {
     SmallBids bids = new SmallBids(net);
     Split tooMuch = split(EURO, SmallBids.BALANCE + 1);

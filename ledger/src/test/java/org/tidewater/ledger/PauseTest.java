@@ -248,6 +248,19 @@ class PauseTest {
   }
 
   @Test
+  void norDoesOneOfAChangeThatWasRefused() {
+    AccountPath later = new AccountPath("later");
+    Command.SetPause off =
+        new Command.SetPause(new Subtree(later), PausePolicy.OFF, Revision.FIRST);
+    assertThat(net.apply("alpha", off))
+        .isEqualTo(new Result.Refused(Refusal.UNKNOWN_ACCOUNT, Field.ACCOUNT));
+    net.apply("alpha", new Command.Open(later));
+
+    assertThat(net.apply("alpha", off))
+        .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.PAUSE_REVISION));
+  }
+
+  @Test
   void aNewPriorityDoesNotEndAPause() {
     Handle sale = sale(100);
     net.fund("alpha", SHARE, 100);

@@ -143,7 +143,10 @@ public final class Allocator {
     }
     int share = funds.firstToStopRetry(one, stake);
     if (share == Funds.NONE) {
-      return Start.NOW;
+      return one.looks() == 0
+              && funds.wouldMeetAPausesEnd(stake, context.nowMillis() + answerMillis())
+          ? Start.SOON
+          : Start.NOW;
     }
     Line line = lines.open(stake.account(share), stake.asset());
     LineRow row = lines.row(line);
@@ -158,6 +161,15 @@ public final class Allocator {
     return Start.SOON;
   }
 
+  /** Questions can overlap where bids cannot, and so a run of absentees is crossed sooner. */
+  private boolean followsAbsentees(Claimant one) {
+    Line home = one.claim() == Claim.RESERVED ? lines.find(one.stake(book), one.share()) : null;
+    return home != null
+        && home.reservations > 1
+        && one.priority() > 0
+        && lines.row(home).slack() > 0;
+  }
+
   /** Otherwise the buyer asks first, and locks once its seller has. */
   public boolean mayBid(Claimant one) {
     if (lines.isEmpty()) {
@@ -165,6 +177,7 @@ public final class Allocator {
     }
     ResolvedLeg stake = one.stake(book);
     return !way.stops(one, stake, 0)
+        && !followsAbsentees(one)
         && (one.approach() != Approach.ASKS_AHEAD
             || funds.firstToStopLock(one, stake) == Funds.NONE);
   }

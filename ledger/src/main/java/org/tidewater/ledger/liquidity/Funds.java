@@ -184,6 +184,18 @@ final class Funds {
     return NONE;
   }
 
+  /** Whether a lock that lasted until then would be in the way of one that has had its pause. */
+  boolean wouldMeetAPausesEnd(ResolvedLeg stake, long untilMillis) {
+    for (int share = 0; share < stake.shares(); share++) {
+      Line line = lines.find(stake, share);
+      if (line != null
+          && stake.units(share) > line.available() - line.needOfPauseEndingBy(untilMillis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long reservedFromRetry(Line line, Claimant one) {
     return Entry.plus(line.above(Claim.RESERVED, -1), heldForLong(line, one));
   }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Asset;
 
 /**
@@ -34,7 +35,10 @@ final class Line {
   /** Grouped by priority and then by approach. An entry's time is its deadline. */
   private @Nullable Entry waiting;
 
-  /** Grouped by claim and then by priority. The longest pause has the least time. */
+  /**
+   * Grouped by claim and then by priority. The longest pause has the least time, and the shortest
+   * the least flow.
+   */
   private @Nullable Entry claims;
 
   Line(Account account, Asset asset) {
@@ -52,10 +56,11 @@ final class Line {
                   groupOf(one), need, one.number(), one.slot(), deadlineMillis, one.dueFlow()),
               salt);
     } else {
+      long endMillis = one.claim() == Claim.PAUSED ? one.pauseEndMillis() : Timers.NEVER;
       claims =
           Entry.add(
               claims,
-              new Entry(groupOf(one), need, one.number(), one.slot(), -one.pauseEndMillis(), 0),
+              new Entry(groupOf(one), need, one.number(), one.slot(), -endMillis, endMillis),
               salt);
     }
   }
@@ -152,6 +157,11 @@ final class Line {
   @Nullable Entry longestPause(int priority) {
     int highest = groupOf(Claim.PAUSED, MAX_PRIORITY);
     return Entry.soonest(claims, highest, groupOf(Claim.PAUSED, priority), Long.MAX_VALUE);
+  }
+
+  /** The need of the pause that ends first, if it does so by then. */
+  long needOfPauseEndingBy(long millis) {
+    return claims != null && claims.senior().flow <= millis ? claims.senior().need : 0;
   }
 
   /** What is claimed in this way by priorities above this one, which may be -1. */

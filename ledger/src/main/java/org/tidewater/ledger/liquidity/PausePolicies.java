@@ -40,10 +40,10 @@ public final class PausePolicies {
     PausePolicy policy = change.policy();
     Refusal unusable = top == null ? null : book.whyUnusable(top);
     if (unusable != null && unusable != Refusal.NOT_A_LEAF) {
-      return new Result.Refused(unusable, Field.ACCOUNT);
+      return refuse(change, unusable);
     }
     if (policy != null && byPath.size() >= MOST && !byPath.containsKey(key)) {
-      return new Result.Refused(Refusal.TOO_MANY_POLICIES, Field.ACCOUNT);
+      return refuse(change, Refusal.TOO_MANY_POLICIES);
     }
     return revision.guard(
         change.revision(),
@@ -53,6 +53,12 @@ public final class PausePolicies {
           byPath.compute(key, (_, _) -> policy);
           revision = revision.next();
         });
+  }
+
+  /** The refusal uses its revision up, so that no copy acts once the reason has gone. */
+  private Result refuse(Command.SetPause change, Refusal reason) {
+    revision = change.revision().equals(revision) ? revision.next() : revision;
+    return new Result.Refused(reason, Field.ACCOUNT);
   }
 
   /** A block takes the strictest of its accounts'. */
