@@ -12,6 +12,10 @@ TREES: tuple[Tree, ...] = ("securities", "cash")
 MARKER = re.compile(r"mk[0-9a-f]{10}")
 
 
+def keeper_of(ledger: str) -> str:
+    return f"{ledger}-keeper"
+
+
 def marker(ledger: str) -> str:
     """Text that is in each of this ledger's accounts, references and credentials, and nowhere else."""
     return "mk" + hashlib.sha256(ledger.encode()).hexdigest()[:10]

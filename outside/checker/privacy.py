@@ -3,7 +3,7 @@
 import json
 import re
 
-from ..network import Network, marker
+from ..network import Network, keeper_of, marker
 from ..scan import telltales
 from .evidence import Cases, Evidence
 
@@ -15,7 +15,7 @@ def _allowed(network: Network, ledger: str) -> set[str]:
 
 
 def files_keep_secrets(evidence: Evidence) -> Cases:
-    """No process's files hold another ledger's names or a non-neighbour, and no log holds an account or reference"""
+    """No process's files hold another ledger's names or a non-neighbour, and no log or keeper holds an account"""
     network, scans = evidence.network, {scan.process: scan for scan in evidence.scans}
     for ledger in network.ledgers:
         for process in (f"{ledger}-{replica}" for replica in evidence.replicas):
@@ -24,13 +24,16 @@ def files_keep_secrets(evidence: Evidence) -> Cases:
             missing = {ledger, *([marker(ledger)] if ledger in network.institutions else [])} - found
             leaked = found - _allowed(network, ledger)
             yield f"{process} holds {sorted(leaked)} and lacks {sorted(missing)}" if leaked or missing else None
+        if keeper := scans.get(keeper_of(ledger)):
+            sealed = {ledger} <= set(keeper.found) <= _allowed(network, ledger) - {marker(ledger)}
+            yield None if sealed else f"{keeper.process} holds {keeper.found}"
 
 
 def memory_keeps_secrets(evidence: Evidence) -> Cases:
     """No process's memory holds another ledger's account or reference, as it would if a message had carried one"""
     for scan in evidence.scans:
-        own = {marker(scan.ledger)}
-        blind = scan.ledger in evidence.network.institutions and not own & set(scan.in_memory)
+        own = set() if scan.process == keeper_of(scan.ledger) else {marker(scan.ledger)}
+        blind = scan.ledger in evidence.network.institutions and not own <= set(scan.in_memory)
         yield (
             f"{scan.process} has {scan.in_memory}, and its own is {own}" if blind or set(scan.in_memory) - own else None
         )

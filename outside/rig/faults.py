@@ -14,7 +14,7 @@ from .. import timeline
 from ..launcher import Launcher
 from ..record import now
 from .clocks import CATCHES_ON
-from .processes import HOSTS, Process, free_ports, start_node
+from .processes import HOSTS, Keeper, Process, free_ports, start_node
 from .relays import Relays
 
 Group = list[Process]
@@ -25,8 +25,10 @@ Blow = Callable[[Process], None]
 class Striker:
     """Takes each kind of fault in turn, on ledgers that no other striker touches."""
 
-    def __init__(self, launcher: Launcher, relays: Relays, groups: list[Group], seed: int) -> None:
-        self._relays = relays
+    def __init__(
+        self, launcher: Launcher, relays: Relays, groups: list[Group], keepers: dict[str, Keeper], seed: int
+    ) -> None:
+        self._relays, self._keepers = relays, keepers
         self._launcher, self._groups, self._random = launcher, groups, random.Random(seed)
         self._blows: list[Blow] = [self._kill, self._kill, self._pause, self._pause, self._wipe, self._old_disk]
         self._blows += [self._cut_off, self._cut_off, self._cut_off, self._fail_disk]
@@ -35,6 +37,7 @@ class Striker:
         """Only minorities fail in the first half, so that every trade then is held to its deadline."""
         kinds: list[Kind] = [partial(self._strike_a_minority, blow) for blow in [*self._blows, self._replace]]
         kinds += [self._hand_over, self._restart, self._back_up, self._renew, self._change_authority]
+        kinds += [self._pause_the_keeper, self._kill_the_keeper]
         if self._groups[0][0].clock:
             kinds += [self._step_a_clock, self._step_most_clocks, self._step_clocks] * 2
         self._take_turns(kinds, (now() + until) / 2)
@@ -99,6 +102,28 @@ class Striker:
             victim.kill()
             victim.start()
 
+    def _pause_the_keeper(self, group: Group) -> None:
+        with self._keeper_struck("keeper-paused", group) as keeper:
+            keeper.pause()
+            time.sleep(self._random.uniform(0.1, 4))
+            keeper.resume()
+
+    def _kill_the_keeper(self, group: Group) -> None:
+        wiped = self._random.random() < 0.5
+        with self._keeper_struck("keeper-wiped" if wiped else "keeper-killed", group) as keeper:
+            keeper.kill()
+            if wiped:
+                shutil.rmtree(keeper.folder / "data", ignore_errors=True)  # It may be struck again before it has any.
+            time.sleep(self._random.uniform(0, 3))
+            keeper.start()
+
+    @contextmanager
+    def _keeper_struck(self, what: str, group: Group) -> Iterator[Keeper]:
+        """It names no replica, so it excuses nothing."""
+        start, ledger = now(), group[0].ledger
+        yield self._keepers[ledger]
+        timeline.append(self._launcher.out, timeline.Step(start, now(), what, ledger, []))
+
     def _step_a_clock(self, group: Group) -> None:
         self._step_clocks([self._victim(group)])
 
@@ -121,8 +146,10 @@ class Striker:
         self._partition("-all", group, self._random.uniform(2, 12))
 
     def _partition(self, suffix: str, victims: Group, seconds: float) -> None:
-        """Clients still reach the victims."""
+        """Clients still reach the victims. One replica loses its keeper too, and a whole ledger keeps it."""
         inside = [victim.name for victim in victims]
+        if len(victims) > 1:
+            inside.append(self._keepers[victims[0].ledger].name)
         outward = inside, self._relays.names_but(inside)
         what, directions = self._random.choice(
             [("partition", [outward, outward[::-1]]), ("one-way-out", [outward]), ("one-way-in", [outward[::-1]])]
@@ -182,7 +209,8 @@ class Striker:
         file = self._launcher.network_folder / f"{ledger}-{now():.0f}.twb"
         # A backup starts with a fresh read, so it has to outwait the other striker's outages.
         backup: list[str | Path] = ["backup", "--to", file, "--timeout", "60", *self._launcher.profile(ledger)]
-        self._launcher.perform("backup", ledger, backup, ["restore", "--check", "--from", file])
+        config = group[0].folder / "node.json"
+        self._launcher.perform("backup", ledger, backup, ["restore", "--check", "--from", file, "--config", config])
 
     def _restart(self, group: Group) -> None:
         """`restart` ends each process, and this plays the supervisor that starts it again."""

@@ -1,4 +1,4 @@
-"""The replicas' processes, one for each, which this rig starts and ends itself."""
+"""The processes of replicas and keepers, one for each, which this rig starts and ends itself."""
 
 import http.client
 import json
@@ -15,14 +15,38 @@ from collections.abc import Callable
 from pathlib import Path
 
 from ..launcher import Launcher
-from ..network import Network
+from ..network import Network, keeper_of
 from ..record import Json
 from .clocks import Clock
 
 HOSTS = tuple(f"127.0.0.{number}" for number in range(1, 6))
 
 
-class Process:
+class Program:
+    running: subprocess.Popen[bytes]
+
+    def kill(self) -> None:
+        self.running.kill()
+        self.running.wait()
+
+    def pause(self) -> None:
+        self.running.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.running.send_signal(signal.SIGCONT)
+
+
+class Keeper(Program):
+    def __init__(self, launcher: Launcher, ledger: str) -> None:
+        self.name, self._launcher = keeper_of(ledger), launcher
+        self.folder = launcher.network_folder / "keepers" / self.name
+        self.start()
+
+    def start(self) -> None:
+        self.running = start_node(self._launcher, self.folder, kind="keeper")
+
+
+class Process(Program):
     def __init__(self, launcher: Launcher, ledger: str, replica: int, own_clock: bool) -> None:
         self.ledger, self.replica, self._launcher = ledger, replica, launcher
         self.name, self.api = f"{ledger}-{replica}", Api(launcher.network_folder, ledger)
@@ -42,16 +66,6 @@ class Process:
     def start(self) -> None:
         self.running = start_node(self._launcher, self.folder, self.clock.variables if self.clock else None)
         (self._launcher.network_folder / f"{self.name}.pid").write_text(str(self.running.pid))
-
-    def kill(self) -> None:
-        self.running.kill()
-        self.running.wait()
-
-    def pause(self) -> None:
-        self.running.send_signal(signal.SIGSTOP)
-
-    def resume(self) -> None:
-        self.running.send_signal(signal.SIGCONT)
 
     def refuse_writes(self) -> None:
         """As on a full disk, until the process is started again."""
@@ -110,15 +124,17 @@ class Api:
         return dict(json.loads((self._clients / f"{self._ledger}.json").read_text()))
 
 
-def start_node(launcher: Launcher, folder: Path, variables: dict[str, str] | None = None) -> subprocess.Popen[bytes]:
+def start_node(
+    launcher: Launcher, folder: Path, variables: dict[str, str] | None = None, kind: str = "node"
+) -> subprocess.Popen[bytes]:
     options = {"TIDEWATER_JAVA_OPTS": " ".join((folder / "jvm.options").read_text().split())}
-    with (folder / "node.log").open("a") as log:
-        command: list[str | Path] = [launcher.program, "node", "--config", folder / "node.json"]
+    with (folder / f"{kind}.log").open("a") as log:
+        command: list[str | Path] = [launcher.program, kind, "--config", folder / f"{kind}.json"]
         return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | options | (variables or {}))
 
 
 def provision(launcher: Launcher, ledgers: Path, replicas: int) -> None:
-    port = free_ports(2 * len(Network.read(ledgers).ledgers))
+    port = free_ports(3 * len(Network.read(ledgers).ledgers))
     hosts = ["--hosts", ",".join(HOSTS[:replicas]), "--replicas", str(replicas), "--first-port", str(port)]
     made = launcher.run("provision", "--network", ledgers, "--dir", launcher.network_folder, *hosts)
     if made.returncode:

@@ -17,8 +17,8 @@ _ABANDONED_GAP = 0.01
 
 class Relays:
     def __init__(self, network_folder: Path, out: Path) -> None:
-        """Rewrites where each process dials its peers. A replica that is replaced later is dialled directly."""
-        files = sorted(network_folder.glob("nodes/*/node.json"))
+        """Rewrites where each process dials the others. A replica that is replaced later is dialled directly."""
+        files = sorted(network_folder.glob("nodes/*/node.json")) + sorted(network_folder.glob("keepers/*/keeper.json"))
         self.names = [file.parent.name for file in files]
         self._cut = multiprocessing.RawArray("b", len(files) ** 2)
         self._abandoned = asyncio.Lock()
@@ -55,10 +55,18 @@ class Relays:
         for operator in settings["operators"].values():
             for peer, address in operator["hosts"].items():
                 if peer != dialler:
-                    listener = socket.create_server((address.rpartition(":")[0], 0))
-                    operator["hosts"][peer] = "{}:{}".format(*listener.getsockname())
-                    self._routes.append((listener, dialler, peer, address))
+                    operator["hosts"][peer] = self._route(dialler, peer, address)
         file.write_text(json.dumps(settings, indent=2))
+        if file.name == "node.json":
+            kept_by = file.with_name("kept-by.json")
+            keeper = json.loads(kept_by.read_text())
+            keeper["address"] = self._route(dialler, keeper["keeper"], keeper["address"])
+            kept_by.write_text(json.dumps(keeper, indent=2))
+
+    def _route(self, dialler: str, peer: str, address: str) -> str:
+        listener = socket.create_server((address.rpartition(":")[0], 0))
+        self._routes.append((listener, dialler, peer, address))
+        return "{}:{}".format(*listener.getsockname())
 
     async def _serve(self, ledger: str, out: Path) -> None:
         servers = [

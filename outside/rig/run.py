@@ -2,6 +2,7 @@
 
 import asyncio
 from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import chain
 from pathlib import Path
 
 from .. import scan
@@ -11,7 +12,7 @@ from ..network import Network
 from ..record import now
 from ..recorder.session import record
 from .faults import Group, Striker
-from .processes import provision, start_ledger
+from .processes import Keeper, provision, start_ledger
 from .relays import Relays
 from .staged import Stage
 
@@ -22,15 +23,17 @@ def run(
     provision(launcher, ledgers, replicas)
     network, strikes = Network.read(ledgers), list[Future[None]]()
     groups: list[Group] = []
+    keepers: dict[str, Keeper] = {}
     relays = Relays(launcher.network_folder, launcher.out)
     try:
+        keepers.update((ledger, Keeper(launcher, ledger)) for ledger in network.ledgers)
         groups.extend(start_ledger(launcher, ledger, replicas, wrong_clocks) for ledger in network.ledgers)
         with ThreadPoolExecutor(3) as pool:
 
             def strike(until: float) -> None:
                 Stage(launcher.out, network, relays, groups).play()
                 for half in (0, 1):
-                    striker = Striker(launcher, relays, groups[half::2], seed + half)
+                    striker = Striker(launcher, relays, groups[half::2], keepers, seed + half)
                     strikes.append(pool.submit(striker.strike_until, until))
 
             def begin() -> None:
@@ -40,10 +43,9 @@ def run(
         for finished in strikes:
             finished.result()
         audit_all(launcher, network)
-        scans = (scan.scan(network, process.folder, process.running.pid) for group in groups for process in group)
+        scans = (scan.scan(network, each.folder, each.running.pid) for each in chain(*groups, keepers.values()))
         (launcher.out / scan.FILE).write_text("".join(each.line() for each in scans))
     finally:
-        for group in groups:
-            for process in group:
-                process.kill()
+        for process in chain(*groups, keepers.values()):
+            process.kill()
         relays.close()

@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 
 from .. import timeline
-from ..network import Network, marker
+from ..network import Network, keeper_of, marker
 from ..record import now
 from ..timeline import BRIEF_CUT, BRIEF_PAUSE, EVERY_LINK_CUT, FAILOVER, PAUSE_IN_TURN, Step
 from .faults import Group
@@ -104,4 +104,4 @@ class Stage:
             self._relays.set_cut(inside, self._relays.names_but(inside), cut)
 
     def _names(self, ledger: str) -> list[str]:
-        return [process.name for process in self._groups[ledger]]
+        return [keeper_of(ledger), *(process.name for process in self._groups[ledger])]

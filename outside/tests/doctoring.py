@@ -17,8 +17,9 @@ from ..checker import (
 )
 from ..checker.evidence import Check, Evidence
 from ..checker.history import Instruction, outcomes
-from ..network import marker
+from ..network import keeper_of, marker
 from ..record import Call, Json, to_rfc3339
+from ..scan import Scan
 from ..timeline import Step
 
 Doctor = Callable[[Evidence], None]
@@ -214,6 +215,12 @@ def a_file_holds_a_marker_that_is_nobodys(record: Evidence) -> None:
 @caught_by(privacy.memory_keeps_secrets)
 def a_custodian_was_sent_an_account(record: Evidence) -> None:
     next(scan for scan in record.scans if scan.ledger == "heron-custody").in_memory.append(marker("birch-asset"))
+
+
+@caught_by(privacy.files_keep_secrets, privacy.memory_keeps_secrets)
+def a_keeper_can_read_its_ledger(record: Evidence) -> None:
+    ledger, own = "birch-asset", marker("birch-asset")
+    record.scans.append(Scan(ledger, keeper_of(ledger), 1, [ledger, own], [own]))
 
 
 @caught_by(privacy.files_keep_secrets, privacy.memory_keeps_secrets)
