@@ -252,6 +252,7 @@ class RunbooksTest {
     live.succeed("audit verify", export);
 
     follow("disaster", "If it is behind");
+    // On a slow machine, two outages on end would outlast the deadlines of the trades that wait.
     live.adoptProcesses();
     live.awaitWhole();
     trading.awaitMoreSettled();
