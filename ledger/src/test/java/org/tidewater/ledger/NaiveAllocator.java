@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.tidewater.ledger.Contest.Entrant;
 import org.tidewater.ledger.Contest.Fate;
 import org.tidewater.ledger.Contest.Seen;
@@ -66,7 +68,10 @@ final class NaiveAllocator {
       if (!after.balances().equals(before.balances())) {
         model.heldBackMillis.clear();
       }
-      after.open().keySet().forEach(one -> model.nothingIsLostToALowerOne(one, before, after));
+      for (Entrant one : after.open().keySet()) {
+        model.theHigherIsFundedFirst(one, before, after);
+        model.nothingIsLostToALowerOne(one, before, after);
+      }
     }
     outcome.fates().forEach(model::whatCouldSettleDoes);
     return model.breaches;
@@ -113,6 +118,38 @@ final class NaiveAllocator {
         one,
         "is short of idle funds",
         sight);
+  }
+
+  /** Rule 1: nobody is funded with what a short one of a higher priority could have had. */
+  private void theHigherIsFundedFirst(Entrant taker, Sight before, Sight after) {
+    Seen earlier = before.open().get(taker);
+    Seen now = after.open().get(taker);
+    if (earlier == null || earlier.status() != SHORT || !isFunded(now)) {
+      return;
+    }
+    for (Entrant higher : before.open().keySet()) {
+      boolean isPassedOver =
+          higher.priority() > taker.priority()
+              && higher.readyMillis() < higher.dueMillis()
+              && Stream.of(before, after)
+                  .map(sight -> sight.open().get(higher))
+                  .allMatch(seen -> seen != null && seen.status() == SHORT)
+              && fits(higher, after, other -> !other.equals(taker))
+              && !fits(higher, after, _ -> true);
+      check(!isPassedOver, taker, "was funded before a higher priority", after);
+    }
+  }
+
+  private static boolean fits(Entrant one, Sight sight, Predicate<Entrant> beside) {
+    return one.accounts().stream()
+        .allMatch(account ->
+            one.need()
+                <= sight.balances().get(account)
+                    - needs(sight, account, (other, its) -> beside.test(other) && isFunded(its)));
+  }
+
+  private static boolean isFunded(Seen seen) {
+    return seen.status() == PENDING || seen.status() == LOCKED;
   }
 
   /**
