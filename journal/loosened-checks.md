@@ -149,18 +149,66 @@ In three a partition had kept the news from the party's ledger, and in one a cus
 
 The four seeds pass on that commit's product. The trade that follows the allowance must settle, and `OracleTest.catchesASureDealThatIsRefusedAsTooNear` shows that demand failing.
 
-## Allowances in the model of contests
+## Verdicts for 0.4.0
 
-`ContestRules` excuses these, which is more than [the manual](../docs/liquidity.md#who-gets-funds) says. None has been tightened.
+Six changes of 0.3.0 had no verdict. Each is now judged by a checker who did not write it.
+
+| Change | Verdict |
+|---|---|
+| `e6d659db`: promise 2 excused slow disks when leaders fail in turn | **Undone.** No check had the excuse, only the promise. The miss is [a known issue](bugs/slow-disks-make-late.md) with its own test, and a new test holds syncs of 100 ms to the deadline |
+| `0b391e94`: the outside check accepted `locked` with a leg to come | **Undone,** and stricter than before: the simulator and the harness refuse it too. The sample has its eleven entries, and each doctored record must add to them. A run of groups of three passes |
+| The same: a replaced machine comes back from a copy that was taken before `replace` | As strict, and a harder case. A folder that holds the news of its replacement refuses to start, which tests nothing of its peers. The copy does start, and must still show only `probing` |
+| `92ed2d29`: `RunbooksTest` waits between its two restores | As strict, and it hides no bug. Without the wait it passed twice, with the ledger out for 32 s. On one core the ledger was out for 143 s: every step of both restores passed, and then seven trades with 60 s deadlines had expired, with neither leg. The test demands that all settle, so it must let them |
+| `c3420332`: `EventFollower` ignores a lost page in a dead process | As strict. A simulated process may be doomed to die at a read, after which every read fails, and `DiskShelf` calls that a lost page. It is still thrown if the process lives. A page that is really lost is met again after the restart, since a new replica's events are read from the first |
+| `18cdd8db`: nine allowances in `ContestRules` | Replaced, with the rules themselves. See [below](#the-model-of-contests) |
+
+### Groups of five
+
+Five runs of one seed scored 52, 49, 53, 52 and then 54, and no check changed among them. [Their record](outside-check.md#runs-of-030) shows why, and the rig's code agrees.
+
+- Every packet between replicas passes a relay in Python. Groups of five are 65 JVMs, and Linux gave the whole run one share of the processors, beside one for each detached node of other tests.
+- In three of the four failures the relays stalled, 13 s in all or over 80 times, and sampling showed them waiting for a core. A stall is a partition that the checker does not excuse. In the fourth only the seven failovers were slow, at a load average of 50 to 100.
+- Only checks of time failed: late outcomes, expiries, slow failovers, and reads that were refused for want of a leader. No trade had one leg, and no write was lost.
+
+So the priority loosened no check, but it did change the conditions until the run passed. The failures stand as [starved-hosts-late](bugs/starved-hosts-late.md).
+
+### The model of contests
+
+`NaiveAllocator` has replaced `ContestRules`, and [the rules changed](one-allocator.md) with it. We ran both models on the new product, with three bugs put in, and counted the seeds that each failed.
+
+| Product | Seeds | `ContestRules`, where the higher priority was ready | `NaiveAllocator` |
+|---|---|---|---|
+| As it is | 1,000 | 1 | 0 |
+| Funds that a priority keeps are not heeded | 150 | 0 | 49 |
+| Priorities are ignored | 150 | 13 | At least 75 |
+| Short instructions lose their rank | 150 | 8 | 10 by the order of funding, and up to 7 by other rules |
+
+**Verdict:** accepted, with one check added. Nothing had checked the order in which short instructions are funded, and `theHigherIsFundedFirst` now does.
+In 135 seeds the old model also objects that a priority with a late or absent counterparty lost its funds, which the new rules allow. The new model still excuses more than the manual says:
 
 | It excuses | The manual says |
 |---|---|
-| An expiry with under 3.25 s for each account of a block, and 100 ms more for each of ten or more ahead | A pass after 2 s. It gives no figure for blocks, and a round trip for each transfer ahead |
-| An expiry within 11 s of a stall's end, even for one whose route did not stall | Liens last about 5 s after it |
-| An expiry whenever a higher priority that was ready took the funds, however much later | Nothing |
-| Taking the funds of a higher priority in its first or its last 500 ms | Only one that starts as it arrives, where nobody waits, has no lien |
-| Taking what any subset of those ahead would have left, whether or not they had liens | One that cannot be funded blocks nobody |
-| Passing an undated trade with a late counterparty at once, and a dated one after 1.5 s | 1.75 s, once it has a lien |
-| A pass after 1.5 s, or because a lower priority is pressed | 2 s, and the untried higher one goes first |
-| Passing a refused payer in its last 1.5 s | Its lien lasts 15 refunds |
-| Any order among several that lock in the same millisecond | By priority |
+| A block's wait of 2 s for each of its accounts, even behind one absentee | 2 s |
+| A new 2 s after any payment from either account | After one to an instruction that had to wait |
+| Any wait during a stall and the 5 s after it, even where the route did not stall | Only a stall on the instruction's own route |
+| Contest 339: among 40 absentees, a ready payment of priority 8 expires after 3.45 s, and one of priority 0 has taken its funds | The expiry is allowed. That the lower one goes first is not mentioned |
+
+### Tests that changed with 0.4.0
+
+We read every changed or deleted line of the older tests, the checkers and CI, up to `e15de58d`. Those that are not named follow a new signature, word or format, or demand more. Those in bold demand less, because the product now does.
+
+| Check | Verdict |
+|---|---|
+| `.ci/run` | It drops nothing: each of the old steps is a part, and a module that runs no test now fails. A planted bug's remembered seed still has its control. Four tests that depend on timing now run with nothing beside them, under the same limits |
+| `ClientPatienceTest` | As strict. The same delays and limits are in virtual time, and three waits that had only the class's timeout now have limits of their own |
+| `BusyClientTest` | As strict: one connection while calm, and four while busy. Its clock stands still, so the connection that asks for a card after 150 ms of silence is no longer counted as the pool's |
+| `RefusedMeansNotDoneTest`, `LateCopyTest`, `ClientFailoverTest` | Stricter. Where they demanded a doubt, they now demand a refusal, and deliver the late copy to see it refused |
+| `StoredMessagesTest` | Its samples of versions 1 and 2 are gone with their reader. Every one of those messages is in the sample of version 3, and `BusyDayTest` opens each release's outboxes |
+| `DeskTest` | As strict in purpose. A refusal is now remembered, so two sections may change. The count of outcomes may not |
+| `ProcessMemoryTest`, the old `PageIndexTest` | Deleted with the index in direct memory |
+| `HistoryTest` | **A new reference may read a page of the index once in 100,** by `PageIndexTest`, where it could read any page once in 1,000. Its snapshot may be 8 KiB, not 4 |
+| `CsvMeaningTest`, `Sese023Test` | **Two sound files are now refused:** whole amounts before ids that rise by 311, and a wrapper's group called `RoutingInstr`. Each could hide a damaged file, and the changelog says what to do |
+| `AbsenceTest`, `OutageTest`, `PriorityTest` | **A priority keeps its funds for under 2 s** for a counterparty that is late or stalled, where they demanded 12 to 20. That is [the new rule](../docs/liquidity.md#who-gets-funds) |
+| `RightOfWayTest` | **It no longer shows that its block gave way at all,** and its buyer is now told not to bid, where the ledger had to stop it |
+| The simulator's oracle | It passes over the alarm `uncovered`, but demands that each ledger ends covered. It does not judge reads as they stood from just before a disaster, which wait for no keeper |
+| `bench --wipe` | It counts late outcomes and does not fail on them, as documented. No other run has that excuse |
