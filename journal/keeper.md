@@ -41,6 +41,7 @@ We first meant to elect a leader on the old disks and let it discover the loss. 
 | A slow starter still had its peers' answers from before their election. It marked their new run as taken from a dead group, and the cash root halted itself | Seed 634 of the first 700 | It asks its peers again, as a new incarnation, after it has seen the run |
 | A crash kept a run's entries and lost the note that it had been opened. The closed run before it could then never be continued, and the leader asked for ever | Seeds 349 and 558 | The keeper says that it needs a base |
 | A ledger remembered 32 tags. Forty starts while its referee was cut off pushed out the one that the referee held, and a sound ledger halted | Seed 487 | Tags that may still be held are kept, up to 4,096 |
+| Wiped disks waited only 5 s for the keeper. With one that was later than that, they elected a leader on empty books and halted, and the operator was offered a loss | A tester, on real processes | They wait however long it takes |
 | The simulator's clients read events past the gate, which the server's streams never did | Seeds 11, 69, 117 and 122 | They wait as a stream does |
 
 **Two of three** at first went on even if the restarted disk was empty, since the keeper has all that left. But the two may both be behind an uncovered spell that only the third has seen. They would then jump terms, be refused by the referee, and make the third diverge, where waiting

@@ -92,6 +92,18 @@ class ComebackTest extends KeptNetwork {
   }
 
   @Test
+  void soDoEmptyDisksHoweverLateItIs() {
+    open(SELLER, "local");
+    keeper.cutOff.add(SELLER);
+    wipe(SELLER);
+    rig.run(30_000);
+    awaitBlocked(SELLER, Obstacle.KEEPER_SILENT);
+
+    keeper.cutOff.clear();
+    assertHas(SELLER, "local");
+  }
+
+  @Test
   void anOperatorCanVouchInThePlaceOfAKeeperThatIsGone() {
     open(SELLER, "local");
     keeper.kill();

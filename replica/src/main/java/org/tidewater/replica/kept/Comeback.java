@@ -27,9 +27,6 @@ public final class Comeback {
   /** Books that were not covered may go on without an answer, as they did before this start. */
   private static final int PATIENCE_MILLIS = 1_000;
 
-  /** Empty disks have everything to gain from an answer. */
-  private static final int WIPED_PATIENCE_MILLIS = 5_000;
-
   private static final int BLOCKED_RETRY_MILLIS = 5_000;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -128,9 +125,8 @@ public final class Comeback {
       nonce = line.nonce();
       dueMillis = 0;
     }
-    long patienceMillis = replica.isWiped() ? WIPED_PATIENCE_MILLIS : PATIENCE_MILLIS;
-    if (!answered && nowMillis >= askedSinceMillis + patienceMillis) {
-      if (disks.whole() && disks.run().equals(CoverTag.NONE)) {
+    if (!answered && nowMillis >= askedSinceMillis + PATIENCE_MILLIS) {
+      if (disks.whole() && disks.run().equals(CoverTag.NONE) && !replica.isWiped()) {
         settle(null);
         return nowMillis;
       }
