@@ -42,6 +42,8 @@ We first meant to elect a leader on the old disks and let it discover the loss. 
 | A crash kept a run's entries and lost the note that it had been opened. The closed run before it could then never be continued, and the leader asked for ever | Seeds 349 and 558 | The keeper says that it needs a base |
 | A ledger remembered 32 tags. Forty starts while its referee was cut off pushed out the one that the referee held, and a sound ledger halted | Seed 487 | Tags that may still be held are kept, up to 4,096 |
 | Wiped disks waited only 5 s for the keeper. With one that was later than that, they elected a leader on empty books and halted, and the operator was offered a loss | A tester, on real processes | They wait however long it takes |
+| After the cash root was recovered, its children said that they were covered, but it had forgotten their tags until their next turn | The same | They ask it every 5 s |
+| [A cash root that was shut out went on uncovered](bugs/old-cash-root-serves.md) | The same | It needs the depository's answer first |
 | The simulator's clients read events past the gate, which the server's streams never did | Seeds 11, 69, 117 and 122 | They wait as a stream does |
 
 **Two of three** at first went on even if the restarted disk was empty, since the keeper has all that left. But the two may both be behind an uncovered spell that only the third has seen. They would then jump terms, be refused by the referee, and make the third diverge, where waiting

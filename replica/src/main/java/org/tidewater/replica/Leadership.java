@@ -209,7 +209,10 @@ final class Leadership {
       case LinkFrame.Sync sync -> barriers.receive(end, replica, sync);
       case LinkFrame.Synced synced -> barriers.receive(end, synced);
       case LinkFrame.TimeQuery query -> neighbourClocks.receive(end, replica, query);
-      case LinkFrame.Time time -> neighbourClocks.receive(end, time, nowMillis);
+      case LinkFrame.Time time -> {
+        neighbourClocks.receive(end, time, nowMillis);
+        turns.receive(end, time);
+      }
       case LinkFrame.Swap swap -> referee.receive(end, replica, swap);
       case LinkFrame.Swapped answer -> turns.receive(end, answer, nowMillis);
       case LinkFrame.Enquiry _, LinkFrame.Positions _ -> {}

@@ -12,9 +12,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
@@ -338,5 +340,43 @@ class ComebackTest extends KeptNetwork {
     rig.run(5_000);
 
     assertThat(follower.replica().vouchForDisk()).isFalse();
+  }
+
+  @Test
+  void childrenCanBeProvedAgainSoonAfterTheirRefereeWasRestored() {
+    wipe(RESERVE);
+    awaitBlocked(RESERVE, Obstacle.NO_REFEREE);
+    acceptLoss(RESERVE);
+    rig.run(10_000);
+    open(SELLER, "local");
+    wipe(SELLER);
+    assertHas(SELLER, "local");
+  }
+
+  private void assertShutOutRootTakesNoWrite() {
+    keeper.cutOff.add(RESERVE);
+    rig.drop =
+        frame -> frame.from().ledger().equals(RESERVE) != frame.to().ledger().equals(RESERVE);
+    rig.run(10_000);
+    assertThat(rig.submit(rig.leader(RESERVE), Orders.open("late")))
+        .isInstanceOf(Answer.Failed.class);
+  }
+
+  @Test
+  void aCashRootThatIsShutOutDoesNotGoOnWithoutItsKeeper() {
+    assertShutOutRootTakesNoWrite();
+    assertThat(rig.leader(RESERVE).replica().isOpen()).isFalse();
+
+    rig.drop = _ -> false;
+    await(RESERVE, State.UNCOVERED);
+    open(RESERVE, "served");
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-cash-root-serves", withExceptions = AssertionError.class)
+  void norDoesOneThatWasUncoveredAlready() {
+    keeper.cutOff.add(RESERVE);
+    await(RESERVE, State.UNCOVERED);
+    assertShutOutRootTakesNoWrite();
   }
 }

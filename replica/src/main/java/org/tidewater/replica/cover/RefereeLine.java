@@ -11,6 +11,7 @@ final class RefereeLine {
   private static final int RETRY_MILLIS = 100;
   private static final int SLOW_RETRY_MILLIS = 300;
   private static final int SILENT_MILLIS = 1_000;
+  private static final int STALE_MILLIS = 5_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final LinkEnd end;
@@ -67,6 +68,10 @@ final class RefereeLine {
 
   boolean isSilent(long nowMillis) {
     return question != null && nowMillis - askedMillis >= SILENT_MILLIS;
+  }
+
+  boolean isStale(long nowMillis) {
+    return answeredMillis <= nowMillis - STALE_MILLIS;
   }
 
   boolean hasJustAnswered(long nowMillis) {

@@ -45,6 +45,7 @@ public final class Turns {
   private final Protection protection;
   private final @Nullable KeeperLine keeper;
   private final @Nullable RefereeLine referee;
+  private final @Nullable OtherRoot otherRoot;
   private final Proposer proposer;
   private final RandomGenerator tags;
   private final Observer observer;
@@ -90,6 +91,8 @@ public final class Turns {
     this.keeper = member.keeper();
     LedgerName name = protection.referee();
     this.referee = name == null ? null : new RefereeLine(links.to(name), uplink.noncesFor(name));
+    LedgerName other = name == null ? member.ledger().config().otherRoot() : null;
+    this.otherRoot = other == null ? null : new OtherRoot(links.to(other), uplink.noncesFor(other));
     this.proposer = proposer;
     this.tags = tags;
     this.observer = observer;
@@ -159,7 +162,13 @@ public final class Turns {
     }
     long due = NEVER;
     long levelDue = levelSinceMillis == NEVER ? NEVER : levelSinceMillis + PROBATION_MILLIS;
-    for (long timer : new long[] {turnByMillis, feedNotBeforeMillis, levelDue}) {
+    for (long timer :
+        new long[] {
+          turnByMillis,
+          feedNotBeforeMillis,
+          levelDue,
+          otherRoot == null ? NEVER : otherRoot.dueMillis()
+        }) {
       due = timer > nowMillis ? Math.min(due, timer) : due;
     }
     return due;
@@ -206,6 +215,9 @@ public final class Turns {
       referee.ask(protection.granted(), protection.tag(), nowMillis);
     } else if (!protection.isCovered() && protection.isInForce() && start == Start.DONE) {
       coverWhenReady(nowMillis);
+    } else if (referee != null && !referee.isAsking() && referee.isStale(nowMillis)) {
+      // A referee that was restored has forgotten the tag, and could prove no start until a turn.
+      referee.ask(protection.tag(), protection.tag(), nowMillis);
     }
   }
 
@@ -263,7 +275,8 @@ public final class Turns {
     if (feed != null && feed.isOver()) {
       Feed.Stage end = feed.stage();
       obstacle = end == Feed.Stage.TAKEN ? Obstacle.TAKEN_OVER : feed.obstacle();
-      boolean hurried = resumes ? end == Feed.Stage.SHUT : turnByMillis != NEVER;
+      boolean hurried =
+          resumes ? end == Feed.Stage.SHUT : turnByMillis != NEVER && turnByMillis > nowMillis;
       feedNotBeforeMillis = hurried ? 0 : nowMillis + RETRY_MILLIS;
       dropFeed(nowMillis);
       if (end == Feed.Stage.TAKEN && resumes) {
@@ -308,9 +321,19 @@ public final class Turns {
   private void turnWhenReady(long nowMillis) {
     if (feed != null && feed.isLevel()) {
       turn(feed.run(), true);
-    } else if (nowMillis >= turnByMillis || keeper == null) {
+    } else if ((nowMillis >= turnByMillis || keeper == null) && mayUncover(nowMillis)) {
       warn("goes on without its keeper" + (obstacle == null ? "" : ", since " + obstacle.text()));
       turn(newTag(), false);
+    }
+  }
+
+  private boolean mayUncover(long nowMillis) {
+    return otherRoot == null || !protection.isCovered() || otherRoot.hasAnswered(nowMillis);
+  }
+
+  public void receive(LinkEnd from, LinkFrame.Time answer) {
+    if (otherRoot != null) {
+      otherRoot.receive(from, answer);
     }
   }
 
@@ -345,6 +368,9 @@ public final class Turns {
     log(new Protecting.Turn(tag, covers, reloadedFrom() != null));
     start = start == Start.UNTURNED ? Start.UNGRANTED : start;
     obstacle = covers ? null : obstacle;
+    if (otherRoot != null) {
+      otherRoot.reset();
+    }
     turnByMillis = NEVER;
     levelSinceMillis = NEVER;
     fence.askAgain();
@@ -427,16 +453,25 @@ public final class Turns {
 
   /** Whether answers can leave, or soon will. */
   public boolean isOpen(long nowMillis) {
+    if (otherRoot != null && otherRoot.isSilent(nowMillis)) {
+      return false;
+    }
     return isStarted()
         && (protection.isInForce() || referee == null || !referee.isSilent(nowMillis));
   }
 
   public boolean awaitsReferee() {
+    if (otherRoot != null && otherRoot.isAwaited()) {
+      return true;
+    }
     return recovery.isServing() && isKept() && !(isStarted() && protection.isInForce());
   }
 
   /** An operator's word stands in for a referee that is gone. */
   public void vouch() {
+    if (otherRoot != null) {
+      otherRoot.waive();
+    }
     if (!recovery.isServing() || isLogging()) {
       return;
     }
