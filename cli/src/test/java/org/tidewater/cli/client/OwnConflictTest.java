@@ -17,6 +17,7 @@ import java.security.cert.Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import javax.net.ssl.KeyManagerFactory;
@@ -25,10 +26,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.server.pki.Authority;
@@ -36,6 +39,9 @@ import org.tidewater.server.pki.Identity;
 
 /** What {@code instruct} says when the ledger gives some answers, and then stops answering. */
 class OwnConflictTest {
+  private static final WhoAmI CALLER =
+      new WhoAmI("alder", "desk", null, CredentialRole.TRADER, null, 0, 0, List.of(), Map.of());
+
   /** Each is an error's code, or a receipt. */
   private final Queue<Object> answers = new ArrayDeque<>();
 
@@ -100,7 +106,10 @@ class OwnConflictTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
-      Object answer = Objects.requireNonNullElse(answers.poll(), ErrorCode.UNAVAILABLE);
+      Object answer =
+          exchange.getRequestURI().getPath().endsWith("/whoami")
+              ? CALLER
+              : Objects.requireNonNullElse(answers.poll(), ErrorCode.UNAVAILABLE);
       int status = 201;
       if (answer instanceof ErrorCode code) {
         status = code.httpStatus();

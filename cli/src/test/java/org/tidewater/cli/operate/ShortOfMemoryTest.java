@@ -79,15 +79,12 @@ class ShortOfMemoryTest {
   }
 
   @Test
-  void soAreInstructionsBeforeTheirIndexFillsTheDirectMemory() throws Exception {
+  void aMillionFinishedInstructionsDoNotFillTheDirectMemory() throws Exception {
     LedgerClient alder = start("-XX:MaxDirectMemorySize=48m");
     alder.open("main").join();
 
-    for (int batch = 0; ; batch++) {
-      assertThat(batch).isLessThan(1_000);
-      if (alder.offer(receipts(batch)).join().stream().anyMatch(ShortOfMemoryTest::isForMemory)) {
-        break;
-      }
+    for (int batch = 0; batch < 1_000; batch++) {
+      assertThat(alder.offer(receipts(batch)).join()).noneMatch(ShortOfMemoryTest::isForMemory);
     }
 
     assertAnotherLedgerTakesWork();
