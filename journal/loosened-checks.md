@@ -171,6 +171,7 @@ Five runs of one seed scored 52, 49, 53, 52 and then 54, and no check changed am
 - Only checks of time failed: late outcomes, expiries, slow failovers, and reads that were refused for want of a leader. No trade had one leg, and no write was lost.
 
 So the priority loosened no check, but it did change the conditions until the run passed. The failures stand as [starved-hosts-late](bugs/starved-hosts-late.md).
+A [run of 0.4.0](outside-check.md#runs-of-040) at ordinary priority starved too, and was stopped. **Groups of five with keepers have not passed,** and need a machine of their own.
 
 ### The model of contests
 
@@ -195,7 +196,7 @@ In 135 seeds the old model also objects that a priority with a late or absent co
 
 ### Tests that changed with 0.4.0
 
-We read every changed or deleted line of the older tests, the checkers and CI, up to `e15de58d`. Those that are not named follow a new signature, word or format, or demand more. Those in bold demand less, because the product now does.
+We read every changed or deleted line of the older tests, the checkers and CI, up to `1344f375`. Those that are not named follow a new signature, word or format, or demand more. Those in bold demand less, because the product now does.
 
 | Check | Verdict |
 |---|---|

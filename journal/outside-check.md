@@ -195,6 +195,15 @@ Small batches are synced on the loop, so these networks hardly try the sync besi
 
 One machine's timeline had its heading twice, since two replicas had both found it empty, and the checker stopped there. We deleted that line and judged the record again.
 
+## Runs of 0.4.0
+
+Each is a single run with keepers, at ordinary priority, on eight cores that builds and tests shared.
+
+| Commit | Run | Result |
+|---|---|---|
+| `2f4281ab`, with the rig of `52623bfa` | Groups of three, 275 s, seed 123818697, at a load average of 30 to 65 | **All 54 checks passed,** with no stall. Keepers were struck four times. The failovers took 2.96 s of their 3, against 2.4 s in 0.3.0, and we have not shown whether the keeper is why |
+| `33edee37` | Groups of five, seed 805771632, at about 120 | **The failovers took 8.3 s,** and the relays stalled 13 times. Its 78 JVMs starved each other and the work beside them, so we stopped it after about 100 s of load, and nothing else was judged |
+
 ## Runs of 0.3.0
 
 Each is a single run on one machine, whose 32 cores were shared with builds and tests.
