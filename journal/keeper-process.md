@@ -29,7 +29,7 @@ So each head has the record's number and a checksum of its own, and a start slid
 ## Wrong guesses
 
 - **That the operator's folder holds the processes' settings.** On a local network `nodes/` *is* the machines, so a true wipe took `node.json` too. There is now a spare copy in `authorities/`.
-- **That replaced machines would halt when they heard of it.** Nobody tells them: every neighbour hangs up and dials the new addresses. They stay up, and can confirm nothing.
+- **That replaced machines would halt when they heard of it.** Nobody told them: every neighbour hung up and dialled the new addresses, so they stayed up and looked healthy. The card now goes down each of their connections before it is closed. A machine with no connection at that moment still does not hear.
 - **That an obstacle in a replica's status is current.** After the keeper's disk had been mended, `recover` failed again on the replicas' last failure. It now waits for ten seconds of the same answer.
 - **That a halted ledger should be recovered onto new machines.** Its own disks may hold more than the keeper does, so `recover` leaves it in place.
 

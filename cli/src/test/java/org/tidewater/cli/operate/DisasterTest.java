@@ -139,9 +139,9 @@ class DisasterTest {
                     String.join(",", hosts)))
             .contains("with nothing lost");
         trading.awaitMoreSettled();
-        assertThat(old).allMatch(each -> each.pid().isPresent());
-        live.fail("open late --timeout 2 --ledger " + custodian);
-        live.fail("balances --timeout 2 --ledger " + custodian);
+        LiveNetwork.await(
+            "the old machines halt", () -> old.stream().allMatch(each -> each.pid().isEmpty()));
+        assertThat(old.getFirst().log()).content().contains("another machine has replaced");
         LocalProcess.killAll(old);
       } finally {
         CommandRun.of(List.of("down", "--dir", away.toString()));

@@ -146,6 +146,11 @@ public final class PeerNetwork implements Network {
       if (from != null && from.isActive() && !tls.speaksFor(from, host)) {
         LOG.info("closed the connection from {}: its certificate no longer counts", host);
         inbound.remove(host);
+        if (operator.moveOf(host).isPresent()) {
+          // A machine that has been replaced halts when it sees that, and nobody will dial it
+          // again.
+          Returns.send(from, operator.card());
+        }
         var _ = from.close();
       }
       Outbound to = outbound.get(host);
