@@ -379,4 +379,20 @@ class ComebackTest extends KeptNetwork {
     await(RESERVE, State.UNCOVERED);
     assertShutOutRootTakesNoWrite();
   }
+
+  @Test
+  @ExpectedToFail(value = "late-keeper-not-loaded", withExceptions = AssertionError.class)
+  void booksFromAnUncoveredSpellLoadTheRunOfAKeeperThatIsLate() {
+    keeper.cutOff.add(SELLER);
+    await(SELLER, State.UNCOVERED);
+    Runnable rollBack = snapshot(SELLER);
+    keeper.cutOff.clear();
+    await(SELLER, State.COVERED);
+    open(SELLER, "later");
+    keeper.cutOff.add(SELLER);
+    rollBack.run();
+    rig.run(10_000);
+    keeper.cutOff.clear();
+    assertHas(SELLER, "later");
+  }
 }
