@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -95,6 +97,12 @@ class NaiveWaitingTest {
     assertThat(NaiveAllocator.breachesOf(contest.play()))
         .as("seed %d: %s", seed, contest)
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "patience-starts-again", withExceptions = AssertionError.class)
+  void aPaymentBesideAnAbsentPayersLockDoesNotStartTheWaitAgain() {
+    absenteesCostNoReadyInstructionItsDeadlineOrItsRank(8604);
   }
 
   /** Adds what it credits to {@code balances}. */
