@@ -205,6 +205,22 @@ class ComebackTest extends KeptNetwork {
   }
 
   @Test
+  @ExpectedToFail(value = "cut-run-passes-for-crash", withExceptions = AssertionError.class)
+  void soIsAClosedRunThatHasLostItsEnd() {
+    open(SELLER, "local");
+    rig.run(500);
+    keeper.stop();
+    keeper.vault.of(SELLER, "log").getLast().removeLast();
+    wipe(SELLER);
+    keeper.start();
+    rig.run(10_000);
+
+    assertThat(rig.group(SELLER))
+        .extracting(one -> one.replica().keeper().obstacle())
+        .containsOnly(Obstacle.DAMAGED_RUN);
+  }
+
+  @Test
   void aKeeperThatHoldsNothingDoesNotMakeANewLedgerOfIt() {
     keeper.kill();
     keeper.vault.files.clear();
