@@ -13,6 +13,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.CommandRun;
+import org.tidewater.cli.local.KeeperProcess;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.local.Polling;
@@ -37,6 +38,7 @@ class NewLedgerTest {
         assertThat(open("60").exitCode()).isZero();
 
         replicas.forEach(NodeProcess::kill);
+        startEmptyKeepers(network);
         for (NodeProcess replica : replicas) {
           NetworkFolder.deleteTree(replica.dataDirectory());
           replica.start();
@@ -62,6 +64,7 @@ class NewLedgerTest {
         LocalNetwork.create(
             folder, Networks.tiny(), Packing.unpacked(Networks.tiny(), 3), Settings.DEFAULT)) {
       try {
+        startEmptyKeepers(network);
         for (NodeProcess replica : network.processesOf(new LedgerName("alder"))) {
           NetworkFolder.deleteTree(replica.home().resolve(Known.FOLDER));
           replica.start();
@@ -70,6 +73,13 @@ class NewLedgerTest {
       } finally {
         network.stop();
       }
+    }
+  }
+
+  /** Wiped disks wait for their keeper, so it must say that it has nothing for them. */
+  private static void startEmptyKeepers(LocalNetwork network) throws IOException {
+    for (KeeperProcess keeper : network.keepers()) {
+      keeper.start();
     }
   }
 
