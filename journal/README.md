@@ -90,4 +90,5 @@ was first written down there, from a run on that code or on code shortly before 
 | [Quick CI](quick-ci.md) | How do all the checks run in a quarter of an hour? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |
+| [What the keeper and the index cost](cost-of-the-keeper-and-index.md) | Does the burst still run, and at what price? |
 | [Limits](limits.md) | Which faults break no promise, and why? |
