@@ -54,9 +54,10 @@ public final class RunningDigest {
               case Message.Wanted m -> 2 + m.hash().word0();
               case Message.Unwanted m -> 3 + m.hash().word0();
               case Message.Ready m -> 4 + of(m.attempt());
-              case Message.Lock m -> 6 + of(m.attempt()) + of(m.terms()) + m.tag().bits();
+              case Message.Lock m ->
+                  6 + of(m.attempt()) + of(m.terms()) + m.tag().bits() + m.proof().bits();
               case Message.Matched m -> 20 + of(m.attempt()) + m.tag().bits();
-              case Message.Locked m -> 7 + of(m.attempt());
+              case Message.Locked m -> 7 + of(m.attempt()) + m.proof().bits();
               case Message.Claim m -> 8 + of(m.attempt());
               case Message.Decided m -> 9 + of(m.attempt());
               case Message.Settled m -> 10 + of(m.attempt()) + (m.balance().units() << 5);
@@ -70,6 +71,10 @@ public final class RunningDigest {
                   18
                       + (((m.tradeMillis() * ODD + m.securitiesMillis()) * ODD + m.cashMillis())
                           << 5);
+              case Message.Box m -> 30 + m.address().bits();
+              case Message.Shut m -> 31 + m.address().bits();
+              case Message.Note m -> 32 + m.address().bits() + m.envelope().hashCode();
+              case Message.Reopen _ -> 33;
               case Message.Watermark m -> 15 + m.reached().epochMillis() * ODD;
             });
   }

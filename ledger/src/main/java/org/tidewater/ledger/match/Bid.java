@@ -7,6 +7,7 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -35,6 +36,10 @@ final class Bid extends Row {
   private static final Field REFUND = LAYOUT.word();
   private static final Field SERIAL = LAYOUT.word();
   private static final RowLayout.Wide SECRET = LAYOUT.wide();
+
+  /** It has gone to the seller before the secret comes. */
+  private static final Field PROOF = SECRET.firstWord();
+
   static final int WIDTH = LAYOUT.words();
 
   Bid(Rows<Void> rows, int slot) {
@@ -89,6 +94,15 @@ final class Bid extends Row {
   /** When it is refunded, if nothing changes. */
   long endMillis() {
     return hasSeller() ? cutoffMillis() : get(REFUND);
+  }
+
+  /** Of one that is {@link Stage#WAITING}. */
+  Proof proof() {
+    return new Proof(get(PROOF));
+  }
+
+  void setProof(Proof proof) {
+    set(PROOF, proof.bits());
   }
 
   /** Of one that is {@link Stage#CLAIMED}. */

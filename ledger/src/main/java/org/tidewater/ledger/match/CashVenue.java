@@ -115,7 +115,9 @@ public final class CashVenue implements Venue {
       return;
     }
     long refundMillis = Math.min(nowMillis + waitMillis(lock), cutoffMillis);
-    offerBid(bids.add(attempt, lock.tag(), refundMillis), matcher.offerFor(lock));
+    Bid bid = bids.add(attempt, lock.tag(), refundMillis);
+    bid.setProof(lock.proof());
+    offerBid(bid, matcher.offerFor(lock));
   }
 
   /** A seller's EXPECT may be queueing behind a busier link than the bid took. */
@@ -131,7 +133,7 @@ public final class CashVenue implements Venue {
     if (offer != null && offer.atVenue() == AtVenue.OFFERED && mayOpen(offer)) {
       bids.move(bid, Bid.Stage.TAKEN);
       admission.opening(offer, attemptsCounted());
-      matcher.pair(bid.attempt(), offer);
+      matcher.pair(bid.attempt(), bid.proof(), offer);
     }
   }
 

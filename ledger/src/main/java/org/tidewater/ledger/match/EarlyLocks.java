@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -14,18 +15,17 @@ import org.tidewater.protocol.wire.ByteWriter;
  * for a hash. To the protocol each is only a message that is still on its way. They end in order.
  */
 final class EarlyLocks {
-  private record Held(Attempt attempt, long untilMillis) {}
+  record Held(Attempt attempt, Proof proof, long untilMillis) {}
 
   private final SequencedMap<HashLock, Held> held = new LinkedHashMap<>();
 
   /** False if its hash has one already. */
-  boolean tryHold(Attempt attempt, long untilMillis) {
-    return held.putIfAbsent(attempt.hash(), new Held(attempt, untilMillis)) == null;
+  boolean tryHold(Attempt attempt, Proof proof, long untilMillis) {
+    return held.putIfAbsent(attempt.hash(), new Held(attempt, proof, untilMillis)) == null;
   }
 
-  @Nullable Attempt take(HashLock hash) {
-    Held found = held.isEmpty() ? null : held.remove(hash);
-    return found == null ? null : found.attempt();
+  @Nullable Held take(HashLock hash) {
+    return held.isEmpty() ? null : held.remove(hash);
   }
 
   @Nullable Attempt pollDue(long nowMillis) {
@@ -41,13 +41,18 @@ final class EarlyLocks {
   }
 
   void write(ByteWriter out) {
-    out.writeList(held.values(), (one, to) -> one.attempt().write(to.writeLong(one.untilMillis())));
+    out.writeList(
+        held.values(),
+        (one, to) -> {
+          one.attempt().write(to.writeLong(one.untilMillis()));
+          one.proof().write(to);
+        });
   }
 
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
       long untilMillis = in.readLong();
-      tryHold(Attempt.read(in), untilMillis);
+      tryHold(Attempt.read(in), Proof.read(in), untilMillis);
     }
   }
 }

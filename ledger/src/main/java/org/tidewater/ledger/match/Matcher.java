@@ -19,6 +19,7 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
@@ -135,16 +136,16 @@ final class Matcher {
   /** Consumes the EXPECT that accepts the lock. Given none, it refunds the lock at once. */
   void answer(Message.Lock lock, @Nullable OpenRecord offer) {
     if (offer != null) {
-      pair(lock.attempt(), offer);
+      pair(lock.attempt(), lock.proof(), offer);
     } else {
       refundPayer(lock.attempt());
     }
   }
 
-  void pair(Attempt attempt, OpenRecord offer) {
+  void pair(Attempt attempt, Proof proof, OpenRecord offer) {
     endOffer(offer);
     addMatch(offer, attempt.cutoff());
-    relay.fromVenue(new Message.Locked(tree, attempt), offer);
+    relay.fromVenue(new Message.Locked(tree, attempt, proof), offer);
   }
 
   /** For a lock that has no receiver. */

@@ -77,13 +77,13 @@ public final class SecuritiesVenue implements Venue {
     if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
-    Attempt waiting = early.take(expect.hash());
+    EarlyLocks.Held waiting = early.take(expect.hash());
     if (waiting != null && !expect.tag().isPresent()) {
       // The bid that this lock answered has ended.
-      matcher.refundPayer(waiting);
+      matcher.refundPayer(waiting.attempt());
     } else if (waiting != null) {
-      OpenRecord payer = requireNonNull(relay.records().lock(waiting, Direction.OUT));
-      lock(new Message.Lock(waiting, payer.terms(), Tag.NONE));
+      OpenRecord payer = requireNonNull(relay.records().lock(waiting.attempt(), Direction.OUT));
+      lock(new Message.Lock(waiting.attempt(), payer.terms(), Tag.NONE, waiting.proof()));
     }
   }
 
@@ -112,7 +112,7 @@ public final class SecuritiesVenue implements Venue {
         && lock.terms().kind() == Kind.TRADE
         && isCurrent(lock)
         && matcher.offer(lock.attempt().hash()) == null
-        && early.tryHold(lock.attempt(), context.nowMillis() + graceMillis);
+        && early.tryHold(lock.attempt(), lock.proof(), context.nowMillis() + graceMillis);
   }
 
   private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {

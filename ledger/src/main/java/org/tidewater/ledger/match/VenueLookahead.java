@@ -37,6 +37,7 @@ public final class VenueLookahead {
       case Message.Matched m -> bid(m.attempt().hash());
       case Message.Down _,
           Message.Probe _,
+          Message.Mail _,
           Message.Allowance _,
           Message.Watermark _,
           Message.Wanted _,

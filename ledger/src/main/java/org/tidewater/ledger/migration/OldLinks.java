@@ -23,10 +23,13 @@ final class OldLinks {
   };
 
   private static final int READY = 4;
+  private static final int LOCK = 5;
+  private static final int LOCKED = 6;
   private static final int CLAIM = 7;
   private static final int DECIDED = 8;
   private static final int SETTLED = 9;
   private static final int PONG = 17;
+  private static final int BID = 19;
 
   private OldLinks() {}
 
@@ -72,6 +75,8 @@ final class OldLinks {
       old.bytes(beforeHash).skip(HASH).bytes(bytes - beforeHash);
     } else if (old.version() < 3 && type == PONG) {
       pong(old, old.skip(1).in().readInt());
+    } else if (type == LOCK || type == LOCKED || type == BID) {
+      old.bytes(bytes).zeros(Long.BYTES); // No proof.
     } else {
       old.bytes(bytes);
     }

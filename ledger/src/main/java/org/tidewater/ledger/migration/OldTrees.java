@@ -55,7 +55,12 @@ final class OldTrees {
 
   private static void securitiesVenue(Transcript old) {
     matcher(old.bytes(2 * Long.BYTES));
-    old.listSince(2, Long.BYTES + ATTEMPT);
+    if (old.version() == 1) {
+      old.zeros(Integer.BYTES);
+    } else {
+      old.list(
+          () -> old.bytes(Long.BYTES + ATTEMPT).zeros(Long.BYTES)); // Early locks had no proof.
+    }
   }
 
   private static void cashVenue(Transcript old) {

@@ -15,13 +15,15 @@ import org.tidewater.protocol.wire.ByteWriter;
 /** Each release wrote the same messages as the one before, and then those that it had added. */
 class OldMessagesTest {
   private static final Path SAMPLES = Path.of("src/test/samples");
+  private static final Path TODAYS = Path.of("../protocol/src/test/samples/messages-4.bin");
 
   @Test
   void everyMessageInAnOldOutboxStillMeansTheSame() throws IOException {
-    List<Message> third = open("messages-3.bin").readList(MessageCodec::read);
+    List<Message> todays = new ByteReader(Files.readAllBytes(TODAYS)).readList(MessageCodec::read);
+    List<Message> third = migrated(3, "messages-3.bin");
     List<Message> second = migrated(2, "messages-2.bin");
     List<Message> first = migrated(1, "messages.bin");
-    assertThat(migrated(3, "messages-3.bin")).isEqualTo(third);
+    assertThat(third).hasSize(22).isEqualTo(todays.subList(0, third.size()));
     assertThat(second).isEqualTo(third.subList(0, third.size() - 2));
     assertThat(first).hasSizeGreaterThan(13).isEqualTo(second.subList(0, first.size()));
   }

@@ -1,11 +1,14 @@
 package org.tidewater.protocol.message;
 
+import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
@@ -63,9 +66,13 @@ public sealed interface Message {
   /**
    * The payment is locked below. With a tag it is a bid: cash that is locked ahead of the shares.
    */
-  record Lock(Attempt attempt, Terms terms, Tag tag) implements Up {
+  record Lock(Attempt attempt, Terms terms, Tag tag, Proof proof) implements Up {
     public Lock {
       checkTag(tag, terms, Tree.CASH);
+    }
+
+    public Lock(Attempt attempt, Terms terms, Tag tag) {
+      this(attempt, terms, tag, Proof.NONE);
     }
 
     public Lock(Attempt attempt, Terms terms) {
@@ -73,7 +80,7 @@ public sealed interface Message {
     }
 
     public Lock atParent() {
-      return new Lock(attempt, terms.atParent(), tag);
+      return new Lock(attempt, terms.atParent(), tag, proof);
     }
 
     @Override
@@ -82,8 +89,12 @@ public sealed interface Message {
     }
   }
 
-  /** A lock matched the EXPECT, on exactly its terms, and ends it. */
-  record Locked(Tree tree, Attempt attempt) implements Down {}
+  /** A lock matched the EXPECT, on exactly its terms, and ends it. It has the lock's proof. */
+  record Locked(Tree tree, Attempt attempt, Proof proof) implements Down {
+    public Locked(Tree tree, Attempt attempt) {
+      this(tree, attempt, Proof.NONE);
+    }
+  }
 
   /** From the securities root: shares are locked for the EXPECT that had this tag, and end it. */
   record Matched(Attempt attempt, Tag tag) implements Across {}
@@ -152,6 +163,21 @@ public sealed interface Message {
 
   /** The cash root's clock has reached this time, and every earlier decision has been sent. */
   record Watermark(Cutoff reached) implements Across {}
+
+  /** Carries sealed notes between counterparties, through the securities root. */
+  sealed interface Mail extends Message {}
+
+  /** Upwards: the next note to this address is to come down this link. */
+  record Box(Address address) implements Mail {}
+
+  /** Upwards: this box is not needed. Downwards: there is no room for it, and it is gone. */
+  record Shut(Address address) implements Mail {}
+
+  /** Up to the root, and down the path of its box, which it uses up. With no box it is dropped. */
+  record Note(Address address, Envelope envelope) implements Mail {}
+
+  /** Downwards: the sender has lost its boxes. */
+  record Reopen() implements Mail {}
 
   private static void checkTag(Tag tag, Terms terms, Tree tree) {
     if (tag.isPresent()

@@ -14,12 +14,15 @@ import org.tidewater.protocol.message.Message.Unwanted;
 import org.tidewater.protocol.message.Message.Wanted;
 import org.tidewater.protocol.message.Message.Watermark;
 import org.tidewater.protocol.message.Message.Withdraw;
+import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
@@ -33,15 +36,16 @@ import org.tidewater.protocol.wire.MalformedException;
  * message with a secret leaves the hash out, so what is read can only name the lock that it opens.
  */
 public final class MessageCodec {
-  /** The size of each type of message, by its tag. */
+  /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
-    0, 59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 75, 49, 5
+    0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 0, 0, 0, 0,
+    0, 0, 0, 0, 9, 9, 161, 1
   };
 
   private MessageCodec() {}
 
   static int bytesOf(int tag) {
-    if (tag < 1 || tag >= BYTES.length) {
+    if (tag < 1 || tag >= BYTES.length || BYTES[tag] == 0) {
       throw new MalformedException("no such message: " + tag);
     }
     return BYTES[tag];
@@ -61,12 +65,16 @@ public final class MessageCodec {
         m.attempt().write(out.writeByte(m.tag().isPresent() ? 19 : 5));
         m.terms().write(out);
         writeIfPresent(m.tag(), out);
+        m.proof().write(out);
       }
       case Message.Matched m -> {
         m.attempt().write(out.writeByte(20));
         m.tag().write(out);
       }
-      case Locked m -> m.attempt().write(out.writeByte(6).writeEnum(m.tree()));
+      case Locked m -> {
+        m.attempt().write(out.writeByte(6).writeEnum(m.tree()));
+        m.proof().write(out);
+      }
       case Claim m -> {
         m.attempt().cutoff().write(out.writeByte(7).writeEnum(m.tree()));
         m.secret().write(out);
@@ -95,6 +103,13 @@ public final class MessageCodec {
               .writeInt(m.tradeMillis())
               .writeInt(m.securitiesMillis())
               .writeInt(m.cashMillis());
+      case Message.Box m -> m.address().write(out.writeByte(30));
+      case Message.Shut m -> m.address().write(out.writeByte(31));
+      case Message.Note m -> {
+        m.address().write(out.writeByte(32));
+        m.envelope().write(out);
+      }
+      case Message.Reopen _ -> out.writeByte(33);
     }
   }
 
@@ -132,8 +147,8 @@ public final class MessageCodec {
       case 2 -> new Wanted(HashLock.read(in));
       case 3 -> new Unwanted(HashLock.read(in));
       case 4 -> new Ready(Attempt.read(in));
-      case 5 -> new Lock(Attempt.read(in), Terms.read(in));
-      case 6 -> new Locked(Tree.read(in), Attempt.read(in));
+      case 5 -> new Lock(Attempt.read(in), Terms.read(in), Tag.NONE, Proof.read(in));
+      case 6 -> new Locked(Tree.read(in), Attempt.read(in), Proof.read(in));
       case 7 -> {
         Tree tree = Tree.read(in);
         Cutoff cutoff = Cutoff.read(in);
@@ -162,9 +177,13 @@ public final class MessageCodec {
       case 16 -> new Message.Ping(in.readInt());
       case 17 -> new Message.Pong(in.readInt(), in.readInt(), in.readInt());
       case 18 -> new Expect(HashLock.read(in), Terms.read(in), readPresent(in));
-      case 19 -> new Lock(Attempt.read(in), Terms.read(in), readPresent(in));
+      case 19 -> new Lock(Attempt.read(in), Terms.read(in), readPresent(in), Proof.read(in));
       case 20 -> new Message.Matched(Attempt.read(in), readPresent(in));
       case 21 -> new Message.Ping(in.readInt(), true);
+      case 30 -> new Message.Box(Address.read(in));
+      case 31 -> new Message.Shut(Address.read(in));
+      case 32 -> new Message.Note(Address.read(in), Envelope.read(in));
+      case 33 -> new Message.Reopen();
       default -> throw new MalformedException("no such message: " + tag);
     };
   }

@@ -36,6 +36,11 @@ public record PartyName(String value) {
     return key(name).equals(key(other));
   }
 
+  /** The same for any two that {@link #areSame}. */
+  public String key() {
+    return key(value);
+  }
+
   /** Whether it only fills a cell, as a dash or N/A does. */
   public boolean isPlaceholder() {
     return key(value).isEmpty() || areSame(value, "N/A");
@@ -52,6 +57,14 @@ public record PartyName(String value) {
   private static String key(String name) {
     String letters = INSIGNIFICANT.matcher(Normalizer.normalize(name, Form.NFKD)).replaceAll("");
     return HEAD_OFFICE.matcher(letters.toUpperCase(Locale.ROOT)).replaceFirst("");
+  }
+
+  public void write(ByteWriter out) {
+    out.writeString(value);
+  }
+
+  public static PartyName read(ByteReader in) {
+    return new PartyName(in.readString());
   }
 
   @Override

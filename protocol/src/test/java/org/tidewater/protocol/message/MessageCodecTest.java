@@ -10,15 +10,18 @@ import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
@@ -71,6 +74,31 @@ class MessageCodecTest {
         new Message.Matched(attempt, tag));
   }
 
+  /** Those that came with matching by name. */
+  static List<Message> ofMatching(Random random) {
+    Message.Lock bid = (Message.Lock) ofABid(random).get(1);
+    Proof proof = new Proof(random.nextLong());
+    Address address = new Address(random.nextLong());
+    byte[] sealed = new byte[Envelope.BYTES];
+    random.nextBytes(sealed);
+    return List.of(
+        new Message.Lock(bid.attempt(), bid.terms(), bid.tag(), proof),
+        new Message.Lock(bid.attempt(), bid.terms(), Tag.NONE, proof),
+        new Message.Locked(Tree.CASH, bid.attempt(), proof),
+        new Message.Box(address),
+        new Message.Shut(address),
+        new Message.Note(address, new Envelope(sealed)),
+        new Message.Reopen());
+  }
+
+  @Property
+  void proofsAndMailComeBackAndEachTypeHasOneSize(@ForAll long seed) {
+    List<Message> messages = ofMatching(new Random(seed));
+    assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
+    assertThat(messages.stream().map(message -> encode(message).length))
+        .containsExactly(83, 75, 50, 9, 9, 161, 1);
+  }
+
   private static Terms terms(Kind kind, Scope scope, String asset) {
     return new Terms(kind, scope, new Leg(Asset.of(asset), new Amount(5)), new Deadline(1L << 40));
   }
@@ -79,7 +107,7 @@ class MessageCodecTest {
   void aBidsMessagesComeBackAndNoOtherCanBeGivenATag(@ForAll long seed) {
     List<Message> bid = ofABid(new Random(seed));
     assertThat(MessageRun.of(bid).decode(new Hasher())).containsExactlyElementsOf(bid);
-    assertThat(bid.stream().map(message -> encode(message).length)).containsExactly(67, 75, 49);
+    assertThat(bid.stream().map(message -> encode(message).length)).containsExactly(67, 83, 49);
 
     Message.Lock real = (Message.Lock) bid.get(1);
     for (Terms other :
@@ -89,7 +117,7 @@ class MessageCodecTest {
             terms(Kind.TRADE, Scope.NETWORK, "US0378331005"))) {
       byte[] plain = encode(new Message.Lock(real.attempt(), other));
       byte[] forged = encode(real);
-      System.arraycopy(plain, 1, forged, 1, plain.length - 1);
+      System.arraycopy(plain, 1, forged, 1, plain.length - 1 - Long.BYTES);
       assertThat(catchThrowable(() -> MessageCodec.read(new ByteReader(forged))))
           .isInstanceOf(MalformedException.class);
     }
@@ -107,7 +135,7 @@ class MessageCodecTest {
     assertThat(messages.stream().map(message -> MessageCodec.read(new ByteReader(encode(message)))))
         .isEqualTo(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9);
+        .containsExactly(59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9);
   }
 
   @Property

@@ -15,7 +15,7 @@ import org.tidewater.protocol.wire.ByteReader;
 /** Link messages as an earlier release sent and logged them. */
 class StoredMessagesTest {
 
-  static final Path TODAYS_FILE = Path.of("src/test/samples/messages-3.bin");
+  static final Path TODAYS_FILE = Path.of("src/test/samples/messages-4.bin");
   static final List<Message> MESSAGES = MessageCodecTest.oneOfEach(new Random(1));
 
   /** If this fails after a release, raise the links' version. See docs/formats.md. */
@@ -29,6 +29,7 @@ class StoredMessagesTest {
     List<Message> messages = ofVersionTwo();
     messages.add(new Message.Ping(125, true));
     messages.add(new Message.Pong(300, 200, 100));
+    messages.addAll(MessageCodecTest.ofMatching(new Random(1)));
     return messages;
   }
 
