@@ -8,6 +8,7 @@ import org.tidewater.harness.workload.Trade;
 /**
  * How well a replay went.
  *
+ * @param expired trades that the ideal settler settles, and that were taken and then expired
  * @param firstMillis the earliest buyer's time of a trade that settled
  * @param lastMillis when the last settlement was told
  * @param waits of the trades that could have settled at once, whether or not they did
@@ -17,6 +18,7 @@ public record ReplayFigures(
     int trades,
     int settled,
     int ideal,
+    int expired,
     long firstMillis,
     long lastMillis,
     WaitTimes waits,
@@ -31,6 +33,11 @@ public record ReplayFigures(
         trades.size(),
         settled.length,
         ideal.count(),
+        (int)
+            IntStream.range(0, trades.size())
+                .filter(ideal::settles)
+                .filter(answers::isRefunded)
+                .count(),
         first,
         last,
         new WaitTimes(trades, answers, ideal::settlesAtOnce),

@@ -38,7 +38,7 @@ final class Market {
   private static final double ABSENT_BUYERS = 0.01;
   private static final double INTERNAL = 0.02;
   private static final int BUYER_LAG_MILLIS = 500;
-  private static final long DEADLINE_MILLIS = 25_000;
+  static final long DEADLINE_MILLIS = 25_000;
   private static final int PORTFOLIO_SLOTS_PER_INSTRUMENT = 20;
 
   private static final int REGULAR_PAIRS = 200_000;
@@ -71,11 +71,29 @@ final class Market {
   }
 
   Workload trade(Load load, Arrivals pace, Focus focus) {
-    List<Firm> traders =
-        focus == Focus.DEEPEST ? firms.stream().filter(this::isDeepest).toList() : firms;
+    addTraffic(load, pace, focus);
+    return finish();
+  }
+
+  /** Busiest first. */
+  List<Firm> firms() {
+    return firms;
+  }
+
+  WorkloadDraft draft() {
+    return draft;
+  }
+
+  static void requireTwo(List<Firm> traders) {
     if (traders.size() < 2) {
       throw new IllegalArgumentException("the network has too few institutions for this workload");
     }
+  }
+
+  void addTraffic(Load load, Arrivals pace, Focus focus) {
+    List<Firm> traders =
+        focus == Focus.DEEPEST ? firms.stream().filter(this::isDeepest).toList() : firms;
+    requireTwo(traders);
     WeightedChoice choice = activity(traders.size());
     List<Pair> regulars = new ArrayList<>();
     for (long atMillis : pace.arrivals(load.trades(), load.seconds(), random)) {
@@ -96,6 +114,9 @@ final class Market {
         regulars.add(pair);
       }
     }
+  }
+
+  Workload finish() {
     firms.forEach(this::fillIdleAccounts);
     return draft.build();
   }
@@ -135,7 +156,7 @@ final class Market {
   }
 
   /** Sizes span four orders of magnitude, and each instrument has its own price. */
-  private Lot lot(int instrument) {
+  Lot lot(int instrument) {
     long quantity = (long) StrictMath.pow(10, 1 + random.nextDouble(4));
     long priceCents = 500 + instrument * 7_919L % 40_000;
     return new Lot(instruments.get(instrument), quantity, quantity * priceCents);
@@ -156,7 +177,7 @@ final class Market {
         && topology.depth(firm.ledger(), Tree.CASH) == Ladder.MAX_ROUTE;
   }
 
-  private static WeightedChoice activity(int firms) {
+  static WeightedChoice activity(int firms) {
     return WeightedChoice.zipf(firms, 0.8);
   }
 }

@@ -17,6 +17,9 @@ public enum Recipe {
   SMALL(500, 60, "15 ledgers, with six-deep routes, funds and internal trades"),
   MEDIUM(5_000, 60, "30 ledgers"),
   MEDIUM_HOT(5_000, 60, "medium, with the spikes, the instrument and the dealer of full-hot"),
+  MEDIUM_AUCTION(2_000, 10, "full-auction on 30 ledgers"),
+  MEDIUM_DATED(10_000, 20, "full-dated on 30 ledgers"),
+  MEDIUM_TIGHT(5_000, 60, "full-tight on 30 ledgers"),
   FULL(5_000, 60, "667 ledgers, 2 million sub-accounts, 5,000 instruments"),
   FULL_SPIKES(5_000, 60, "full, with one second in ten at twice the rate"),
   FULL_RAMP(5_000, 60, "full-spikes, climbing to a closing burst"),
@@ -24,6 +27,9 @@ public enum Recipe {
   FULL_DEEP(5_000, 60, "full-spikes, six deep on all four branches of every trade"),
   FULL_REGULARS(5_000, 60, "full, where the same accounts trade again, so the books stop growing"),
   FULL_STAIRS(5_000, 100, "full-regulars, climbing in ten equal steps to find a ceiling"),
+  FULL_AUCTION(10_000, 10, "full, and then 150 times its rate in a closing auction of 2 s"),
+  FULL_DATED(20_000, 50, "full, with buyers in an unrelated order, to fall due at once"),
+  FULL_TIGHT(50_000, 60, "full, with cash for 1.2 s of turnover and a very large trade every 5 s"),
   CHAINS(200, 20, "each sale depends on an earlier purchase"),
   DEALER(200, 20, "a dealer with one second of cash"),
   RESALE(200, 20, "shares promised to an absent buyer, then resold"),
@@ -88,6 +94,9 @@ public enum Recipe {
       case SMALL -> steady(new Market(on.apply(Networks.small()), 5_000, 2_000, random), load);
       case MEDIUM -> steady(medium(on, random), load);
       case MEDIUM_HOT -> medium(on, random).trade(load, Arrivals.SPIKES, Focus.HOT_SPOTS);
+      case MEDIUM_AUCTION -> new Rush(medium(on, random), random).auction(load);
+      case MEDIUM_DATED -> new Rush(medium(on, random), random).dated(load);
+      case MEDIUM_TIGHT -> new Rush(medium(on, random), random).tightCash(load);
       case FULL -> steady(full(on, random), load);
       case FULL_SPIKES -> full(on, random).trade(load, Arrivals.SPIKES, Focus.NONE);
       case FULL_RAMP -> full(on, random).trade(load, Arrivals.RAMP, Focus.NONE);
@@ -95,6 +104,9 @@ public enum Recipe {
       case FULL_DEEP -> full(on, random).trade(load, Arrivals.SPIKES, Focus.DEEPEST);
       case FULL_REGULARS -> full(on, random).trade(load, Arrivals.STEADY, Focus.REGULARS);
       case FULL_STAIRS -> full(on, random).trade(load, Arrivals.STAIRS, Focus.REGULARS);
+      case FULL_AUCTION -> new Rush(full(on, random), random).auction(load);
+      case FULL_DATED -> new Rush(full(on, random), random).dated(load);
+      case FULL_TIGHT -> new Rush(full(on, random), random).tightCash(load);
       case CHAINS -> new Scarcity(load, random).chains();
       case DEALER -> new Scarcity(load, random).dealer();
       case RESALE -> new Scarcity(load, random).resale();

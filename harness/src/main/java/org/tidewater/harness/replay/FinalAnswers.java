@@ -71,6 +71,12 @@ public final class FinalAnswers {
         && answer(trade, TradeSide.BUYER) == FinalAnswer.SETTLED;
   }
 
+  /** Whether both parties' instructions were taken, and then expired. */
+  public boolean isRefunded(int trade) {
+    return answer(trade, TradeSide.SELLER) == FinalAnswer.REFUNDED
+        && answer(trade, TradeSide.BUYER) == FinalAnswer.REFUNDED;
+  }
+
   public boolean isContradicted(int trade) {
     return contradicted.get(trade);
   }

@@ -34,6 +34,20 @@ public record Trade(
         id, sellerAtMillis, buyerAtMillis, seller, buyer, isin, quantity, currency, amount, millis);
   }
 
+  Trade withBuyerAt(long millis) {
+    return new Trade(
+        id,
+        sellerAtMillis,
+        millis,
+        seller,
+        buyer,
+        isin,
+        quantity,
+        currency,
+        amount,
+        deadlineMillis);
+  }
+
   /** Applies both legs to a table of balances. */
   public void book(Map<AssetPosition, Long> balances) {
     book((position, change) -> balances.merge(position, change, Long::sum));

@@ -52,6 +52,16 @@ public final class Trades extends AbstractList<Trade> implements RandomAccess {
     return Arrays.stream(sorted).mapToInt(entry -> (int) (entry & Integer.MAX_VALUE)).toArray();
   }
 
+  /** As if no buyer instructed before this time, which is what a settlement date comes to. */
+  public Trades fallingDueAt(long millis) {
+    Trades later = new Trades(catalogue);
+    for (Trade trade : this) {
+      later.add(
+          trade.hasBuyer() ? trade.withBuyerAt(Math.max(millis, trade.buyerAtMillis())) : trade);
+    }
+    return later;
+  }
+
   public Catalogue catalogue() {
     return catalogue;
   }

@@ -29,6 +29,7 @@ import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.harness.audit.Audit;
 import org.tidewater.harness.audit.BalanceReads;
 import org.tidewater.harness.audit.Books;
+import org.tidewater.harness.audit.Burst;
 import org.tidewater.harness.audit.Check;
 import org.tidewater.harness.audit.Ideal;
 import org.tidewater.harness.audit.IdealSettler;
@@ -42,6 +43,7 @@ import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.network.client.Clients;
 import org.tidewater.network.funding.Funding;
@@ -81,6 +83,7 @@ public final class Bench {
   private final Probes probes;
   private final List<String> setUp = new ArrayList<>();
   private Sender sender;
+  private long dueMillis;
   private Instant stepStart = Instant.now();
 
   public Bench(Workload workload, ResultFiles results, Duration warmUp, Consumer<String> out) {
@@ -98,7 +101,19 @@ public final class Bench {
     this.results = results;
     this.warmUp = warmUp;
     this.out = out;
-    sender = (trades, clients) -> new Replay(workload.topology(), trades, clients);
+    sender = this::prepareHere;
+  }
+
+  /** Gives every trade of the workload a settlement date at this time, from which its wait runs. */
+  void dueAt(Duration time) {
+    dueMillis = time.toMillis();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Any other list is a warm-up's.
+  private PreparedReplay prepareHere(List<Trade> trades, Clients clients) {
+    boolean dated = dueMillis > 0 && trades == workload.trades();
+    return new Replay(workload.topology(), trades, clients)
+        .datingFirst(dated ? trades.size() : 0, dueMillis);
   }
 
   void sendThrough(Sender others) {
@@ -186,8 +201,9 @@ public final class Bench {
       Workload opening, Clients clients, Replayed replayed, Scenario scenario, String packing)
       throws IOException, InterruptedException {
     FinalAnswers answers = replayed.answers();
-    List<Trade> trades = workload.trades();
-    Future<Ideal> settling = beside("ideal", () -> IdealSettler.settle(opening));
+    Trades trades = dueMillis > 0 ? workload.trades().fallingDueAt(dueMillis) : workload.trades();
+    Workload due = new Workload(opening.topology(), opening.holdings(), trades);
+    Future<Ideal> settling = beside("ideal", () -> IdealSettler.settle(due));
     Future<?> writing =
         beside(
             "outcomes",
@@ -218,6 +234,7 @@ public final class Bench {
       otherWaits.add(
           "          %s, over the %d in %s".formatted(waits, waits.count(), window.name()));
     }
+    Burst.of(trades, answers).ifPresent(burst -> otherWaits.add("Burst:    " + burst));
     List<Check> checks = new ArrayList<>(result(auditing));
     if (probes.readsPerSecond() > 0) {
       checks.add(ReadAudit.of(opening, answers, replayed.readings()));

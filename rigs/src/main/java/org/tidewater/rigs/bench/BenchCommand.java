@@ -79,6 +79,12 @@ public final class BenchCommand extends Subcommand {
   @Nullable String wiped;
 
   @Option(
+      names = "--due",
+      paramLabel = "SECONDS",
+      description = "Gives every trade a settlement date this long after time zero.")
+  int dueSeconds;
+
+  @Option(
       names = "--reads",
       paramLabel = "N",
       description = "Also makes N fresh balance reads a second, and checks each.")
@@ -134,6 +140,7 @@ public final class BenchCommand extends Subcommand {
     Probes probes =
         new Probes(readsPerSecond, everySeconds == null ? null : Duration.ofSeconds(everySeconds));
     Bench bench = new Bench(workload, results, warmUp, probes, out::println);
+    bench.dueAt(Duration.ofSeconds(dueSeconds));
     Summary summary =
         running != null
             ? runOn(new NetworkFolder(running), bench, workload)
@@ -173,6 +180,8 @@ public final class BenchCommand extends Subcommand {
       require(running == null || !isGiven(option), option + " does not go with --running");
     }
     require(warmUpSeconds == null || warmUpSeconds >= 0, "--warm-up must be 0 or more");
+    require(dueSeconds >= 0, "--due must be 0 or more");
+    require(dueSeconds == 0 || drivers.isEmpty(), "--due does not go with --drivers");
     require(everySeconds == null || everySeconds > 0, "--every must be 1 or more");
     require(
         readsPerSecond >= 0 && readsPerSecond <= MOST_READS,

@@ -56,6 +56,9 @@ public final class Summary {
             figures.trades(),
             figures.percentOfIdeal(),
             figures.ideal()));
+    if (figures.expired() > 0) {
+      lines.add("Expired:  " + figures.expired() + " that were taken, and could have settled");
+    }
     lines.add(
         String.format(
             Locale.ROOT, "Rate:     %.0f settlements a second", figures.settlementsPerSecond()));

@@ -100,6 +100,13 @@ class BenchCommandTest {
     assertThat(ProcessHandle.current().descendants()).isEmpty();
   }
 
+  @Test
+  void settlesNoDatedTradeBeforeItsDate() throws IOException {
+    assertThat(benchOneLateTrade("--due=8")).contains("Burst:    1 of the 1 that fell due");
+    String told = Files.readAllLines(folder.resolve("outcomes.csv")).getLast();
+    assertThat(Long.parseLong(told.substring(told.lastIndexOf(',') + 1))).isGreaterThan(7_999);
+  }
+
   private String benchOneLateTrade(String fault) throws IOException {
     LedgerAccount seller = new LedgerAccount(new LedgerName("alder"), "desk");
     LedgerAccount buyer = new LedgerAccount(new LedgerName("birch"), "desk");
