@@ -40,6 +40,10 @@ final class Applier {
 
   /** {@code first} is the number of its first input. */
   private Result apply(long timeMillis, Command command, Inputs inputs, int first) {
+    if (command instanceof Command.Stop stop) {
+      parts.succession.apply(stop); // Books that serve nobody may need a new release the most.
+      return Result.DONE;
+    }
     if (!parts.recovery.admits(command)) {
       return new Result.Refused(Refusal.WITHHELD, Field.NONE);
     }
@@ -66,10 +70,11 @@ final class Applier {
       case Command.LinkState state -> changeLink(state);
       case Command.Recovering finding -> parts.recovery.apply(finding);
       case Command.Widen widen -> parts.parties.widen(widen);
-      case Command.Tick _ -> {}
+      case Command.Tick _, Command.Stop _ -> {}
     }
     parts.context.runErrands();
     if (!(command instanceof Command.Recovering) && !idle) {
+      parts.succession.tellNeighbours();
       parts.lag.pingIfDue(parts.parties::hasCrowd);
     }
     parts.journal.upkeep();

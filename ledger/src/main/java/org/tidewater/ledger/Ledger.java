@@ -26,6 +26,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -198,6 +199,16 @@ public final class Ledger implements StateMachine {
   @Override
   public Links links() {
     return parts.links;
+  }
+
+  @Override
+  public Levels levels() {
+    return parts.context.levels();
+  }
+
+  @Override
+  public Command.@Nullable Stop lastStop() {
+    return parts.succession.last();
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -115,6 +116,11 @@ public interface LedgerReader {
 
   /** For reading outboxes and positions. */
   Links links();
+
+  Levels levels();
+
+  /** That of the last change of release, whether it is over or under way; or null. */
+  Command.@Nullable Stop lastStop();
 
   /**
    * Whom a fresh read must ask first; null if the books here are fresh.

@@ -125,7 +125,10 @@ final class Lookahead {
       case Message.Gone m -> receiver(m.tree(), m.hash(), READ);
       case Message.Withdraw m -> receiver(m.tree(), m.hash(), READ);
       case Message.Refunded _, Message.Decline _, Message.Unwanted _ -> {} // Too rare to pay.
-      case Message.Allowance _, Message.Probe _, Message.Watermark _ -> {} // They name no record.
+      case Message.Allowance _,
+          Message.Speaks _,
+          Message.Probe _,
+          Message.Watermark _ -> {} // They name no record.
       case Message.Decided _, Message.Matched _ -> {} // Only a root is sent them.
       case Message.Mail _ -> {}
       case null -> {}

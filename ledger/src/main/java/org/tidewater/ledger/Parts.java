@@ -14,6 +14,7 @@ import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
+import org.tidewater.ledger.operate.Succession;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.section.Section;
@@ -30,6 +31,7 @@ final class Parts {
   final Context context;
   final Links links;
   final Lag lag;
+  final Succession succession;
   final Book book;
   final Trees trees;
   final Roster roster;
@@ -45,6 +47,7 @@ final class Parts {
     context = new Context(config, salt);
     links = new Links(config.neighbours(), digest);
     lag = new Lag(context, links);
+    succession = new Succession(context.levels(), links);
     book = new Book(salt, this::changed, this::posted);
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, lag, book, this::owner);
@@ -68,8 +71,11 @@ final class Parts {
         + archive.heapBytes();
   }
 
-  /** The first timer of any trade or transfer. */
+  /** The first timer of any trade or transfer, or now if a neighbour is owed a SPEAKS. */
   long nextWorkMillis() {
+    if (succession.hasNews()) {
+      return context.nowMillis();
+    }
     return Math.min(trees.nextTimerMillis(), parties.nextTimerMillis());
   }
 
@@ -85,6 +91,7 @@ final class Parts {
             roster.sections(),
             links.sections(),
             lag.sections(),
+            succession.sections(),
             book.sections(),
             parties.sections(),
             reception.credentials().sections(),

@@ -65,7 +65,12 @@ public final class Scales {
       case Message.Decline decline -> decline.attempt().hash();
       case Message.Settled posting -> posting.attempt().hash();
       case Message.Refunded refund -> refund.attempt().hash();
-      case Message.Across _, Message.Allowance _, Message.Probe _, Message.Mail _ -> null;
+      case Message.Across _,
+          Message.Allowance _,
+          Message.Speaks _,
+          Message.Probe _,
+          Message.Mail _ ->
+          null;
       case null -> null;
     };
   }

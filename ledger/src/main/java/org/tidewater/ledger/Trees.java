@@ -113,6 +113,7 @@ final class Trees implements Recovery.Children {
           relay(down.tree()).fromParent(sender, down);
       case Message.Allowance allowance when find(allowance.tree()) != null ->
           relay(allowance.tree()).fromParent(sender, allowance);
+      case Message.Speaks speaks -> context.levels().hear(sender.neighbour(), speaks);
       case Message.Probe probe -> lag.receive(sender, probe);
       case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
           venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)

@@ -25,6 +25,7 @@ import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -189,6 +190,19 @@ final class TestNetwork {
             twins.get(ledger).shelf(),
             new Salt(nowMillis)));
     assertThat(twins.get(ledger).usedBytes()).isEqualTo(ledgers.get(ledger).usedBytes());
+  }
+
+  /** Another release takes over those ledgers' books. */
+  void upgrade(Rules rules, String... names) {
+    for (String name : names) {
+      for (Map<String, Ledger> all : List.of(ledgers, twins)) {
+        Ledger old = all.get(name);
+        all.put(
+            name,
+            Ledger.restore(old.config().under(rules), old.snapshot(), old.shelf(), Salt.NONE));
+      }
+    }
+    pass(1);
   }
 
   /** Links stop at the first message that matches, until another test replaces this one. */

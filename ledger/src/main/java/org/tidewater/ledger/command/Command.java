@@ -71,6 +71,10 @@ public sealed interface Command {
     public Instruct(ClientId client, Reference reference, Order order, @Nullable Secret secret) {
       this(client, reference, order, secret, 0);
     }
+
+    public Instruct with(Order other) {
+      return new Instruct(client, reference, other, secret, entropy, tag, afterRefusal);
+    }
   }
 
   /**
@@ -190,6 +194,23 @@ public sealed interface Command {
    * @param leadMillis the part of that by which a fast clock may put a cut-off late
    */
   record Widen(long extraMillis, long leadMillis) implements Command {}
+
+  /**
+   * The last entry that the rules {@code from} apply. Only blank ones follow, until the rules
+   * {@code to} have taken over the books. Releases tell each other of it, so its layout never
+   * changes.
+   *
+   * @param term with {@code index}, its own place in the log
+   */
+  record Stop(long from, long to, int term, long index) implements Command {
+    public void write(ByteWriter out) {
+      out.writeLong(from).writeLong(to).writeInt(term).writeLong(index);
+    }
+
+    public static Stop read(ByteReader in) {
+      return new Stop(in.readLong(), in.readLong(), in.readInt(), in.readLong());
+    }
+  }
 
   /** Only lets time pass. */
   record Tick() implements Command {}

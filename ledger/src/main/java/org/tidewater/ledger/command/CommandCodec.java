@@ -62,6 +62,7 @@ public final class CommandCodec {
         change.revision().write(out.writeNullable(change.policy(), (one, to) -> to.writeEnum(one)));
       }
       case Command.Squeeze squeeze -> out.writeByte(26).writeEnum(squeeze.shortage());
+      case Command.Stop stop -> stop.write(out.writeByte(70));
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
         out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
@@ -122,6 +123,7 @@ public final class CommandCodec {
               LedgerName.read(in), in.readLong(), MessageRun.readInPlace(in), in.readLong());
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
+      case 70 -> Command.Stop.read(in);
       case 20 -> new Command.Admit(Newcomer.read(in));
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
       case 26 -> new Command.Squeeze(in.readEnum(Shortage.values()));

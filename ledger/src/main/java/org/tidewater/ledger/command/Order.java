@@ -2,6 +2,7 @@ package org.tidewater.ledger.command;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
@@ -59,7 +60,7 @@ public sealed interface Order {
       }
       checkPriority(priority);
       boolean isBare = names.equals(PartyNames.NONE) && (ticket == null || ticket.level() == 0);
-      if (level < 0 || level > Ticket.LEVEL || (level == 0 && !isBare)) {
+      if (level < 0 || level > Dialect.LAST_LEVEL || (level == 0 && !isBare)) {
         throw new IllegalArgumentException("no instruction of level " + level + " has these terms");
       }
     }
@@ -135,10 +136,19 @@ public sealed interface Order {
     /** The names in a file were passed over at level 0, so the same file has more terms now. */
     @Override
     public boolean isRepeatedBy(Order later) {
-      if (level > 0 || !(later instanceof Settle again)) {
-        return equals(later);
+      if (!(later instanceof Settle again)) {
+        return false;
+      }
+      if (level > 0) {
+        return again.level > 0 && equals(again.atLevel(level));
       }
       return again.named(PartyNames.NONE).atLevel(Ticket.LEVEL).equals(atLevel(Ticket.LEVEL));
+    }
+
+    /** As a ledger whose route has that level takes it. */
+    public Settle onRoute(int routeLevel) {
+      int borne = ticket == null ? routeLevel : ticket.level();
+      return level == 0 || borne <= level ? this : atLevel(borne);
     }
 
     Settle atLevel(int other) {

@@ -21,6 +21,10 @@ public final class OrderCodec {
   private static final int MOVE = 5;
   private static final int ISSUE = 6;
   private static final int REDEEM = 7;
+
+  /** A level above the first, and then the order as it would be at the first. */
+  private static final int LATER_LEVEL = 8;
+
   private static final int SETTLE = 0x80;
 
   // Flags beside SETTLE.
@@ -83,6 +87,9 @@ public final class OrderCodec {
   }
 
   private static void write(Order.Settle order, boolean withHash, ByteWriter out) {
+    if (order.level() > Ticket.LEVEL) {
+      out.writeByte(LATER_LEVEL).writeByte(order.level());
+    }
     // Taken apart, so that this does not compile until a new term has its place.
     switch (order) {
       case Order.Settle(
@@ -171,20 +178,21 @@ public final class OrderCodec {
       case MOVE -> new Order.Move(readAccount(in), readAccount(in), readLeg(in));
       case ISSUE -> new Order.Issue(readAccount(in), readLeg(in));
       case REDEEM -> new Order.Redeem(readAccount(in), readLeg(in));
+      case LATER_LEVEL -> readSettle(in.readByte(), in.readByte(), in, abridgement);
       default ->
           has(first, SETTLE)
-              ? readSettle(first, in, abridgement)
+              ? readSettle(has(first, LEVEL_ONE) ? 1 : 0, first, in, abridgement)
               : VersionOneOrders.read(first, in, abridgement);
     };
   }
 
-  private static Order.Settle readSettle(int flags, ByteReader in, Abridgement abridgement) {
+  private static Order.Settle readSettle(
+      int level, int flags, ByteReader in, Abridgement abridgement) {
     Side side = has(flags, RECEIVES) ? Side.RECEIVE : Side.DELIVER;
     Shares first = has(flags, SECURITIES) ? readShares(null, in) : null;
     Split securities = first == null ? null : first.split(abridgement, null);
     Split cash = has(flags, CASH) ? readShares(first, in).split(abridgement, securities) : null;
     Deadline deadline = new Deadline(Compact.readNumber(in));
-    int level = has(flags, LEVEL_ONE) ? 1 : 0;
     Options options = has(flags, OPTIONS) ? Options.read(level, in) : Options.USUAL;
     Ticket other =
         !has(flags, OTHER_TICKET) ? null : level == 0 ? Ticket.readLevelZero(in) : Ticket.read(in);

@@ -59,6 +59,10 @@ public enum Refusal {
       "this reference is in use with its accents composed the other way; to repeat that instruction, spell it as it was first sent"),
   LIMIT_LOWERED(
       "the limit is higher than that already, or the ledger has none and that is too near what it uses; a limit is never lowered"),
+  OWN_ROUTE_TOO_OLD(
+      "a ledger between this one and the roots runs a release that cannot carry this kind of instruction; nothing is locked, and it can be instructed anew once that ledger is upgraded"),
+  THEIR_ROUTE_TOO_OLD(
+      "when the other party instructed, a ledger on its route ran a release that cannot carry this kind of instruction; nothing is locked, and both can instruct anew once that ledger is upgraded"),
   OTHER_DAY("the ticket states another settlement day"),
   OTHER_ISSUER(
       "the ticket is from a party of another name; one that gives no party goes by its ledger's name"),

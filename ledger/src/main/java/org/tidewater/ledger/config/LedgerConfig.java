@@ -51,6 +51,10 @@ public record LedgerConfig(
     }
   }
 
+  public LedgerConfig under(Rules other) {
+    return new LedgerConfig(name, role, securities, cash, otherRoot, ladder, limits, other);
+  }
+
   public @Nullable Branch branch(Tree tree) {
     return tree == Tree.SECURITIES ? securities : cash;
   }

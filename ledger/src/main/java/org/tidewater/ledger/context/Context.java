@@ -25,6 +25,7 @@ public final class Context {
   private final LoggedLimits limits;
   private final Memory memory;
   private final Headroom headroom;
+  private final Levels levels;
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
 
   private final Hasher hasher = new Hasher();
@@ -48,6 +49,7 @@ public final class Context {
     this.config = config;
     this.limits = new LoggedLimits(config.limits());
     this.headroom = new Headroom(config.ladder());
+    this.levels = new Levels(config);
     this.memory = new Memory(limits, this::nowMillis);
   }
 
@@ -57,6 +59,10 @@ public final class Context {
 
   public Ladder ladder() {
     return config.ladder();
+  }
+
+  public Levels levels() {
+    return levels;
   }
 
   public Headroom headroom() {
@@ -224,6 +230,7 @@ public final class Context {
     return List.of(
         Section.ofRecord("context", Stored.class, this::stored, this::restore),
         closures.section(),
+        levels.section(),
         Section.ofRecord(
             "totals-rule", TotalsRule.class, () -> totalsRule, rule -> totalsRule = rule),
         Section.flat("recent-credits", recentCredits::write, recentCredits::restore),

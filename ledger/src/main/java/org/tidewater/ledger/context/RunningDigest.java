@@ -65,6 +65,7 @@ public final class RunningDigest {
               case Message.Withdraw m -> 12 + m.hash().word0();
               case Message.Gone m -> 13 + m.hash().word0();
               case Message.Decline m -> 14 + of(m.attempt());
+              case Message.Speaks m -> 22 + (m.level() << 5) + (m.routeLevel() << 13);
               case Message.Allowance m -> 16 + ((long) m.expects() << 5);
               case Message.Ping m -> (m.asksOnward() ? 21 : 17) + ((long) m.lagMillis() << 5);
               case Message.Pong m ->

@@ -42,6 +42,10 @@ public final class Links {
     return requireNonNull(links.get(neighbour), "not a neighbour");
   }
 
+  public int count() {
+    return links.size();
+  }
+
   public Collection<Link> all() {
     return Collections.unmodifiableCollection(links.values());
   }

@@ -39,6 +39,7 @@ public final class VenueLookahead {
           Message.Probe _,
           Message.Mail _,
           Message.Allowance _,
+          Message.Speaks _,
           Message.Watermark _,
           Message.Wanted _,
           Message.Unwanted _,

@@ -331,7 +331,8 @@ public final class Reception {
   private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
     switch (request.order()) {
       case Order.Settle settle -> {
-        return start(request, settle, drawn);
+        Order.Settle taken = settle.onRoute(context.levels().route());
+        return start(taken.level() == settle.level() ? request : request.with(taken), taken, drawn);
       }
       case Order.Move move -> {
         Cause cause = Cause.local(Cause.Kind.MOVE, request);

@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
@@ -54,6 +55,7 @@ final class Vetting {
                       Field.INTERNAL))
               .or(() ->
                   settle.holdsSecret() ? checkSecret(settle, drawn) : checkTicket(client, settle))
+              .or(() -> checkRoutes(settle))
               .or(() -> checkDeadline(settle, nowMillis))
               .or(() ->
                   unless(
@@ -108,6 +110,15 @@ final class Vetting {
     Role role = context.config().role();
     return unless(role.isRoot() && role.isIn(leg.tree()), Refusal.NOT_A_ROOT, Field.ASSET)
         .or(() -> checkAccount(account, Field.ACCOUNT));
+  }
+
+  private Optional<Refused> checkRoutes(Order.Settle order) {
+    Ticket theirs = order.ticket();
+    Refusal reason =
+        context.levels().whyNot(order.kind(), theirs == null ? Dialect.LAST_LEVEL : theirs.level());
+    return reason == null
+        ? PASSED
+        : refuse(reason, reason == Refusal.THEIR_ROUTE_TOO_OLD ? Field.TICKET : Field.NONE);
   }
 
   private Optional<Refused> checkDeadline(Order.Settle order, long nowMillis) {

@@ -4,6 +4,7 @@ import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
@@ -131,6 +132,23 @@ public sealed interface Message {
     public Allowance {
       if (expects < 0) {
         throw new IllegalArgumentException("an allowance is not negative");
+      }
+    }
+  }
+
+  /**
+   * The highest level that the sender's release speaks.
+   *
+   * @param routeLevel from a parent, the least from there up to both roots. Anybody else repeats
+   *     its own level, so that a custodian learns nothing of its client's bank
+   */
+  record Speaks(int level, int routeLevel) implements Message {
+    /** What goes without saying. */
+    public static final Speaks FIRST = new Speaks(Dialect.FIRST_LEVEL, Dialect.FIRST_LEVEL);
+
+    public Speaks {
+      if (Dialect.checkLevel(routeLevel) > Dialect.checkLevel(level)) {
+        throw new IllegalArgumentException("a route speaks no more than a ledger on it");
       }
     }
   }

@@ -38,7 +38,7 @@ import org.tidewater.protocol.wire.MalformedException;
 public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
-    0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 0, 0, 0, 0,
+    0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
     0, 0, 0, 0, 9, 9, 161, 1
   };
 
@@ -96,6 +96,7 @@ public final class MessageCodec {
       case Gone m -> m.hash().write(out.writeByte(12).writeEnum(m.tree()));
       case Decline m -> m.attempt().write(out.writeByte(13).writeEnum(m.tree()));
       case Watermark m -> m.reached().write(out.writeByte(14));
+      case Message.Speaks m -> out.writeByte(22).writeByte(m.level()).writeByte(m.routeLevel());
       case Message.Allowance m -> out.writeByte(15).writeEnum(m.tree()).writeInt(m.expects());
       case Message.Ping m -> out.writeByte(m.asksOnward() ? 21 : 16).writeInt(m.lagMillis());
       case Message.Pong m ->
@@ -184,6 +185,7 @@ public final class MessageCodec {
       case 31 -> new Message.Shut(Address.read(in));
       case 32 -> new Message.Note(Address.read(in), Envelope.read(in));
       case 33 -> new Message.Reopen();
+      case 22 -> new Message.Speaks(in.readByte(), in.readByte());
       default -> throw new MalformedException("no such message: " + tag);
     };
   }

@@ -11,7 +11,8 @@ import org.tidewater.protocol.wire.MalformedException;
  * What the party with the secret hands to the other, outside the network. It has no account or
  * route, and only a digest of each party that its issuer named.
  *
- * @param level which rules its issuer follows. One of level 0 has no date and no parties
+ * @param level the least on its issuer's route, when it was issued. One of level 0 has no date and
+ *     no parties
  * @param securities absent in a cash payment
  * @param cash absent in a free-of-payment transfer
  * @param notBeforeMillis the start of its issuer's settlement date, or 0
@@ -27,8 +28,8 @@ public record Ticket(
     long notBeforeMillis,
     int issuer,
     int taker) {
-  /** The level of new tickets. */
-  public static final int LEVEL = 1;
+  /** The least level of a new ticket. */
+  public static final int LEVEL = Dialect.FIRST_LEVEL;
 
   public static final int UNNAMED = 0;
 
@@ -44,7 +45,7 @@ public record Ticket(
       throw new IllegalArgumentException("a ticket has a securities leg, a cash leg or both");
     }
     boolean isBare = notBeforeMillis == 0 && issuer == UNNAMED && taker == UNNAMED;
-    if (level < 0 || level > LEVEL || (level == 0 && !isBare)) {
+    if (level < 0 || level > Dialect.LAST_LEVEL || (level == 0 && !isBare)) {
       throw new IllegalArgumentException("no ticket of level " + level + " has these terms");
     }
   }

@@ -263,7 +263,8 @@ public final class PeerNetwork implements Network {
   }
 
   boolean agreesWith(Hello hello) {
-    return hello.settingsDigest().equals(settingsDigest.apply(hello.from()));
+    return hello.isUnderstood()
+        && hello.settingsDigest().equals(settingsDigest.apply(hello.from()));
   }
 
   /** Takes an authenticated connection as the only one from its host. */

@@ -34,7 +34,7 @@ public final class Refusals {
   private static String newTry(ErrorCode code) {
     return switch (code) {
       case CREDENTIAL_CONFLICT, TOO_MANY_CREDENTIALS -> "a new token";
-      case DEADLINE_TOO_NEAR, DEADLINE_TOO_FAR, TICKET_IN_USE, UNKNOWN_ACCOUNT ->
+      case DEADLINE_TOO_NEAR, DEADLINE_TOO_FAR, TICKET_IN_USE, UNKNOWN_ACCOUNT, ROUTE_TOO_OLD ->
           "a new reference, or for an instruction after_refusal";
       default -> "a new reference";
     };
@@ -102,6 +102,7 @@ public final class Refusals {
       case TOO_DEEP -> ErrorCode.TOO_DEEP;
       case WRONG_PARENT -> ErrorCode.WRONG_PARENT;
       case TOO_MANY_CHILDREN -> ErrorCode.TOO_MANY_CHILDREN;
+      case OWN_ROUTE_TOO_OLD, THEIR_ROUTE_TOO_OLD -> ErrorCode.ROUTE_TOO_OLD;
       case NOT_INTERNAL -> ErrorCode.NOT_INTERNAL;
       case DATE_TOO_LATE -> ErrorCode.DEADLINE_TOO_NEAR;
       case REVOKED -> ErrorCode.UNAUTHENTICATED;

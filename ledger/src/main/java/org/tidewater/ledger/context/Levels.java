@@ -1,0 +1,129 @@
+package org.tidewater.ledger.context;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.message.Message.Speaks;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * What each neighbour has said that it speaks, and what this ledger has told it. An outbox holds
+ * encoded messages, so a type is sent only once the neighbour's SPEAKS for it has been applied.
+ */
+public final class Levels {
+  private final LedgerConfig config;
+  private final Dialect dialect;
+  private final Map<LedgerName, Speaks> heard = new TreeMap<>();
+  private final Map<LedgerName, Speaks> told = new TreeMap<>();
+
+  // These two follow from the rest, and are not stored.
+  private int route;
+  private int linksTold;
+
+  Levels(LedgerConfig config) {
+    this.config = config;
+    this.dialect = config.rules().dialect();
+    review();
+  }
+
+  /** The least level from this ledger up to both roots. Tickets and notes bear it. */
+  public int route() {
+    return route;
+  }
+
+  /** The highest level whose messages may be sent to that neighbour. */
+  public int with(LedgerName neighbour) {
+    return Math.min(dialect.highest(), heard.getOrDefault(neighbour, Speaks.FIRST).level());
+  }
+
+  /** Why such an instruction cannot go between here and a party whose route has that level. */
+  public @Nullable Refusal whyNot(Kind kind, int theirRoute) {
+    if (route < dialect.levelOf(kind)) {
+      return Refusal.OWN_ROUTE_TOO_OLD;
+    }
+    return Math.max(theirRoute, Dialect.FIRST_LEVEL) < dialect.levelOf(kind)
+        ? Refusal.THEIR_ROUTE_TOO_OLD
+        : null;
+  }
+
+  /** Why this release must not take over these books, or null. */
+  public @Nullable String whyUnfit(LedgerName neighbour) {
+    int promised = told.getOrDefault(neighbour, Speaks.FIRST).level();
+    if (promised > dialect.highest()) {
+      return neighbour + " may send messages of level " + promised + ", which it does not speak";
+    }
+    return with(neighbour) < dialect.lowest()
+        ? neighbour + " must first be upgraded to speak level " + dialect.lowest()
+        : null;
+  }
+
+  public void hear(LedgerName neighbour, Speaks speaks) {
+    heard.put(neighbour, speaks);
+    review();
+  }
+
+  /** That link may have lost messages, so this ledger says again what it speaks. */
+  public void forget(LedgerName neighbour) {
+    told.remove(neighbour);
+    review();
+  }
+
+  private void review() {
+    route = dialect.highest();
+    for (Tree tree : Tree.values()) {
+      Branch branch = config.branch(tree);
+      if (branch != null) {
+        LedgerName above = branch.parent() != null ? branch.parent() : config.otherRoot();
+        route = Math.min(route, heard.getOrDefault(above, Speaks.FIRST).routeLevel());
+      }
+    }
+    linksTold = 0;
+  }
+
+  /** False only if none of so many links has {@linkplain #newsFor news}. */
+  public boolean mayHaveNews(int links) {
+    return linksTold != links && dialect.highest() > Dialect.FIRST_LEVEL;
+  }
+
+  /** What that neighbour has yet to be told, or null. */
+  public @Nullable Speaks newsFor(LedgerName neighbour) {
+    Speaks now =
+        new Speaks(dialect.highest(), config.trusts(neighbour) ? dialect.highest() : route);
+    return now.equals(told.getOrDefault(neighbour, Speaks.FIRST)) ? null : now;
+  }
+
+  /** Passes on each neighbour's news, once. */
+  public void tell(List<LedgerName> neighbours, BiConsumer<LedgerName, Speaks> link) {
+    for (LedgerName neighbour : neighbours) {
+      Speaks news = newsFor(neighbour);
+      if (news != null) {
+        told.put(neighbour, news);
+        link.accept(neighbour, news);
+      }
+    }
+    linksTold = neighbours.size();
+  }
+
+  private record Stored(Map<LedgerName, Speaks> heard, Map<LedgerName, Speaks> told) {}
+
+  Section section() {
+    return Section.ofRecord(
+        "levels",
+        Stored.class,
+        () -> new Stored(new TreeMap<>(heard), new TreeMap<>(told)),
+        stored -> {
+          heard.putAll(stored.heard());
+          told.putAll(stored.told());
+          review();
+        });
+  }
+}

@@ -1,0 +1,50 @@
+package org.tidewater.ledger.operate;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.context.Levels;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.section.Section;
+
+/** The ledger's last change of release, and the telling of its neighbours. */
+public final class Succession {
+  private final Levels levels;
+  private final Links links;
+  private Command.@Nullable Stop last;
+
+  public Succession(Levels levels, Links links) {
+    this.levels = levels;
+    this.links = links;
+  }
+
+  public void apply(Command.Stop stop) {
+    last = stop;
+  }
+
+  public Command.@Nullable Stop last() {
+    return last;
+  }
+
+  public boolean hasNews() {
+    return levels.mayHaveNews(links.count())
+        && links.all().stream().anyMatch(link -> levels.newsFor(link.neighbour()) != null);
+  }
+
+  public void tellNeighbours() {
+    if (levels.mayHaveNews(links.count())) {
+      levels.tell(
+          links.all().stream().map(Link::neighbour).toList(),
+          (neighbour, speaks) -> links.get(neighbour).send(speaks));
+    }
+  }
+
+  private record Stored(Command.@Nullable Stop last) {}
+
+  public List<Section> sections() {
+    return List.of(
+        Section.ofRecord(
+            "switch", Stored.class, () -> new Stored(last), stored -> last = stored.last()));
+  }
+}

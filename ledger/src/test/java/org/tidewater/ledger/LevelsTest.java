@@ -1,0 +1,129 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Rules;
+import org.tidewater.ledger.context.Levels;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
+
+/** Ledgers of two releases, of which the later has a kind of transfer that the earlier lacks. */
+class LevelsTest {
+  private static final Rules NEXT = new Rules(2, new Dialect(1, 2, 1, 2));
+  private static final Message.Speaks SECOND = new Message.Speaks(2, 2);
+
+  private final TestNetwork net = TestNetwork.standard();
+
+  LevelsTest() {
+    net.fund("alpha", SHARE, 100);
+    net.fund("beta", EURO, 5_000);
+  }
+
+  private Levels levels(String ledger) {
+    return net.ledgers.get(ledger).levels();
+  }
+
+  @Test
+  void aRouteIsAsOldAsItsOldestLedger() {
+    for (String ledger : List.of("fund1", "M", "bank1", "cust1", "alpha", "C")) {
+      assertThat(levels("fund1").route()).as("before " + ledger).isEqualTo(1);
+      net.upgrade(NEXT, ledger);
+    }
+    assertThat(levels("fund1").route()).isEqualTo(2);
+    assertThat(levels("gamma").route()).isEqualTo(1);
+    assertThat(levels("cust1").with(new LedgerName("alpha"))).isEqualTo(2);
+    assertThat(levels("cust1").with(new LedgerName("gamma"))).isEqualTo(1);
+    net.assertEverythingEnds();
+  }
+
+  @Test
+  void aCustodianHearsNothingOfItsClientsBank() {
+    net.upgrade(NEXT, "M", "C", "cust1", "alpha");
+    net.upgrade(NEXT, "bank1");
+    assertThat(net.hops)
+        .filteredOn(hop -> hop.toString().equals("alpha>cust1 Speaks"))
+        .map(TestNetwork.Hop::message)
+        .containsExactly(SECOND);
+  }
+
+  @Test
+  void anEarlierReleaseTakesALaterOnesTicket() {
+    net.upgrade(NEXT, "M", "C", "cust1", "bank1", "alpha");
+    Handle seller = net.sell("alpha", 40, 1_000);
+    assertThat(Ticket.parse(seller.ticket().text()).level()).isEqualTo(2);
+    Handle buyer = net.buy("beta", seller);
+    net.run();
+    assertThat(List.of(seller.status(), buyer.status())).containsOnly(Status.SETTLED);
+    assertThat(List.of(seller.now().ticket(), buyer.now().ticket())).containsOnly(seller.ticket());
+    net.assertEverythingEnds();
+  }
+
+  @Test
+  void anInstructionThatIsSentAgainKeepsItsTicket() {
+    Handle before = net.sell("alpha", 40, 1_000);
+    net.upgrade(NEXT, "M", "C", "cust1", "bank1", "alpha");
+    Handle after = net.instruct("alpha", before.first.order());
+    for (Handle sale : List.of(before, after)) {
+      Result again =
+          net.apply(
+              "alpha",
+              new Command.Instruct(
+                  TestNetwork.CLIENT,
+                  sale.first.reference(),
+                  before.first.order(),
+                  net.drawSecret()));
+      assertThat(((Result.Accepted) again).instruction().ticket()).isEqualTo(sale.ticket());
+    }
+    assertThat(List.of(before.ticket().level(), after.ticket().level())).containsExactly(1, 2);
+  }
+
+  @Test
+  void aKindThatEitherRouteCannotCarryIsRefusedWithNothingLocked() {
+    Order payment = TestNetwork.answer(net.expect("beta", SHARE, 10).ticket(), Scope.NETWORK, 0);
+    net.upgrade(NEXT, "M", "C", "bank1", "alpha");
+    assertThat(net.submit("alpha", payment))
+        .isEqualTo(new Result.Refused(Refusal.OWN_ROUTE_TOO_OLD, Field.NONE));
+    net.upgrade(NEXT, "cust1");
+    assertThat(net.submit("alpha", payment))
+        .isEqualTo(new Result.Refused(Refusal.THEIR_ROUTE_TOO_OLD, Field.TICKET));
+    assertThat(net.locked("alpha", SHARE)).isZero();
+
+    net.upgrade(NEXT, "cust2", "bank2", "beta");
+    net.buy("alpha", net.expect("beta", SHARE, 10));
+    net.pass(10_000);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(10);
+    net.assertEverythingEnds();
+  }
+
+  @Test
+  void aReleaseThatWouldNotUnderstandANeighbourIsUnfit() {
+    LedgerName parent = new LedgerName("cust1");
+    net.upgrade(NEXT, "alpha");
+    Ledger books = net.ledgers.get("alpha");
+    assertThat(books.levels().whyUnfit(parent)).isNull();
+    for (Dialect other : List.of(new Dialect(1, 1, 1, 1), new Dialect(2, 3, 2, 2))) {
+      Ledger trial =
+          Ledger.restore(
+              books.config().under(new Rules(3, other)),
+              books.snapshot(),
+              books.shelf(),
+              Salt.NONE);
+      assertThat(trial.levels().whyUnfit(parent)).contains("cust1", "level 2");
+    }
+  }
+}

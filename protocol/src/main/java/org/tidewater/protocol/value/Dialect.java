@@ -1,0 +1,42 @@
+package org.tidewater.protocol.value;
+
+/**
+ * The levels of the links that a release speaks. A new level may add types of message and kinds of
+ * instruction, and never changes an old one.
+ *
+ * @param tradeLevel the least that every ledger on a trade's routes must speak; likewise {@code
+ *     transferLevel}
+ */
+public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel) {
+  /** What a neighbour speaks until it has said otherwise. */
+  public static final int FIRST_LEVEL = 1;
+
+  /** A level is one byte. */
+  public static final int LAST_LEVEL = 127;
+
+  public static final Dialect OF_THIS_RELEASE = new Dialect(1, 1, 1, 1);
+
+  public Dialect {
+    if (checkLevel(lowest) > checkLevel(highest)) {
+      throw new IllegalArgumentException("a release speaks at least one level");
+    }
+  }
+
+  public static int checkLevel(int level) {
+    if (level < FIRST_LEVEL || level > LAST_LEVEL) {
+      throw new IllegalArgumentException("no such level: " + level);
+    }
+    return level;
+  }
+
+  public int levelOf(Kind kind) {
+    return switch (kind) {
+      case TRADE -> tradeLevel;
+      case TRANSFER -> transferLevel;
+    };
+  }
+
+  public boolean sharesALevelWith(int otherLowest, int otherHighest) {
+    return lowest <= otherHighest && otherLowest <= highest;
+  }
+}
