@@ -22,12 +22,13 @@ A ticker or a CUSIP is another name for the ISIN, which governs. A cash creditor
 ## Dates
 
 The ticket has the moment from which its issuer will settle, and not only the day, so that the taker's advice is right for a time too.
-A stored time has no zone, and midnight in Tokyo is 15:00 UTC on the day before. Storing the zone would have made repeats of older instructions conflict. At first a time in the last 14 hours of a day also agreed with the next day. A tester showed that this took 09:00 in New York on the 12th for the 13th.
-So the days compared are UTC days, as everywhere else. An eastern morning against a plain date is refused, which is the safe mistake until the network has a time zone.
+Midnight in Tokyo is 15:00 UTC on the day before, so the moment alone does not say which day was meant. Two guesses failed. Letting a time in the last 14 hours of a day also agree with the next took 09:00 in New York on the 12th for the 13th.
+Comparing UTC days refused an eastern morning against its own date, and accepted it against the day before. So `SettlementDate` keeps the offset, but only where it changes the day. An undated order is no longer than before.
+One moment agrees with itself in any two zones, and repeats its instruction, so that older instructions can still be sent again.
 
 The taker is not made `scheduled` by the ticket's date. That status has always meant its own date, and programs rely on that. Its advice says `FUTU`.
 
-**What is left.** Nothing travels from the taker to the issuer but locks. An issuer that states no date cannot learn the taker's, so until the trade settles its advice gives the day of instruction. Matching by name has a note that can carry it.
+**What is left.** An issuer that states no date [cannot learn the taker's](bugs/takers-date-unknown.md).
 
 ## Old tickets
 

@@ -27,8 +27,9 @@ and pays for a fresh read only if that replica has not caught up.
 | Ask the ledger whether a longer account exists | `--check` has no ledger, and the same file would pass one day and fail the next |
 | Decide by column | Chosen. A side, an ISIN, a ticket or a flag has no valid start. An account, a reference and an empty optional cell do |
 
-A cut quantity, amount or deadline is valid too, but the other side states those, so it cannot settle. Refusing them would refuse every file that ends in yen.
-`RandomCsvTest` cuts its files at every byte. It used to excuse the whole last column, and now excuses only those three.
+At first a cut amount or deadline was let through too, since the other side states those. That was wrong twice: a ticket's taker may take the deadline as given, and matching by name allows amounts to differ by more than their decimals.
+Both are now refused. A deadline with no zone passes if its time is as long as the longest before it, or every export without zones that ends in one would fail.
+[A cut in whole digits](bugs/cut-quantity-instructed.md) is left. `RandomCsvTest` cuts its files at every byte, and excuses only that.
 
 ## Run-on numbers
 
@@ -46,4 +47,5 @@ The cost falls on an export whose quantity and amount come after its last date o
 ## Garbled references
 
 UTF-8 that was read as Windows-1252 can be turned back, so the error quotes what was meant. The first rule, that the bytes are valid UTF-8, would have refused `CAFÉ–1`, whose two
-characters happen to make one rare letter. Letters that a program has replaced by `?` cannot be told from a reference that has one.
+characters happen to make one rare letter. Letters that a program has replaced by `?` cannot be told from a reference that has one, so a file may have no such reference. A JSON request may.
+Asking the ledger for a reference that it could stand for would have been exact, but `--check` has no ledger, and `??-1` stands for too many.

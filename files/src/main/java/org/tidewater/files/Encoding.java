@@ -47,8 +47,12 @@ public final class Encoding {
     }
   }
 
-  /** Refuses text that is UTF-8 which some program has read as another encoding. */
+  /** Refuses a reference that some program has read or saved in the wrong encoding. */
   public static void refuseGarbled(String text) {
+    if (text.indexOf('?') >= 0) {
+      throw new IllegalArgumentException(
+          "this may be garbled, as programs save a '?' for a letter that their encoding lacks; save the file as \"CSV UTF-8\", or use a reference with no '?'");
+    }
     if (text.chars().allMatch(c -> c < 0x80)) {
       return;
     }

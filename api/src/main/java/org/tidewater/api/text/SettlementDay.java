@@ -4,6 +4,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import org.tidewater.protocol.value.SettlementDate;
 
 /**
  * The settlement day, which is the UTC day at every ledger: two parties that name only a date must
@@ -49,8 +51,24 @@ public final class SettlementDay {
     }
   }
 
-  /** The plainest text that {@link #parse} reads as this moment. */
-  public static String format(Instant moment) {
+  /** As {@link #parse}, with the day as it is written. */
+  public static SettlementDate stated(String settlementDate) {
+    Instant moment = parse(settlementDate);
+
+    int offsetSeconds =
+        settlementDate.indexOf(':') < 0
+            ? 0
+            : Times.asWritten(settlementDate).getOffset().getTotalSeconds();
+    return new SettlementDate(moment.toEpochMilli(), offsetSeconds / 60);
+  }
+
+  /** The plainest text that {@link #stated} reads as this date. */
+  public static String format(SettlementDate date) {
+    Instant moment = Instant.ofEpochMilli(date.notBeforeMillis());
+    if (date.offsetMinutes() != 0) {
+      return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+          moment.atOffset(ZoneOffset.ofTotalSeconds(60 * date.offsetMinutes())));
+    }
     return moment.equals(opens(of(moment))) ? of(moment).toString() : moment.toString();
   }
 }

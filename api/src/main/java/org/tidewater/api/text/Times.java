@@ -42,11 +42,15 @@ public final class Times {
 
   /** A client's date and time. RFC 3339 spells UTC as -00:00 too, which ITU refuses. */
   public static Instant withOffset(String text) {
+    return asWritten(text).toInstant();
+  }
+
+  static OffsetDateTime asWritten(String text) {
     String known =
         text.endsWith(UNKNOWN_OFFSET)
             ? text.substring(0, text.length() - UNKNOWN_OFFSET.length()) + "Z"
             : text;
-    return ITU.parseLenient(known).toOffsetDatetime().toInstant();
+    return ITU.parseLenient(known).toOffsetDatetime();
   }
 
   /**

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionField;
@@ -27,6 +28,7 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 
 /** The parties and the settlement day that both sides state must agree, however they are sent. */
@@ -110,6 +112,46 @@ class AgreedTermsTest {
   }
 
   @Test
+  void aSettlementTimeIsOnTheDayAsItIsWritten() {
+    String morning = date + "T08:00:00+09:00";
+    String sell = "instruct --ledger alder --reference tokyo --side sell" + TERMS;
+    String ticket = ticketOf(sell + " --settlement-date " + morning);
+    String buy = "instruct --ledger birch --side buy --ticket " + ticket + TERMS;
+
+    assertThat(live.fail(buy + " --settlement-date " + date.minusDays(1)))
+        .contains("ticket_mismatch", "settlement_date");
+    live.succeed(buy + " --settlement-date " + date);
+    assertThat(ticketOf(sell + " --settlement-date " + morning)).isEqualTo(ticket);
+    assertThat(live.client(ALDER).files().advice("tokyo").join().text()).contains(morning);
+  }
+
+  @Test
+  void anIssuerThatCannotKnowTheDateGivesNoOther() {
+    assertThat(sellersAdviceWhenOnlyTheBuyerStatesADate("unknown"))
+        .contains("<SttlmDt><DtCd><Cd>UKWN<");
+  }
+
+  @Test
+  @ExpectedToFail(value = "takers-date-unknown", withExceptions = AssertionError.class)
+  void anIssuerLearnsADateThatOnlyTheTakerStates() {
+    assertThat(sellersAdviceWhenOnlyTheBuyerStatesADate("learnt"))
+        .contains("<SttlmDt><Dt><Dt>" + date + "<");
+  }
+
+  private static String sellersAdviceWhenOnlyTheBuyerStatesADate(String reference) {
+    String ticket =
+        ticketOf(
+            "instruct --ledger alder --side sell --deadline 20d --reference " + reference + TERMS);
+    live.succeed(
+        "instruct --ledger birch --side buy --ticket "
+            + ticket
+            + TERMS
+            + " --settlement-date "
+            + date);
+    return live.client(ALDER).files().advice(reference).join().text();
+  }
+
+  @Test
   void transfersAndInternalTradesAreHeldToTheirNamesToo() {
     String payment = " --asset USD --amount 5.00 --counterparty ";
     String ticket = ticketOf("transfer --ledger birch --to " + ACCOUNT + payment + "alder");
@@ -139,7 +181,15 @@ class AgreedTermsTest {
     Ticket given = Ticket.parse(live.client(ALDER).instruct(sale).join().ticket());
     String old =
         new Ticket(
-                0, given.hash(), false, given.securities(), given.cash(), given.deadline(), 0, 0, 0)
+                0,
+                given.hash(),
+                false,
+                given.securities(),
+                given.cash(),
+                given.deadline(),
+                SettlementDate.NONE,
+                0,
+                0)
             .text();
     InstructionRequest purchase =
         sale.with(InstructionField.SIDE, InstructionRequest.Side.RECEIVE)

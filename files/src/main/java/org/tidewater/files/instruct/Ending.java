@@ -35,8 +35,7 @@ final class Ending {
 
   // What the rows before the last have shown.
   private boolean hasRows;
-  private boolean hasAmounts;
-  private boolean amountsAreInFull = true;
+  private int longestTime;
   private boolean datesHaveTimes;
 
   Ending(ColumnLayout layout, boolean amountsAreTotalled) {
@@ -54,10 +53,7 @@ final class Ending {
   void noteTotals() {
     hasRows = true;
     if (last != null) {
-      if (!layout.text(last, Column.AMOUNT).isEmpty()) {
-        hasAmounts = true;
-        amountsAreInFull = amountsAreInFull && hasAmountInFull(last);
-      }
+      longestTime = Math.max(longestTime, timeLength(layout.text(last, Column.DEADLINE)));
       datesHaveTimes |= layout.text(last, Column.SETTLEMENT_DATE).contains(":");
     }
     last = null;
@@ -89,16 +85,17 @@ final class Ending {
   }
 
   /**
-   * The other side states the quantity, the amount and the deadline too, and a difference refuses
-   * the trade. So those are doubted only where the file itself shows a cut.
+   * A number that has lost a whole digit matches nothing that the other side states. One that has
+   * lost only decimals may be within the tolerance, and the other side may take a deadline as
+   * given.
    */
   private boolean mayGoOn(CsvRecord row, Column column, String cell, boolean isShort) {
     boolean hasCash = !layout.text(row, Column.CURRENCY).isEmpty();
     return switch (column) {
       case SIDE, TICKET -> false; // No part of one passes, and a ledger refuses a lack of one.
       case ISIN, CURRENCY, QUANTITY -> isShort;
-      case AMOUNT -> isShort || lacksTheUsualDecimals(row);
-      case DEADLINE -> isShort || cell.isEmpty();
+      case AMOUNT -> isShort || mayLackDecimals(row, cell);
+      case DEADLINE -> isShort || cell.isEmpty() || (!hasTicket(row) && deadlineMayGoOn(cell));
       case REFERENCE -> true;
       case PARTY, COUNTERPARTY -> cell.isEmpty(); // Part of a name differs from the other side's.
       case SECURITIES_ACCOUNT ->
@@ -115,19 +112,29 @@ final class Ending {
         : isShort || datesHaveTimes || ENDS_IN_ONE_DIGIT.matcher(cell).find();
   }
 
-  private boolean lacksTheUsualDecimals(CsvRecord row) {
-    return hasAmounts
-        && amountsAreInFull
-        && !amountsAreTotalled
-        && layout.text(row, Column.TICKET).isEmpty()
-        && !layout.text(row, Column.AMOUNT).isEmpty()
-        && !hasAmountInFull(row);
+  /** A time with no zone is whole if it says as much as any before it. */
+  private boolean deadlineMayGoOn(String cell) {
+    return !ENDS_IN_ZONE.matcher(cell).find() && timeLength(cell) != longestTime;
   }
 
-  /** Whether it has just the decimals of its currency. */
-  private boolean hasAmountInFull(CsvRecord row) {
+  /** How many characters follow the hour. */
+  private static int timeLength(String cell) {
+    int colon = cell.indexOf(':');
+    return colon < 0 ? 0 : cell.length() - colon;
+  }
+
+  private boolean mayLackDecimals(CsvRecord row, String cell) {
     int scale = CsvInstructions.scale(layout.text(row, Column.CURRENCY));
-    return scale == 0 || NumberSpelling.decimals(layout.text(row, Column.AMOUNT)) == scale;
+    return scale > 0
+        && !cell.isEmpty()
+        && NumberSpelling.decimals(cell) != scale
+        && !amountsAreTotalled
+        && !hasTicket(row);
+  }
+
+  /** A ledger holds such a row to its ticket's terms exactly. */
+  private boolean hasTicket(CsvRecord row) {
+    return !layout.text(row, Column.TICKET).isEmpty();
   }
 
   private static boolean endsInLineBreak(byte[] bytes) {

@@ -9,6 +9,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.text.SettlementDay;
 
 /**
  * An instruction in its plainest spelling.
@@ -41,7 +42,7 @@ public record InstructionRow(long number, InstructionRequest instruction, boolea
             : error.message());
   }
 
-  /** The ten usual columns, and any other term that is set. */
+  /** The ten usual columns, and any other term that is set. Times are in UTC. */
   public Map<String, String> columns() {
     Map<String, String> columns = new LinkedHashMap<>();
     for (InstructionField field : InstructionField.values()) {
@@ -50,6 +51,9 @@ public record InstructionRow(long number, InstructionRequest instruction, boolea
         columns.put(field.title(), Objects.requireNonNullElse(text, ""));
       }
     }
+    columns.computeIfPresent(
+        InstructionField.SETTLEMENT_DATE.title(),
+        (_, date) -> date.contains(":") ? SettlementDay.parse(date).toString() : date);
     return columns;
   }
 

@@ -302,7 +302,7 @@ final class Sese023 {
   /** A date is the day as it is written. A time keeps its offset, which says whose day it is. */
   private static String date(String text) {
     if (text.length() == PLAIN_DATE_LENGTH) {
-      return SettlementDay.format(SettlementDay.parse(text)); // Far quicker than a formatter.
+      return SettlementDay.format(SettlementDay.stated(text)); // Far quicker than a formatter.
     }
     try {
       return text.contains("T")

@@ -4,14 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.text.SettlementDay;
 
-/** An instruction's terms as both a status advice and a confirmation spell them. */
-record Details(InstructionRequest instruction, String settlementDate) {
+/**
+ * An instruction's terms as both a status advice and a confirmation spell them.
+ *
+ * @param settlementDate null while only the other side can know it
+ */
+record Details(InstructionRequest instruction, @Nullable String settlementDate) {
   /** Only for a trade or a transfer. */
   Details(InstructionState state) {
     this(requireNonNull(state.instruction()), settlementDate(state));
@@ -35,29 +41,37 @@ record Details(InstructionRequest instruction, String settlementDate) {
   }
 
   void writeSettlementDate(Writer out, String path) {
-    out.put(path + (settlementDate.contains(":") ? "/Dt/DtTm" : "/Dt/Dt"), settlementDate);
+    if (settlementDate == null) {
+      out.put(path + "/DtCd/Cd", "UKWN");
+    } else {
+      out.put(path + (settlementDate.contains(":") ? "/Dt/DtTm" : "/Dt/Dt"), settlementDate);
+    }
   }
 
-  /** A settlement time is stored without its zone, so its day is taken to start with it. */
+  /** A settlement time's day is taken to start with it. */
   boolean isPastItsDate(Instant now) {
-    return !now.isBefore(SettlementDay.parse(settlementDate).plus(Duration.ofDays(1)));
+    return settlementDate != null
+        && !now.isBefore(SettlementDay.parse(settlementDate).plus(Duration.ofDays(1)));
   }
 
   boolean isBeforeItsDate(Instant now) {
-    return now.isBefore(SettlementDay.parse(settlementDate));
+    return settlementDate != null && now.isBefore(SettlementDay.parse(settlementDate));
   }
 
   /**
-   * With no date known here, it is due from the day on which it was instructed. But a ticket's
-   * issuer never learns the other side's date, so once it has settled it gives that day.
+   * With no date on either side, it is due from the day on which it was instructed. But a ticket's
+   * issuer never learns the other side's date, which may be any day up to the deadline's.
    */
-  private static String settlementDate(InstructionState state) {
+  private static @Nullable String settlementDate(InstructionState state) {
     if (state.settlesFrom() != null) {
       return state.settlesFrom();
+    } else if (state.status() == InstructionStatus.SETTLED) {
+      return SettlementDay.of(requireNonNull(state.finishedAt())).toString();
     }
-    boolean settled = state.status() == InstructionStatus.SETTLED;
-    Instant due = settled ? state.finishedAt() : requireNonNull(state.timeline()).instructedAt();
-    return SettlementDay.of(requireNonNull(due)).toString();
+    LocalDate first = SettlementDay.of(requireNonNull(state.timeline()).instructedAt());
+    LocalDate last =
+        SettlementDay.of(Instant.parse(requireNonNull(state.instruction()).deadline()));
+    return state.ticket() != null && last.isAfter(first) ? null : first.toString();
   }
 
   void writeCash(Writer out, String path) {

@@ -7,6 +7,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 
@@ -29,7 +30,6 @@ public sealed interface Order {
    *
    * @param priority from 0 to 9; when funds are short, higher goes first
    * @param ticket the other party's, needed exactly when this one does not {@link #holdsSecret}
-   * @param notBeforeMillis the start of its settlement date, or 0
    * @param held whether it starts on hold
    * @param level the {@link Ticket#level} at which it was instructed, so that its ticket never
    *     changes
@@ -42,7 +42,7 @@ public sealed interface Order {
       Scope scope,
       int priority,
       @Nullable Ticket ticket,
-      long notBeforeMillis,
+      SettlementDate date,
       boolean held,
       PartyNames names,
       int level)
@@ -82,67 +82,49 @@ public sealed interface Order {
           scope,
           priority,
           ticket,
-          0,
+          SettlementDate.NONE,
           false,
           PartyNames.NONE,
           Ticket.LEVEL);
     }
 
+    /** The start of its settlement date, or 0. */
+    public long notBeforeMillis() {
+      return date.notBeforeMillis();
+    }
+
     public Settle deferred(long untilMillis, boolean onHold) {
+      return deferred(SettlementDate.utc(untilMillis), onHold);
+    }
+
+    public Settle deferred(SettlementDate until, boolean onHold) {
       return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          untilMillis,
-          onHold,
-          names,
-          level);
+          side, securities, cash, deadline, scope, priority, ticket, until, onHold, names, level);
     }
 
     public Settle named(PartyNames parties) {
       return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          notBeforeMillis,
-          held,
-          parties,
-          level);
+          side, securities, cash, deadline, scope, priority, ticket, date, held, parties, level);
     }
 
     public Settle withTicket(@Nullable Ticket other) {
       return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          other,
-          notBeforeMillis,
-          held,
-          names,
-          level);
+          side, securities, cash, deadline, scope, priority, other, date, held, names, level);
     }
 
-    /** The names in a file were passed over at level 0, so the same file has more terms now. */
+    /**
+     * A settlement time may come again with another offset. The names in a file were passed over at
+     * level 0, so the same file has more terms now.
+     */
     @Override
     public boolean isRepeatedBy(Order later) {
-      if (!(later instanceof Settle again)) {
+      if (!(later instanceof Settle again) || again.notBeforeMillis() != notBeforeMillis()) {
         return false;
       }
-      if (level > 0) {
-        return again.level > 0 && equals(again.atLevel(level));
-      }
-      return again.named(PartyNames.NONE).atLevel(Ticket.LEVEL).equals(atLevel(Ticket.LEVEL));
+      Settle respelt = again.deferred(date, again.held);
+      return level > 0
+          ? again.level > 0 && equals(respelt.atLevel(level))
+          : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).equals(atLevel(Ticket.LEVEL));
     }
 
     /** As a ledger whose route has that level takes it. */
@@ -153,22 +135,12 @@ public sealed interface Order {
 
     Settle atLevel(int other) {
       return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          notBeforeMillis,
-          held,
-          names,
-          other);
+          side, securities, cash, deadline, scope, priority, ticket, date, held, names, other);
     }
 
-    /** The later of its own settlement date and its ticket's, or 0 if neither has one. */
-    public long settlesFromMillis() {
-      return Math.max(notBeforeMillis, ticket == null ? 0 : ticket.notBeforeMillis());
+    /** The later of its own settlement date and its ticket's. */
+    public SettlementDate settlesFrom() {
+      return ticket == null ? date : date.orLater(ticket.date());
     }
 
     static void checkPriority(int priority) {
@@ -221,7 +193,7 @@ public sealed interface Order {
           securities == null ? null : securities.leg(),
           cash == null ? null : cash.leg(),
           deadline,
-          level == 0 ? 0 : notBeforeMillis,
+          level == 0 ? SettlementDate.NONE : date,
           holdsSecret() ? own : other,
           holdsSecret() ? other : own);
     }

@@ -8,6 +8,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -45,15 +46,18 @@ public final class OrderCodec {
 
   /** The terms that most orders leave out. */
   private record Options(
-      Scope scope, int priority, boolean held, long notBeforeMillis, PartyNames names) {
-    static final Options USUAL = new Options(Scope.NETWORK, 0, false, 0, PartyNames.NONE);
+      Scope scope, int priority, boolean held, SettlementDate date, PartyNames names) {
+    static final Options USUAL =
+        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE);
 
     void write(int level, ByteWriter out) {
       scope.write(out);
       out.writeByte(priority).writeBoolean(held);
-      Compact.writeNumber(notBeforeMillis, out);
       if (level > 0) {
+        date.write(out);
         names.write(out);
+      } else {
+        Compact.writeNumber(date.notBeforeMillis(), out);
       }
     }
 
@@ -62,7 +66,7 @@ public final class OrderCodec {
           Scope.read(in),
           in.readByte(),
           in.readBoolean(),
-          Compact.readNumber(in),
+          level > 0 ? SettlementDate.read(in) : SettlementDate.utc(Compact.readNumber(in)),
           level > 0 ? PartyNames.read(in) : PartyNames.NONE);
     }
   }
@@ -100,11 +104,11 @@ public final class OrderCodec {
               var scope,
               var priority,
               var ticket,
-              var notBeforeMillis,
+              var date,
               var held,
               var names,
               var level) -> {
-        Options options = new Options(scope, priority, held, notBeforeMillis, names);
+        Options options = new Options(scope, priority, held, date, names);
         int flags =
             SETTLE
                 | (side == Side.RECEIVE ? RECEIVES : 0)
@@ -205,7 +209,7 @@ public final class OrderCodec {
             options.scope,
             options.priority,
             other,
-            options.notBeforeMillis,
+            options.date,
             options.held,
             options.names,
             level);

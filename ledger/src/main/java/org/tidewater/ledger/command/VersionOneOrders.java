@@ -5,6 +5,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.MalformedException;
@@ -26,7 +27,7 @@ final class VersionOneOrders {
               Scope.read(in),
               in.readByte(),
               in.readNullable(Ticket::readLevelZero),
-              in.readLong(),
+              SettlementDate.utc(in.readLong()),
               in.readBoolean(),
               PartyNames.NONE,
               0);

@@ -159,9 +159,7 @@ final class Vetting {
         // Before the deadline, which a client that states a date may have left to follow from it.
         .or(() ->
             unless(
-                theirs.allowsDate(order.notBeforeMillis()),
-                Refusal.OTHER_DAY,
-                Field.SETTLEMENT_DATE))
+                theirs.date().agreesWith(order.date()), Refusal.OTHER_DAY, Field.SETTLEMENT_DATE))
         .or(() ->
             unless(
                 Ticket.mayBeSame(ours.issuer(), theirs.issuer()),

@@ -15,6 +15,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -102,7 +103,9 @@ class OrderCodecTest {
         random.nextInt(3) == 0 ? Scope.internal(random.nextInt(3)) : Scope.NETWORK,
         random.nextInt(3) == 0 ? random.nextInt(10) : 0,
         null,
-        random.nextInt(3) == 0 ? random.nextLong() : 0,
+        random.nextInt(3) == 0
+            ? new SettlementDate(random.nextLong(), level * random.nextInt(-720, 840))
+            : SettlementDate.NONE,
         random.nextInt(3) == 0,
         level == 0 ? PartyNames.NONE : new PartyNames(name(random), name(random)),
         level);

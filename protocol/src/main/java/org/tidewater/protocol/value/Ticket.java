@@ -15,7 +15,7 @@ import org.tidewater.protocol.wire.MalformedException;
  *     no parties
  * @param securities absent in a cash payment
  * @param cash absent in a free-of-payment transfer
- * @param notBeforeMillis the start of its issuer's settlement date, or 0
+ * @param date its issuer's
  * @param issuer the {@link PartyName#digest} of its issuer's name; likewise {@code taker}
  */
 public record Ticket(
@@ -25,7 +25,7 @@ public record Ticket(
     @Nullable Leg securities,
     @Nullable Leg cash,
     Deadline deadline,
-    long notBeforeMillis,
+    SettlementDate date,
     int issuer,
     int taker) {
   /** The least level of a new ticket. */
@@ -36,7 +36,6 @@ public record Ticket(
   private static final String LEVEL_ZERO_PREFIX = "tw1.";
   private static final String PREFIX = "tw2.";
   private static final int MAX_LENGTH = 200;
-  private static final long DAY_MILLIS = 86_400_000;
 
   public Ticket {
     if ((securities == null && cash == null)
@@ -44,7 +43,7 @@ public record Ticket(
         || (cash != null && cash.tree() != Tree.CASH)) {
       throw new IllegalArgumentException("a ticket has a securities leg, a cash leg or both");
     }
-    boolean isBare = notBeforeMillis == 0 && issuer == UNNAMED && taker == UNNAMED;
+    boolean isBare = !date.isStated() && issuer == UNNAMED && taker == UNNAMED;
     if (level < 0 || level > Dialect.LAST_LEVEL || (level == 0 && !isBare)) {
       throw new IllegalArgumentException("no ticket of level " + level + " has these terms");
     }
@@ -57,14 +56,7 @@ public record Ticket(
       @Nullable Leg securities,
       @Nullable Leg cash,
       Deadline deadline) {
-    this(LEVEL, hash, internal, securities, cash, deadline, 0, UNNAMED, UNNAMED);
-  }
-
-  /** False if this and the other side's settlement date are both stated, on different UTC days. */
-  public boolean allowsDate(long otherMillis) {
-    return notBeforeMillis == 0
-        || otherMillis == 0
-        || notBeforeMillis / DAY_MILLIS == otherMillis / DAY_MILLIS;
+    this(LEVEL, hash, internal, securities, cash, deadline, SettlementDate.NONE, UNNAMED, UNNAMED);
   }
 
   /** False if both digests are of names, and those differ. */
@@ -117,7 +109,7 @@ public record Ticket(
 
   public void write(ByteWriter out) {
     writeLevelZero(out.writeByte(level));
-    out.writeVarint(notBeforeMillis);
+    date.write(out);
     out.writeInt(issuer).writeInt(taker);
   }
 
@@ -131,7 +123,7 @@ public record Ticket(
         terms.securities,
         terms.cash,
         terms.deadline,
-        in.readVarint(),
+        SettlementDate.read(in),
         in.readInt(),
         in.readInt());
   }
@@ -153,7 +145,7 @@ public record Ticket(
         in.readNullable(Leg::read),
         in.readNullable(Leg::read),
         Deadline.read(in),
-        0,
+        SettlementDate.NONE,
         UNNAMED,
         UNNAMED);
   }

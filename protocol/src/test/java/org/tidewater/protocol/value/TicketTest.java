@@ -17,7 +17,7 @@ class TicketTest {
           new Leg(Asset.of("ZZZZZZZZZZZ9"), new Amount(Long.MAX_VALUE)),
           new Leg(Asset.of("EUR"), new Amount(Long.MAX_VALUE)),
           new Deadline(1_800_000_000_000L),
-          1_799_000_000_000L,
+          new SettlementDate(1_799_000_000_000L, 840),
           -1,
           -3);
 
@@ -26,7 +26,10 @@ class TicketTest {
     "2031-03-18T00:00:00Z, 2031-03-18T00:00:00Z, true",
     "2031-03-18T00:00:00Z, 2031-03-18T23:59:59Z, true",
     "2031-03-18T00:00:00Z, 2031-03-18T09:00:00+09:00, true",
-    "2031-03-18T00:00:00Z, 2031-03-18T00:00:00+09:00, false",
+    "2031-03-18T00:00:00Z, 2031-03-18T00:00:00+09:00, true",
+    "2031-03-17T00:00:00Z, 2031-03-18T08:00:00+09:00, false",
+    "2031-03-17T23:00:00Z, 2031-03-18T08:00:00+09:00, true",
+    "2031-03-18T00:00:00Z, 2031-03-17T20:00:00-05:00, false",
     "2031-03-18T00:00:00Z, 2031-03-17T09:00:00-05:00, false",
     "2031-03-18T17:00:00Z, 2031-03-17T12:00:00Z, false",
     "2031-03-18T00:00:00Z, 1970-01-01T00:00:00Z, true",
@@ -35,10 +38,10 @@ class TicketTest {
     "2031-03-18T09:00:00Z, 2031-03-20T09:00:00Z, false"
   })
   void twoDatesMustBeOnOneDay(OffsetDateTime one, OffsetDateTime other, boolean agree) {
-    long first = one.toInstant().toEpochMilli();
-    long second = other.toInstant().toEpochMilli();
-    assertThat(dated(first).allowsDate(second)).isEqualTo(agree);
-    assertThat(dated(second).allowsDate(first)).isEqualTo(agree);
+    SettlementDate first = throughATicket(one);
+    SettlementDate second = throughATicket(other);
+    assertThat(first.agreesWith(second)).isEqualTo(agree);
+    assertThat(second.agreesWith(first)).isEqualTo(agree);
   }
 
   @ParameterizedTest
@@ -62,17 +65,15 @@ class TicketTest {
     assertThat(alder.digest(LARGEST.hash())).isNotEqualTo(alder.digest(new HashLock(1, 2, 3, 4)));
   }
 
-  private static Ticket dated(long millis) {
+  private static SettlementDate throughATicket(OffsetDateTime time) {
+    int minutes = time.getOffset().getTotalSeconds() / 60;
+    return Ticket.parse(dated(new SettlementDate(time.toInstant().toEpochMilli(), minutes)).text())
+        .date();
+  }
+
+  private static Ticket dated(SettlementDate date) {
     return new Ticket(
-        Ticket.LEVEL,
-        LARGEST.hash(),
-        false,
-        null,
-        LARGEST.cash(),
-        LARGEST.deadline(),
-        millis,
-        0,
-        0);
+        Ticket.LEVEL, LARGEST.hash(), false, null, LARGEST.cash(), LARGEST.deadline(), date, 0, 0);
   }
 
   @Test

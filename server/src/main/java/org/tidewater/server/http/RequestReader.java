@@ -52,7 +52,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
   private boolean keepsAlive;
   private boolean saidGoodbye;
-  private long heardNanos = System.nanoTime();
 
   RequestReader(HttpApi api, HttpConnection connection) {
     this.api = api;
@@ -64,7 +63,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     if (connection.isEnding()) {
       return;
     }
-    heardNanos = System.nanoTime();
+    connection.onHeard(part instanceof LastHttpContent);
     if (part instanceof HttpRequest head) {
       begin(head);
     } else if (part instanceof HttpContent content) {
@@ -86,7 +85,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       if (saidGoodbye || incoming != null) {
         connection.close();
       } else {
-        connection.onInputEnded(System.nanoTime() - heardNanos);
+        connection.onInputEnded();
       }
     } else if (!(event instanceof IdleStateEvent quiet)) {
       context.fireUserEventTriggered(event);

@@ -27,6 +27,7 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 
 /** An instruction as the API shows it. {@code nowMillis} judges whether it is overdue. */
@@ -82,7 +83,7 @@ public final class InstructionViews {
         WaitingViews.of(instruction, nowMillis),
         timeline(instruction),
         issuedTicket(instruction),
-        order instanceof Order.Settle settle ? date(settle.settlesFromMillis()) : null,
+        order instanceof Order.Settle settle ? date(settle.settlesFrom()) : null,
         moment(instruction.dueMillis()),
         numbered ? event(instruction) : null,
         moment(instruction.finishedMillis()),
@@ -110,15 +111,15 @@ public final class InstructionViews {
         .priority(order.priority() == 0 ? null : order.priority())
         .internal(order.scope().isInternal() ? order.scope().stepsUp() : null)
         .ticket(order.ticket() == null ? null : order.ticket().text())
-        .settlementDate(date(order.notBeforeMillis()))
+        .settlementDate(date(order.date()))
         .hold(order.held())
         .party(Objects.toString(order.names().party(), null))
         .counterparty(Objects.toString(order.names().counterparty(), null))
         .build();
   }
 
-  private static @Nullable String date(long epochMillis) {
-    return epochMillis == 0 ? null : SettlementDay.format(Instant.ofEpochMilli(epochMillis));
+  private static @Nullable String date(SettlementDate date) {
+    return date.isStated() ? SettlementDay.format(date) : null;
   }
 
   private static void addLeg(InstructionRequest.Builder request, @Nullable Split split) {

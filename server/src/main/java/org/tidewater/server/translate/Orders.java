@@ -2,7 +2,6 @@ package org.tidewater.server.translate;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +35,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 
 /** Turns a client's request into the ledger's order, or refuses it with an {@link ApiException}. */
@@ -91,8 +91,8 @@ public final class Orders {
           "isin",
           "an instruction needs isin and quantity, or currency and amount, or all four");
     }
-    Instant notBefore =
-        Fields.optional("settlement_date", request.settlementDate(), SettlementDay::parse);
+    SettlementDate date =
+        Fields.optional("settlement_date", request.settlementDate(), SettlementDay::stated);
     Ticket ticket = Fields.optional("ticket", request.ticket(), Ticket::parse);
     Deadline deadline = deadline(request.deadline(), ticket, request.settlementDate());
     Scope scope =
@@ -106,7 +106,7 @@ public final class Orders {
             Objects.requireNonNullElse(request.priority(), 0),
             priority -> new Order.Settle(side, securities, cash, deadline, scope, priority, ticket))
         .deferred(
-            notBefore == null ? 0 : notBefore.toEpochMilli(),
+            Objects.requireNonNullElse(date, SettlementDate.NONE),
             Objects.requireNonNullElse(request.hold(), false))
         .named(names);
   }

@@ -92,21 +92,18 @@ final class WaitingViews {
       case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
       case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
       case HOLD -> "you to release it from hold";
-      case SETTLEMENT_DATE -> "its settlement date, " + date(order.settlesFromMillis());
+      case SETTLEMENT_DATE -> "its settlement date, " + SettlementDay.format(order.settlesFrom());
       case PAUSE ->
           "its pause to end, at "
               + pausedUntil(standing)
               + ": it is funded, and must not show by which credit";
       case OTHER_SIDE ->
-          order.settlesFromMillis() > Math.max(nowMillis, order.notBeforeMillis())
-              ? "the other side, whose settlement date is " + date(order.settlesFromMillis())
+          order.settlesFrom().notBeforeMillis() > Math.max(nowMillis, order.notBeforeMillis())
+              ? "the other side, whose settlement date is "
+                  + SettlementDay.format(order.settlesFrom())
               : "the other side";
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
-  }
-
-  private static String date(long epochMillis) {
-    return SettlementDay.format(Instant.ofEpochMilli(epochMillis));
   }
 
   private static String needed(Order.Settle order, @Nullable Shortfall found) {

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
@@ -46,8 +47,10 @@ class SurroundingToolsTest extends WithClient {
     }
   }
 
-  @Test
-  void aClientThatClosesItsSideAfterItsRequestsIsAnsweredAndThenLetGo() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void aClientThatClosesItsSideAfterItsRequestsIsAnsweredAndThenLetGo(boolean ofTls, boolean ofTcp)
+      throws Exception {
     String body = "{\"account\": \"half\"}";
     String open =
         "POST /v1/ledgers/csd/accounts HTTP/1.1\r\nContent-Length: %d\r\nAuthorization: Bearer %s\r\n\r\n%s"
@@ -56,12 +59,19 @@ class SurroundingToolsTest extends WithClient {
     try (Socket tcp =
             new Socket(
                 InetAddress.getLoopbackAddress(),
-                ClientProfile.socketAddress(rig.profile().addresses().getFirst()).getPort());
+                ClientProfile.socketAddress(rig.profile().addresses().getFirst()).getPort()) {
+              @Override
+              public void shutdownOutput() throws IOException {
+                if (ofTcp) {
+                  super.shutdownOutput();
+                }
+              }
+            };
         SSLSocket socket = rig.secure(tcp)) {
       socket
           .getOutputStream()
           .write((open + "GET /v1/ledgers/csd/balances HTTP/1.1\r\n" + TOKEN).getBytes(UTF_8));
-      tcp.shutdownOutput();
+      (ofTls ? socket : tcp).shutdownOutput();
       rig.send(ApiRig.OPERATOR, "GET", "status", "");
       rig.replicas.getFirst().slow = false;
 

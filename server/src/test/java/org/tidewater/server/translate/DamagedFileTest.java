@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Total;
 import org.tidewater.files.instruct.Conventions;
@@ -276,6 +278,72 @@ class DamagedFileTest {
     refused(HEADER + "\n" + garbled + TERMS + "\n", "row 2, reference", meant, "garbled");
     refused(sale(garbled), "row 1, reference", meant, "garbled");
     assertThat(read(HEADER + "\n" + meant + TERMS + "\nCAFÉ–1" + TERMS + "\n")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Z?rich-1", "??-1", "Caf?"})
+  void soIsOneWhoseLettersHaveBecomeQuestionMarks(String garbled) {
+    refused(HEADER + "\n" + garbled + TERMS + "\n", "row 2, reference", "garbled");
+    refused(sale(garbled), "row 1, reference", "garbled");
+    assertThat(read(HEADER + ",Notes\nA" + TERMS + "," + garbled + "\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "amount, , 2500.5",
+    "amount, , 2500",
+    "amount, 99.5, 2500",
+    "deadline, , 2031-03-20T17:00",
+    "deadline, , 2031-03-20T17:00:00+05",
+    "deadline, 2031-03-20T17:00:00+09:00, 2031-03-20T17:00:00",
+    "deadline, 2031-03-20 17:00:30, 2031-03-20 17:00",
+    "deadline, 2031-03-20 5:00 PM, 2031-03-20 5:00"
+  })
+  void anAmountOrADeadlineThatCouldSettleThoughCutNeedsALineBreak(
+      String title, String earlier, String cell) {
+    String file = endingIn(title, earlier, cell);
+
+    refused(file, title, "cut off");
+    assertThat(read(file + "\n")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "amount, , 2500.50",
+    "amount, 99.5, 2500.55",
+    "quantity, , 100",
+    "deadline, , 2031-03-20T17:00:00Z",
+    "deadline, , 2031-03-20T17:00:00+05:30",
+    "deadline, 2031-03-19 9:30, 2031-03-20 17:00",
+    "deadline, 2031-03-19 11:00 AM, 2031-03-20 5:00 PM"
+  })
+  void oneThatIsWrittenInFullNeedsNone(String title, String earlier, String cell) {
+    String file = endingIn(title, earlier, cell);
+
+    assertThat(read(file)).isEqualTo(read(file + "\n"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "cut-quantity-instructed", withExceptions = AssertionError.class)
+  void aCutQuantityIsRefusedWithoutATotal() {
+    String whole = endingIn("quantity", null, "1000");
+
+    refused(whole.substring(0, whole.length() - 1), "cut off");
+  }
+
+  /** A file of one or two sales with this column last, and no line break after the last. */
+  private static String endingIn(String title, String earlier, String cell) {
+    List<String> titles = new ArrayList<>(List.of(HEADER.split(",", -1)));
+    List<String> cells = new ArrayList<>(List.of(TERMS.split(",", -1)));
+    cells.remove(titles.indexOf(title));
+    titles.remove(title);
+    String terms = String.join(",", cells) + ",";
+    return "%s,%s\n%sB%s"
+        .formatted(
+            String.join(",", titles),
+            title,
+            earlier == null ? "" : "A" + terms + earlier + "\n",
+            terms + cell);
   }
 
   private static String sale(String reference) {

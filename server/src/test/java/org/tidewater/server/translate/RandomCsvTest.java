@@ -217,10 +217,12 @@ class RandomCsvTest {
       return text.toString();
     }
 
-    /** A cut there leaves another number or time, which the other side's terms then refuse. */
+    /** A cut there leaves a tenth of the number or less, which cannot match the other side's. */
     boolean endsInAMatchedTerm(String cut) {
       String row = cut.substring(cut.lastIndexOf('\n') + 1).replaceAll("\"[^\"]*\"?", "");
-      return List.of("quantity", "amount", "deadline").contains(titles.getLast())
+      boolean inFirstGroup = !locale.gap.isEmpty() && row.startsWith(locale.gap, row.length() - 3);
+      return (titles.getLast().equals("quantity")
+              || (titles.getLast().equals("amount") && inFirstGroup))
           && row.chars().filter(c -> c == locale.separator.charAt(0)).count() == titles.size() - 1;
     }
 

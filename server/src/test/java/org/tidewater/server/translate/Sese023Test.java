@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.text.SettlementDay;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.Conventions;
@@ -158,7 +159,8 @@ class Sese023Test {
     String timed = SALE.replace("<Dt>2030-01-31</Dt>", "<DtTm>" + written + "</DtTm>");
     InstructionRequest sale = instruction(with(timed, "SttlmAmt/ValDt/Dt=2030-01-31"));
 
-    assertThat(sale.settlementDate()).isEqualTo(notBefore);
+    assertThat(sale.settlementDate()).isEqualTo(written);
+    assertThat(SettlementDay.parse(sale.settlementDate())).isEqualTo(notBefore);
     assertThat(sale.deadline()).isEqualTo("2030-01-31T23:59:59Z");
   }
 

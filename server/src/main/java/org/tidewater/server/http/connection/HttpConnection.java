@@ -58,6 +58,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionRoom room;
   private final RequestOrder order;
   private final Deque<Reply> waiting = new ArrayDeque<>();
+  private final HeldGoodbye goodbye = new HeldGoodbye(this);
   private @Nullable OpenEndedBody stream;
   private ScheduledFuture<?> idleCheck;
   private int load;
@@ -72,12 +73,15 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean beating;
   private boolean resting;
   private boolean halfClosed;
+  private boolean amidRequest;
+  private long askedNanos;
   private long sentNanos = System.nanoTime();
 
   public HttpConnection(Channel channel, ConnectionRoom room) {
     this.room = room;
     this.channel = channel;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.pipeline().addFirst(goodbye);
     this.order = new RequestOrder(channel.eventLoop());
     this.idleCheck =
         channel.eventLoop().schedule(this::checkIdle, STRANGER_SECONDS, TimeUnit.SECONDS);
@@ -146,17 +150,52 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     ending = true;
   }
 
-  /**
-   * The client will send no more. {@code quietNanos} have passed since its last whole request. One
-   * that asks for heartbeats would not close its side but to hang up.
-   */
-  public void onInputEnded(long quietNanos) {
+  /** A part of a request has come. */
+  public void onHeard(boolean isItsLast) {
+    amidRequest = !isItsLast;
+    askedNanos = System.nanoTime();
+  }
+
+  /** The client will send no more. */
+  public void onInputEnded() {
     ending = true;
     halfClosed = true;
-    if (quietNanos > HALF_CLOSE_NANOS
-        || waiting.stream().anyMatch(Reply::wantsHeartbeats)
-        || (waiting.isEmpty() && untaken == 0 && stream == null)) {
+    if (!mayBeHalfClose()) {
       close();
+    }
+  }
+
+  /** A client that asks for heartbeats would not close its side but to hang up. */
+  boolean mayBeHalfClose() {
+    return (ending || !amidRequest)
+        && System.nanoTime() - askedNanos <= HALF_CLOSE_NANOS
+        && (!waiting.isEmpty() || untaken > 0 || stream != null)
+        && waiting.stream().noneMatch(Reply::wantsHeartbeats);
+  }
+
+  /** A client that has gone resets the connection at the first probe, and so fails the second. */
+  void ifStillListening(Runnable next) {
+    sendInterim(HttpResponseStatus.CONTINUE);
+    Runnable again =
+        () -> {
+          var _ =
+              send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+                  .addListener(sent -> {
+                    if (sent.isSuccess()) {
+                      next.run();
+                    } else {
+                      close();
+                    }
+                  });
+        };
+    var _ = channel.eventLoop().schedule(again, HALF_CLOSE_NANOS / 2, TimeUnit.NANOSECONDS);
+  }
+
+  private void onAllAnswered() {
+    if (halfClosed) {
+      close();
+    } else {
+      goodbye.passOn();
     }
   }
 
@@ -191,8 +230,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 untaken--;
                 reply.release();
                 addLoad(-reply.weight());
-                if (halfClosed && untaken == 0 && waiting.isEmpty() && reply.stream() == null) {
-                  close();
+                if (untaken == 0 && waiting.isEmpty() && reply.stream() == null) {
+                  onAllAnswered();
                 }
               });
       if (reply.stream() != null) {

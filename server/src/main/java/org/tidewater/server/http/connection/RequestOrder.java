@@ -26,6 +26,7 @@ public final class RequestOrder {
   private final Deque<Reply> running = new ArrayDeque<>();
   private Kind runningKind = Kind.ALONE;
   private boolean scheduled;
+  private int holds;
 
   RequestOrder(Executor loop) {
     this.loop = loop;
@@ -53,6 +54,20 @@ public final class RequestOrder {
     }
   }
 
+  /** Starts nothing but reads until the result is run, which must be done once. */
+  Runnable holdWrites() {
+    holds++;
+    return () -> {
+      holds--;
+      advance();
+    };
+  }
+
+  /** Whether only a hold keeps the next request from starting. */
+  boolean isHeldUp() {
+    return !waiting.isEmpty() && running.isEmpty();
+  }
+
   private void advance() {
     while (!waiting.isEmpty() && mayStart(waiting.getFirst())) {
       Waiting next = waiting.removeFirst();
@@ -68,6 +83,7 @@ public final class RequestOrder {
   private boolean mayStart(Waiting next) {
     forgetAnswered();
     return next.step.isDone()
+        && (holds == 0 || next.kind == Kind.READ)
         && (running.isEmpty() || (next.kind == runningKind && next.kind != Kind.ALONE));
   }
 
