@@ -15,6 +15,7 @@ import org.tidewater.ledger.book.BalanceSheet;
 import org.tidewater.ledger.book.Shortfalls;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
@@ -270,6 +271,11 @@ public final class Ledger implements StateMachine {
     Supplier<OpenInstructions> all = new OpenWorkLister(parts.parties).allOpen(query, wallMillis);
     Shortfalls frozen = new Shortfalls(parts.book.frozenFreeBalances());
     return () -> frozen.explainEachInTurn(all.get());
+  }
+
+  @Override
+  public List<Allegement> allegements(long after, int limit) {
+    return List.of();
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
@@ -145,6 +146,12 @@ public interface LedgerReader {
 
   /** All that the query matches, as of now. Any thread may take the answer, once. */
   Supplier<OpenInstructions> allOpenInstructions(OpenInstructions.Query query, long wallMillis);
+
+  /**
+   * Up to {@code limit} allegements whose ids are past {@code after}. They belong to no account, so
+   * they are for viewers of the whole ledger.
+   */
+  List<Allegement> allegements(long after, int limit);
 
   PausePolicies pausePolicies();
 

@@ -30,7 +30,7 @@ final class NewestOutcomes {
         size -= notices.size();
         notices.clear();
       }
-      notices.add(new Notice(event, ending.reference(), ending.status(), nowMillis));
+      notices.add(new Notice(event, ending.reference(), ending.status(), nowMillis, null));
       size++;
     }
   }

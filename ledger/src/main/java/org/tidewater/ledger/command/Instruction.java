@@ -16,6 +16,7 @@ import org.tidewater.protocol.value.Tree;
  * @param finishedMillis the log's time of its outcome; 0 until it has one
  * @param timeline absent where the hash is
  * @param standing absent once it has its outcome
+ * @param match absent unless it goes by name
  */
 public record Instruction(
     Reference reference,
@@ -27,13 +28,40 @@ public record Instruction(
     long event,
     long finishedMillis,
     @Nullable Milestones timeline,
-    @Nullable Standing standing) {
+    @Nullable Standing standing,
+    @Nullable Match match) {
   /** The two legs leave the cash root together, so the second is due this long after the first. */
   public static final long OTHER_LEG_MILLIS = 1_000;
 
-  /** The ticket that it was given or that it sent, if this is a trade or a transfer. */
+  /** One that does not go by name. */
+  public Instruction(
+      Reference reference,
+      Order order,
+      @Nullable HashLock hash,
+      Status status,
+      boolean cancelRequested,
+      long dueMillis,
+      long event,
+      long finishedMillis,
+      @Nullable Milestones timeline,
+      @Nullable Standing standing) {
+    this(
+        reference,
+        order,
+        hash,
+        status,
+        cancelRequested,
+        dueMillis,
+        event,
+        finishedMillis,
+        timeline,
+        standing,
+        null);
+  }
+
+  /** The ticket that it was given or that it sent, if this is a trade or a transfer by ticket. */
   public @Nullable Ticket ticket() {
-    if (hash == null || !(order instanceof Order.Settle settle)) {
+    if (hash == null || match != null || !(order instanceof Order.Settle settle)) {
       return null;
     }
     return settle.ticket() != null ? settle.ticket() : settle.ticketFor(hash);
@@ -58,7 +86,8 @@ public record Instruction(
         event,
         finishedMillis,
         timeline,
-        stands);
+        stands,
+        match);
   }
 
   public boolean isOverdue(long nowMillis) {

@@ -158,6 +158,18 @@ public sealed interface Order {
       return Math.ceilDiv(allocations, ALLOCATIONS_PER_WEIGHT);
     }
 
+    /** Null if it goes by ticket. */
+    public @Nullable ByName byName() {
+      return names.byName();
+    }
+
+    /**
+     * By name, the party without the secret needs one too, whose hash names it until it is matched.
+     */
+    public boolean needsSecret() {
+      return holdsSecret() || byName() != null;
+    }
+
     public Kind kind() {
       return securities != null && cash != null ? Kind.TRADE : Kind.TRANSFER;
     }

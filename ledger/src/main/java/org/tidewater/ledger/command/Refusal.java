@@ -23,6 +23,22 @@ public enum Refusal {
   TICKET_MISMATCH("this term differs from the ticket's"),
   TICKET_IN_USE("another instruction here has used this ticket"),
   OWN_TICKET("this ledger issued the ticket, so both sides must instruct as internal"),
+  NO_CARD(
+      "this ledger has no card with that name, BIC or LEI; an operator adds the counterparty's card first"),
+  COUNTERPARTY_REVOKED(
+      "that counterparty's card has been revoked, and an operator must add a new one"),
+  INTERNAL_BY_NAME(
+      "parties under one institution trade by ticket, with internal, since notes would leave the institution"),
+  TICKET_BY_NAME("an instruction goes by name or by ticket, and not by both"),
+  UNKNOWN_ALLEGEMENT(
+      "this counterparty has no such allegement now; it may have been matched or withdrawn"),
+  ALLEGEMENT_DIFFERS("this term does not match the allegement's"),
+  NOTHING_TO_AMEND("no open instruction by name has this reference"),
+  ALREADY_MATCHED(
+      "a matched instruction cannot be amended; both sides cancel it, and instruct again"),
+  /** Worth retrying. */
+  ATTEMPT_UNDER_WAY(
+      "an attempt holds a lock, and the instruction cannot be amended until that has ended"),
   BAD_SECRET("the instruction came without a fresh secret"),
   NAME_TAKEN("this ledger or one of its neighbours has that name; the newcomer needs another"),
   LADDER_DIFFERS("the newcomer's ladder differs from this ledger's, and a network has only one"),
@@ -98,7 +114,15 @@ public enum Refusal {
   /** Whether it is no answer to the request, which may be sent again as it is. */
   public boolean putsOff() {
     return switch (this) {
-      case OVERLOADED, MEMORY_FULL, HISTORY_FULL, OUT_OF_TURN, DRAINING, WITHHELD, FROZEN -> true;
+      case OVERLOADED,
+          MEMORY_FULL,
+          HISTORY_FULL,
+          OUT_OF_TURN,
+          ATTEMPT_UNDER_WAY,
+          DRAINING,
+          WITHHELD,
+          FROZEN ->
+          true;
       default -> false;
     };
   }
@@ -116,6 +140,8 @@ public enum Refusal {
           ASSET_NOT_HELD_HERE,
           NOT_INTERNAL,
           TICKET_REQUIRED,
+          INTERNAL_BY_NAME,
+          TICKET_BY_NAME,
           TICKET_UNEXPECTED,
           TICKET_MISMATCH,
           OTHER_DAY,

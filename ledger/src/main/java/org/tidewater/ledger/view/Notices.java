@@ -1,17 +1,24 @@
 package org.tidewater.ledger.view;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
 
 /** As {@link Events}, with only what an event stream tells of each outcome. */
 public record Notices(List<Notice> notices, boolean expired, long last) {
-  /** How one instruction ended. */
-  public record Notice(long event, Reference reference, Status status, long finishedMillis) {
+  /** How one instruction ended. {@code match} is null unless it went by name. */
+  public record Notice(
+      long event, Reference reference, Status status, long finishedMillis, @Nullable Match match) {
     public static Notice of(Instruction finished) {
       return new Notice(
-          finished.event(), finished.reference(), finished.status(), finished.finishedMillis());
+          finished.event(),
+          finished.reference(),
+          finished.status(),
+          finished.finishedMillis(),
+          finished.match());
     }
   }
 }

@@ -95,6 +95,7 @@ public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Null
    * @param viewer sees an instruction only if it covers all of its accounts
    * @param account an instruction matches if any of its accounts is at or under this one
    * @param limit a block counts by its weight
+   * @param matched lets through only those by name that are matched, or only those that are not
    */
   public record Query(
       Subtree viewer,
@@ -104,5 +105,18 @@ public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Null
       @Nullable Side side,
       @Nullable ClientId client,
       @Nullable Cursor after,
-      int limit) {}
+      int limit,
+      @Nullable Boolean matched) {
+    public Query(
+        Subtree viewer,
+        Set<Stage> stages,
+        @Nullable AccountPath account,
+        @Nullable Asset asset,
+        @Nullable Side side,
+        @Nullable ClientId client,
+        @Nullable Cursor after,
+        int limit) {
+      this(viewer, stages, account, asset, side, client, after, limit, null);
+    }
+  }
 }

@@ -93,7 +93,16 @@ public final class Refusals {
       case DEADLINE_TOO_NEAR -> ErrorCode.DEADLINE_TOO_NEAR;
       case DEADLINE_TOO_FAR -> ErrorCode.DEADLINE_TOO_FAR;
       case TICKET_REQUIRED -> ErrorCode.TICKET_REQUIRED;
-      case TICKET_UNEXPECTED -> ErrorCode.TICKET_UNEXPECTED;
+      case NO_CARD,
+          COUNTERPARTY_REVOKED,
+          INTERNAL_BY_NAME,
+          UNKNOWN_ALLEGEMENT,
+          ALLEGEMENT_DIFFERS,
+          NOTHING_TO_AMEND,
+          ALREADY_MATCHED ->
+          ErrorCode.INVALID_VALUE;
+      case ATTEMPT_UNDER_WAY -> ErrorCode.OVERLOADED;
+      case TICKET_UNEXPECTED, TICKET_BY_NAME -> ErrorCode.TICKET_UNEXPECTED;
       case TICKET_MISMATCH, OTHER_DAY, OTHER_ISSUER, OTHER_TAKER -> ErrorCode.TICKET_MISMATCH;
       case TICKET_IN_USE -> ErrorCode.TICKET_IN_USE;
       case OWN_TICKET -> ErrorCode.OWN_TICKET;

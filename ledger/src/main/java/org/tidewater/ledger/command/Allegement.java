@@ -1,0 +1,11 @@
+package org.tidewater.ledger.command;
+
+import org.tidewater.protocol.value.PartyName;
+
+/**
+ * A counterparty's instruction that names this ledger, and that no instruction here has matched.
+ *
+ * @param id from 1, rising in the order of arrival
+ * @param counterparty the name on its card
+ */
+public record Allegement(long id, PartyName counterparty, MatchTerms terms, long receivedMillis) {}
