@@ -84,7 +84,7 @@ public final class LedgerKey {
     return new GcmSealer(salt -> derive(use.label, salt), new byte[GcmSealer.SALT_BYTES])::open;
   }
 
-  private SecretKey derive(String label, byte[] salt) {
+  SecretKey derive(String label, byte[] salt) {
     try {
       return KDF.getInstance("HKDF-SHA256")
           .deriveKey(

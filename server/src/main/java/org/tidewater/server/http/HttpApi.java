@@ -20,6 +20,7 @@ import java.util.function.Function;
 import org.tidewater.api.operator.Card;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Body;
@@ -63,7 +64,7 @@ public final class HttpApi {
   private final MembershipEndpoints membership;
   private final CredentialEndpoints issuing;
   private final Function<LedgerName, String> metrics;
-  private final Writes writes = new Writes();
+  private final Writes writes;
   private final byte[] openApi = readOpenApi();
   private final ProcedureEndpoints procedures = new ProcedureEndpoints();
   private final ConnectionRoom room;
@@ -80,7 +81,9 @@ public final class HttpApi {
       List<Credential> credentials,
       Function<LedgerName, String> metrics,
       KnownOperators knownOperators,
+      Function<LedgerName, LedgerKey> keys,
       long descriptors) {
+    this.writes = new Writes(keys);
     this.room = new ConnectionRoom(Math.clamp(descriptors, 1, MAX_CONNECTIONS));
     this.membership = new MembershipEndpoints(knownOperators);
     this.issuing = new CredentialEndpoints(knownOperators);

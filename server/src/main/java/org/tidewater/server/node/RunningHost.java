@@ -34,6 +34,7 @@ import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerEntry;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.ProcessMemory;
@@ -57,6 +58,7 @@ final class RunningHost implements AutoCloseable {
   private final LoopConfig config;
   private final HostConfig hostConfig;
   private final Marks marks;
+  private final LedgerKeys keys;
   private final File dataFolder;
   private final int number;
   private final long descriptors;
@@ -74,6 +76,7 @@ final class RunningHost implements AutoCloseable {
     number = files.config().loops().indexOf(config);
     descriptors = descriptorsForClients() / files.config().loops().size();
     HostId id = config.host();
+    keys = files.keys();
     marks = new Marks(files.folder(), id);
     hostConfig =
         withKeeper(files.config().hostConfig(config), files)
@@ -242,7 +245,12 @@ final class RunningHost implements AutoCloseable {
             dataFolder,
             connections.tls()::expiry);
     return new HttpApi(
-        host.replicas(), credentials.credentials(), metrics::scrape, connections, descriptors);
+        host.replicas(),
+        credentials.credentials(),
+        metrics::scrape,
+        connections,
+        keys::of,
+        descriptors);
   }
 
   /** Clients get half, since a host halts if it cannot open a file. */

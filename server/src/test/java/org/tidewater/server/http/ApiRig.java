@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +47,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.http.control.KnownOperators;
@@ -192,6 +194,7 @@ final class ApiRig implements AutoCloseable {
         CREDENTIALS,
         ledger -> "up{ledger=\"" + ledger + "\"} 1\n",
         knownOperators,
+        ledger -> LedgerKey.draw(new SplittableRandom(ledger.hashCode())),
         descriptors);
   }
 

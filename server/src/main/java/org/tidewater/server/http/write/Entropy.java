@@ -3,8 +3,6 @@ package org.tidewater.server.http.write;
 import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * Random bytes for instructions, each given out once. They are drawn a page at a time, since a call
@@ -17,20 +15,10 @@ final class Entropy {
   private final ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).position(PAGE_BYTES);
 
   synchronized long nextLong() {
-    return withRoomFor(Long.BYTES).getLong();
-  }
-
-  synchronized Secret nextSecret() {
-    byte[] bytes = new byte[4 * Long.BYTES];
-    withRoomFor(bytes.length).get(bytes);
-    return Secret.read(new ByteReader(bytes));
-  }
-
-  private ByteBuffer withRoomFor(int bytes) {
-    if (page.remaining() < bytes) {
+    if (!page.hasRemaining()) {
       random.nextBytes(page.clear().array());
     }
-    return page;
+    return page.getLong();
   }
 
   /** The default generator has one lock for the whole process, which every loop would wait on. */

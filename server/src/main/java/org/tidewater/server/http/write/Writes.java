@@ -1,5 +1,7 @@
 package org.tidewater.server.http.write;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
@@ -14,13 +16,18 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.replica.seal.LedgerKey;
+import org.tidewater.replica.seal.Secrets;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.translate.Orders;
 
 /** The writes that may come in a batch, and the secrets that they need. */
 public final class Writes {
   private final Entropy entropy = new Entropy();
+  private final Function<LedgerName, LedgerKey> keys;
+  private final Map<LedgerName, Secrets> secrets = new ConcurrentHashMap<>();
 
   /** One at a time, which bounds what they take of the heap. */
   private final Executor longBatches =
@@ -46,6 +53,10 @@ public final class Writes {
           SupplyRequest::reference,
           (redemption, _) -> Orders.redeem(redemption));
 
+  public Writes(Function<LedgerName, LedgerKey> keys) {
+    this.keys = keys;
+  }
+
   private <T> Write<T> instructing(
       Class<T> type, Function<T, String> references, BiFunction<T, Caller, Order> orders) {
     return new Write<>(
@@ -54,8 +65,11 @@ public final class Writes {
         request -> {
           Caller caller = request.caller();
           long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
+          Secrets own =
+              secrets.computeIfAbsent(caller.replica().name(), keys.andThen(Secrets::new));
           return document ->
               instruct(
+                  own,
                   caller.client(),
                   caller.subtree(),
                   Orders.reference(references.apply(document)),
@@ -65,8 +79,12 @@ public final class Writes {
   }
 
   Command.Instruct instruct(
-      ClientId client, Subtree subtree, Reference reference, Order order, long afterRefusal) {
-    boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
+      Secrets own,
+      ClientId client,
+      Subtree subtree,
+      Reference reference,
+      Order order,
+      long afterRefusal) {
     // A desk sends nothing for a ticket that another has used, so a bid would tell it that none
     // has.
     boolean needsTag =
@@ -75,7 +93,9 @@ public final class Writes {
         client,
         reference,
         order,
-        needsSecret ? entropy.nextSecret() : null,
+        order instanceof Order.Settle settle && settle.needsSecret()
+            ? own.of(client, reference, settle)
+            : null,
         entropy.nextLong(),
         needsTag ? new Tag(entropy.nextLong()) : Tag.NONE,
         afterRefusal);

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 class EntropyTest {
   private final Entropy entropy = new Entropy();
@@ -20,8 +18,6 @@ class EntropyTest {
   }
 
   private LongStream draw() {
-    ByteWriter out = new ByteWriter().writeLong(entropy.nextLong());
-    entropy.nextSecret().write(out);
-    return LongStream.generate(new ByteReader(out.toArray())::readLong).limit(5);
+    return LongStream.generate(entropy::nextLong).limit(5);
   }
 }

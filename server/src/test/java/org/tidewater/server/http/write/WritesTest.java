@@ -19,15 +19,19 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.replica.seal.LedgerKey;
+import org.tidewater.replica.seal.Secrets;
 
 class WritesTest {
+  private static final LedgerKey KEY = LedgerKey.parse("01".repeat(32));
+
   @ParameterizedTest
   @EnumSource(Side.class)
   void everyInstructionBringsFreshEntropyWhetherOrNotItHasASecret(Side side) {
     Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
     Order order = new Order.Settle(side, null, cash, new Deadline(1), Scope.NETWORK, 0, null);
     assertThat(
-            Stream.generate(Writes::new)
+            Stream.generate(() -> new Writes(_ -> KEY))
                 .limit(3)
                 .map(writes -> instruct(writes, Subtree.WHOLE, order)))
         .extracting(command -> command.entropy())
@@ -38,7 +42,7 @@ class WritesTest {
   @Test
   void aPurchaseHasAFreshTagThatIsNoOnesEntropy() {
     Order order = purchase();
-    Writes writes = new Writes();
+    Writes writes = new Writes(_ -> KEY);
     assertThat(
             Stream.generate(() -> instruct(writes, Subtree.WHOLE, order))
                 .limit(1_000)
@@ -51,7 +55,7 @@ class WritesTest {
   void aDesksPurchaseHasNoTagAndSoMakesNoBid() {
     Subtree desk = new Subtree(new AccountPath("main"));
 
-    assertThat(instruct(new Writes(), desk, purchase()).tag()).isEqualTo(Tag.NONE);
+    assertThat(instruct(new Writes(_ -> KEY), desk, purchase()).tag()).isEqualTo(Tag.NONE);
   }
 
   private static Order purchase() {
@@ -61,6 +65,7 @@ class WritesTest {
   }
 
   private static Command.Instruct instruct(Writes writes, Subtree subtree, Order order) {
-    return writes.instruct(new ClientId("desk"), subtree, new Reference("r"), order, 0);
+    return writes.instruct(
+        new Secrets(KEY), new ClientId("desk"), subtree, new Reference("r"), order, 0);
   }
 }
