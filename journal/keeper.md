@@ -44,10 +44,11 @@ We first meant to elect a leader on the old disks and let it discover the loss. 
 | Wiped disks waited only 5 s for the keeper. With one that was later than that, they elected a leader on empty books and halted, and the operator was offered a loss | A tester, on real processes | They wait however long it takes |
 | After the cash root was recovered, its children said that they were covered, but it had forgotten their tags until their next turn | The same | They ask it every 5 s |
 | [A cash root that was shut out went on uncovered](bugs/old-cash-root-serves.md) | The same | It needs the depository's answer first |
+| With its referee down, a keeper's pause of 0.6 s stopped a ledger until the referee was back: it had logged a turn that nobody could grant | The same | It turns only once the referee has just answered, and meanwhile tries the old run again. A turn cannot be withdrawn, since its swap may yet arrive |
 | The simulator's clients read events past the gate, which the server's streams never did | Seeds 11, 69, 117 and 122 | They wait as a stream does |
 
 **Two of three** at first went on even if the restarted disk was empty, since the keeper has all that left. But the two may both be behind an uncovered spell that only the third has seen. They would then jump terms, be refused by the referee, and make the third diverge, where waiting
-for it loses nothing. So they now go on only if nothing shows the disk to be old. Asking the referee before the jump would close what is left, and needs a replica that does not lead to speak on a link.
+for it loses nothing. So they now go on only if nothing shows the disk to be old. Asking the referee before the jump would close what is left. Only a start without the keeper [does that](bugs/late-keeper-not-loaded.md) so far.
 
 **Old machines that still run** would win a race with their successors: they find their run closed, and turn within 200 ms, while a restore takes seconds. So a group that finds its run being loaded waits. Safety does not rest on that.
 

@@ -115,7 +115,9 @@ hidden byte g, r, e;
 hidden int clear, image;
 
 #define covered(g) isCover(turn[g])
-#define inForce(g) (phase[g] == RUNNING && turn[g] != NONE && (turn[g] == granted[g] || \
+/* An Uncover that follows the group's own granted Uncover changes only the tag, so nothing waits. */
+#define renews(g) (!covered(g) && isTurn(granted[g]) && !isCover(granted[g]))
+#define inForce(g) (phase[g] == RUNNING && turn[g] != NONE && (turn[g] == granted[g] || renews(g) || \
                     (covered(g) -> !with(COVER_IS_GRANTED) : !with(UNCOVER_IS_GRANTED))))
 #define mayRead(g) (covered(g) -> runIs[turn[g]] == OPEN || !with(READ_ASKS_KEEPER) \
                                : tag == turn[g] || !with(READ_ASKS_REFEREE))

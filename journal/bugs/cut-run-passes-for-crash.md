@@ -10,12 +10,13 @@ The ledger halted, and `recover` spoke of a crash and not of damage. A sound cop
 
 ## Cause
 
-`Run.recover` calls a run broken when it lacks anything that it had at its closing. The keeper's register shows that it was closed at a later index, so this is damage.
+A run was called broken when it lacked anything that it had at its closing. A crash just after a closing could indeed leave that, since the register could reach the disk before the log.
 
 ## Fix
 
-None yet. Such a run should answer as damaged, so that the replicas wait and a sound copy can still be put back.
+The keeper makes a run's files durable before the record that calls it closed (`Vault.fence`). A closed run that lacks anything is then damaged. It keeps its account, so that old disks are still seen to be old, and every read of it fails.
+The replicas wait, and a sound copy can be put back. A base that was cut had a like fault: disks that had gone back were served.
 
 ## Test
 
-`ComebackTest.soIsAClosedRunThatHasLostItsEnd` is expected to fail.
+`ComebackTest.soIsAClosedRunThatHasLostItsEnd`.

@@ -15,8 +15,13 @@ Books that say that they are uncovered wait only 1 s for the keeper. The referee
 
 ## Fix
 
-Not yet. A halted leader should ask the keeper, and refuse to accept a loss while that has a run which these books do not know. Until then, move the halted replicas' data aside and start them again: empty disks wait for the keeper, and load its run.
+The harm is done by the election, whose entries take the places of the keeper's. So a replica that would go on without its keeper first asks the referee for its tag, before it votes. That answer passes no gate, and is only advice: the first leader's swap is still the proof.
+If the tag is not in the best log, the group waits for the keeper, and then loads its run.
+
+A group can still halt beside a keeper that has more: after a wrong vouch, or with books from before its first turn while the referee is silent too. So a halted leader asks its keeper (`LastLook`), and accepts no loss while that is silent or has a run that these books do not know.
+
+Having halted replicas throw their books away and load by themselves would need them to be told from old machines, which halt in just the same way and must not take the run back.
 
 ## Test
 
-`ComebackTest.booksFromAnUncoveredSpellLoadTheRunOfAKeeperThatIsLate`, in `replica`. It is expected to fail.
+`ComebackTest.booksFromAnUncoveredSpellLoadTheRunOfAKeeperThatIsLate` and `noLossIsAcceptedWhileTheKeeperIsSilentOrHasLaterBooks`.

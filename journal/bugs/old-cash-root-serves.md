@@ -14,11 +14,13 @@ A keeper refuses the connections of machines that a card has shut out, which to 
 
 ## Fix
 
-The cash root gives up its keeper only once the depository has answered a fresh question (`OtherRoot`), which it does not once it has the card. So with its keeper and the depository both out, it waits, as other ledgers do for their referees.
+The cash root gives up its keeper only once the depository has answered a fresh question (`Presence`), which it does not once it has the card.
 
-Old machines still serve if they were uncovered already, or if they uncover before the depository has the card. No neighbour hears them, so no trade settles there. Power them off before `recover`.
-A process that was handed the card that revokes it could stop by itself. That is not built.
+That left machines that were uncovered already, at any ledger: they have no gate. So an uncovered ledger takes requests only for 4 s after it put a question that its keeper or its referee then answered. The cash root's fresh reads need the same.
+It asks each second whatever its work, since a question for each write would tell a parent of local work. After an unproved recovery, `recover` waits those 4 s before it says that the ledger serves.
+
+A virtual machine whose clock stands still while it is frozen has the rest of its 4 s when it wakes.
 
 ## Test
 
-`ComebackTest.aCashRootThatIsShutOutDoesNotGoOnWithoutItsKeeper`. `ComebackTest.norDoesOneThatWasUncoveredAlready`, in `replica`, shows what is left, and is expected to fail.
+`ComebackTest.aCashRootThatIsShutOutDoesNotGoOnWithoutItsKeeper`, `norDoesOneThatWasUncoveredAlready` and `oldMachinesThatWereUncoveredStopToo`.

@@ -73,6 +73,7 @@ final class HostedReplica implements Replica {
     reads = new FreshReads(ids.nextLong());
     int self = config.members().indexOf(loop.config().id());
     Route own = loop.outgoing().route(name, self, name, config.members());
+    uplink = new Uplink(config, self, loop.ports(), loop.outgoing(), peers);
     member =
         new GroupMember(
             loop.config(),
@@ -83,11 +84,12 @@ final class HostedReplica implements Replica {
             loop.store().of(name),
             own,
             keeperLine(self),
+            (neighbour, frame) ->
+                uplink.withCourier(neighbour, carrier -> carrier.broadcast(frame)),
             submissions,
             this::wake);
     tags = loop.ports().randomness().stream("tags/" + name);
     clients = new ClientCalls(loop, member, submissions, reads, this::wake);
-    uplink = new Uplink(config, self, loop.ports(), loop.outgoing(), peers);
     uplink.meet(member.ledger().joined(), this::met);
   }
 
@@ -170,6 +172,8 @@ final class HostedReplica implements Replica {
     Leadership leading = leadership();
     if (leading != null && uplink.hostsOf(neighbour) != null) {
       leading.receive(neighbour, path, speaker, frame, loop.nowMillis());
+    } else if (frame instanceof LinkFrame.Swapped answer) {
+      member.receive(neighbour, answer);
     } else if (leading == null) {
       // A neighbour turns to followers only when it has no leader here that answers.
       member.raft().wantLeader();
@@ -431,7 +435,9 @@ final class HostedReplica implements Replica {
   public boolean acceptLoss() {
     wake();
     Leadership leading = leadership();
-    if (leading == null || !isHalted()) {
+    if (leading == null) {
+      return member.giveUpMarkedWork();
+    } else if (!isHalted() || !leading.mayAcceptLoss()) {
       return false;
     }
     loop.ports().observer().warn(name() + ": an operator has given up whatever these books lack");

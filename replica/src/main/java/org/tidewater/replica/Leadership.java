@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
@@ -70,6 +71,9 @@ final class Leadership {
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
 
+  /** The entry that says that marked work was given up. Nothing is done before it is applied. */
+  private long haltIndex;
+
   /** The last entry that instructs a block. */
   private long blocksIndex;
 
@@ -110,6 +114,9 @@ final class Leadership {
     this.handover = new Handover(raft);
     this.referee = new Referee(member, barriers, this::log);
     uplink.carriers().keySet().forEach(this::watch);
+    if (ledger.recovery().isServing() && member.lacksMarkedWork()) {
+      haltIndex = log(new Protecting.Halted(Protecting.Cause.GIVEN_UP));
+    }
   }
 
   private static Pace.Place place(LedgerReader ledger, HostContext loop) {
@@ -166,6 +173,10 @@ final class Leadership {
     return ledger.recovery().awaitsParent() || turns.awaitsReferee();
   }
 
+  boolean mayAcceptLoss() {
+    return turns.mayAcceptLoss();
+  }
+
   void acceptLoss() {
     guard.acceptLoss();
   }
@@ -195,6 +206,12 @@ final class Leadership {
   }
 
   void receive(LedgerName neighbour, Path path, int replica, LinkFrame frame, long nowMillis) {
+    if (frame instanceof LinkFrame.Swap swap && swap.isGlance()) {
+      var answer =
+          new LinkFrame.Swapped(swap.nonce(), ledger.recovery().protection().tagOf(neighbour));
+      uplink.withCourier(neighbour, carrier -> carrier.broadcast(answer));
+      return;
+    }
     boolean ofTurns = frame instanceof LinkFrame.Swap || frame instanceof LinkFrame.Swapped;
     if (!guard.admits(neighbour, replica, frame, nowMillis) && !ofTurns) {
       return;
@@ -244,6 +261,12 @@ final class Leadership {
 
   /** Does all that is due, and returns when more will be. */
   long step(long nowMillis) {
+    if (member.appliedIndex() < haltIndex) {
+      return Long.MAX_VALUE;
+    }
+    if (ledger.recovery().protection().haltedBy() == Protecting.Cause.GIVEN_UP && isIdle()) {
+      guard.acceptLoss();
+    }
     long due = Math.min(turns.step(nowMillis), lead(nowMillis));
     return Math.min(due, turns.flush(nowMillis));
   }
@@ -296,7 +319,7 @@ final class Leadership {
   }
 
   private boolean takesRequests() {
-    return !ledger.recovery().awaitsParent();
+    return !ledger.recovery().awaitsParent() && turns.isLeased();
   }
 
   private boolean isIdle() {

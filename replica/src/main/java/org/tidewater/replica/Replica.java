@@ -119,15 +119,16 @@ public interface Replica {
    * is unheard.
    *
    * @return false, with nothing changed, if its start found damage that only a peer can make up
-   *     for, if its own mark or the keeper shows that the disk is old, or if the ledger is halted
+   *     for, if a mark or the keeper shows that the disk is old, or if the ledger is halted
    */
   boolean vouchForDisk();
 
   /**
    * An operator's word that a halted ledger is to go on without whatever its books lack. It then
-   * asks every neighbour, as a restored one does. The leader tries once to log that.
+   * asks every neighbour, as a restored one does. The leader tries once to log that. Where every
+   * disk is older than a mark, a majority of the replicas must each be told.
    *
-   * @return false unless this replica leads a halted ledger
+   * @return false if there is nothing to give up here, or the keeper may still have it
    */
   boolean acceptLoss();
 

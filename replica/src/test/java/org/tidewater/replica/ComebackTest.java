@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
@@ -21,6 +21,7 @@ import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.cover.Turns;
 
 /** Ledgers that start on empty or old disks, with a keeper to ask. */
 class ComebackTest extends KeptNetwork {
@@ -204,20 +205,27 @@ class ComebackTest extends KeptNetwork {
     assertHas(SELLER, "local");
   }
 
-  @Test
-  @ExpectedToFail(value = "cut-run-passes-for-crash", withExceptions = AssertionError.class)
-  void soIsAClosedRunThatHasLostItsEnd() {
+  @ParameterizedTest
+  @CsvSource({"log, true", "log, false", "base, true", "base, false"})
+  void soIsAClosedRunThatHasLostItsEnd(String kind, boolean wiped) {
+    Runnable disaster = wiped ? () -> wipe(SELLER) : snapshot(SELLER);
     open(SELLER, "local");
     rig.run(500);
     keeper.stop();
-    keeper.vault.of(SELLER, "log").getLast().removeLast();
-    wipe(SELLER);
+    List<byte[]> file = keeper.vault.of(SELLER, kind).getLast();
+    byte[] end = file.removeLast();
+    disaster.run();
     keeper.start();
     rig.run(10_000);
 
     assertThat(rig.group(SELLER))
         .extracting(one -> one.replica().keeper().obstacle())
         .containsOnly(Obstacle.DAMAGED_RUN);
+
+    keeper.stop();
+    file.add(end);
+    keeper.start();
+    assertHas(SELLER, "local");
   }
 
   @Test
@@ -376,6 +384,8 @@ class ComebackTest extends KeptNetwork {
     rig.run(10_000);
     assertThat(rig.submit(rig.leader(RESERVE), Orders.open("late")))
         .isInstanceOf(Answer.Failed.class);
+    assertThat(rig.read(rig.leader(RESERVE), LedgerReader::nowMillis))
+        .isInstanceOf(Answer.Failed.class);
   }
 
   @Test
@@ -389,7 +399,6 @@ class ComebackTest extends KeptNetwork {
   }
 
   @Test
-  @ExpectedToFail(value = "old-cash-root-serves", withExceptions = AssertionError.class)
   void norDoesOneThatWasUncoveredAlready() {
     keeper.cutOff.add(RESERVE);
     await(RESERVE, State.UNCOVERED);
@@ -397,7 +406,6 @@ class ComebackTest extends KeptNetwork {
   }
 
   @Test
-  @ExpectedToFail(value = "late-keeper-not-loaded", withExceptions = AssertionError.class)
   void booksFromAnUncoveredSpellLoadTheRunOfAKeeperThatIsLate() {
     keeper.cutOff.add(SELLER);
     await(SELLER, State.UNCOVERED);
@@ -410,5 +418,75 @@ class ComebackTest extends KeptNetwork {
     rig.run(10_000);
     keeper.cutOff.clear();
     assertHas(SELLER, "later");
+  }
+
+  @Test
+  void noLossIsAcceptedWhileTheKeeperIsSilentOrHasLaterBooks() {
+    Runnable rollBack = snapshot(SELLER);
+    restart(SELLER);
+    open(SELLER, "later");
+    await(SELLER, State.COVERED);
+    keeper.cutOff.add(SELLER);
+    rollBack.run();
+    awaitBlocked(SELLER, Obstacle.KEEPER_SILENT);
+    rig.group(SELLER).forEach(machine -> machine.replica().vouchForDisk());
+    await(SELLER, State.HALTED);
+    rig.run(3_000);
+    assertThat(rig.leader(SELLER).replica().acceptLoss()).isFalse();
+
+    keeper.cutOff.clear();
+    rig.runUntil(() -> status(SELLER).obstacle() == Obstacle.LATER_RUN);
+    assertThat(rig.leader(SELLER).replica().acceptLoss()).isFalse();
+    wipe(SELLER);
+    assertHas(SELLER, "later");
+  }
+
+  @Test
+  void machinesThatGoBackWithinOneUncoveredSpellHalt() {
+    keeper.cutOff.add(SELLER);
+    await(SELLER, State.UNCOVERED);
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "lost");
+    rig.run(1_100);
+
+    rollBack.run();
+    awaitBlocked(SELLER, Obstacle.KEEPER_SILENT);
+    keeper.cutOff.clear();
+
+    awaitBlocked(SELLER, Obstacle.OUTDATED);
+    assertServesNobody(SELLER);
+  }
+
+  @Test
+  void oldMachinesThatWereUncoveredStopToo() {
+    keeper.vault.full = true;
+    open(SELLER, "lost");
+    List<Machine> old = rig.replaceBeside(SELLER);
+    awaitBlocked(SELLER, Obstacle.OUTDATED);
+    acceptLoss(SELLER);
+    open(SELLER, "new");
+    rig.run(Turns.LEASE_MILLIS);
+
+    for (Machine machine : old) {
+      assertThat(rig.submit(machine, Orders.open("late"))).isInstanceOf(Answer.Failed.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"seller, reserve", "reserve, csd"})
+  void withNeitherKeeperNorRefereeAnUncoveredLedgerNeedsAnOperatorsWord(String name, String above) {
+    LedgerName ledger = new LedgerName(name);
+    keeper.kill();
+    await(ledger, State.UNCOVERED);
+    rig.group(new LedgerName(above)).forEach(Machine::kill);
+    rig.run(5_000);
+    assertThat(rig.submit(rig.leader(ledger), Orders.open("late")))
+        .isInstanceOf(Answer.Failed.class);
+    assertThat(status(ledger).obstacle()).isEqualTo(Obstacle.REFEREE_SILENT);
+
+    assertThat(rig.leader(ledger).replica().vouchForDisk()).isTrue();
+    open(ledger, "vouched");
+    rig.leader(ledger).kill();
+    open(ledger, "still");
   }
 }

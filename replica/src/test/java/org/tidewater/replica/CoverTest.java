@@ -160,4 +160,43 @@ class CoverTest extends KeptNetwork {
     rig.run(30_000);
     assertThat(rig.leader(SELLER).status().lastIndex()).isEqualTo(before);
   }
+
+  @Test
+  void aKeeperThatPausesWhileTheRefereeIsDownCostsOnlyItsPause() {
+    rig.group(RESERVE).forEach(Machine::kill);
+    keeper.cutOff.add(SELLER);
+    rig.run(3_000);
+    keeper.cutOff.clear();
+    long sinceMillis = rig.nowMillis;
+
+    rig.commit(rig.leader(SELLER), Orders.open("served"));
+
+    assertThat(rig.nowMillis - sinceMillis).isLessThan(200);
+    assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
+    rig.group(RESERVE).forEach(Machine::start);
+    wipe(SELLER);
+    assertHas(SELLER, "served");
+  }
+
+  @Test
+  void anUncoveredLedgerRenewsItsTagAsOftenWhateverItsWork() {
+    keeper.kill();
+    await(SELLER, State.UNCOVERED);
+    rig.run(500);
+
+    assertThat(swapsInTenSeconds(0)).isEqualTo(swapsInTenSeconds(100)).isEqualTo(10);
+  }
+
+  private long swapsInTenSeconds(int writes) {
+    long sinceMillis = rig.nowMillis;
+    for (int i = 0; i < writes; i++) {
+      open(SELLER, "local");
+    }
+    rig.runUntil(() -> rig.nowMillis >= sinceMillis + 10_000);
+    return rig.sentSince(sinceMillis).stream()
+        .filter(frame -> frame.from().ledger().equals(SELLER) && frame.is(LinkFrame.Swap.class))
+        .map(frame -> ((LinkFrame.Swap) frame.content()).next())
+        .distinct()
+        .count();
+  }
 }

@@ -41,6 +41,9 @@ final class MemoryVault implements Vault {
   }
 
   @Override
+  public void fence(LedgerName ledger) {}
+
+  @Override
   public void delete(LedgerName ledger, String file) {
     files.remove(ledger + "/" + file);
   }

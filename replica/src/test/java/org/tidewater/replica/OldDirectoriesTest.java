@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.replica.backup.Backup;
@@ -36,9 +37,11 @@ class OldDirectoriesTest {
     restart(machine -> machine.disk);
     assertWithheld();
 
-    group.forEach(machine -> machine.replica().vouchForDisk());
-    rig.settled();
+    assertThat(group).noneMatch(machine -> machine.replica().vouchForDisk());
+    giveUp();
     assertServes();
+    assertThat(rig.leader(Rig.SELLER).replica().inspect().health(rig.wallMillis()).alarms())
+        .containsKey(Alarm.RESTORED);
     restart(machine -> machine.disk);
     assertServes();
   }
@@ -98,7 +101,7 @@ class OldDirectoriesTest {
     restart(this::oldDisk);
     assertWithheld();
 
-    group.getFirst().replica().vouchForDisk();
+    assertThat(group.getFirst().replica().acceptLoss()).isTrue();
     rig.run(5_000);
     assertThat(rig.findLeader(Rig.SELLER)).isNull();
   }
@@ -160,7 +163,7 @@ class OldDirectoriesTest {
     restart(machine -> machine.disk);
     assertWithheld();
 
-    holders.forEach(machine -> assertThat(machine.replica().vouchForDisk()).isTrue());
+    holders.forEach(machine -> assertThat(machine.replica().acceptLoss()).isTrue());
     rig.settled().run(1_000);
     assertServes();
     assertThat(Orders.has(rig.leader(Rig.SELLER).replica().inspect(), "shares")).isTrue();
@@ -194,8 +197,7 @@ class OldDirectoriesTest {
     Machine returner = rig.leader(Rig.SELLER);
     MemoryDisk former = returner.disk;
     restart(this::oldDisk);
-    group.forEach(machine -> machine.replica().vouchForDisk());
-    rig.settled();
+    giveUp();
     work();
 
     restart(machine -> machine.equals(returner) ? former : machine.disk);
@@ -260,6 +262,11 @@ class OldDirectoriesTest {
     new BackupReader(new ByteArrayInputStream(backup.toByteArray()))
         .restore(Rig.ledger(Rig.SELLER), restored);
     return restored;
+  }
+
+  private void giveUp() {
+    assertThat(group).allMatch(machine -> machine.replica().acceptLoss());
+    rig.settled().run(1_000);
   }
 
   private void work() {

@@ -110,7 +110,8 @@ public final class OperatorClient {
 
   /**
    * Has a leader that has {@linkplain Cover.State#HALTED halted} go on from books that may lack
-   * acknowledged work. It then serves only if every neighbour confirms its link.
+   * acknowledged work. It then serves only if every neighbour confirms its link. Replicas whose
+   * disks are all old have no leader, so tell a majority of them.
    */
   public CompletableFuture<Done> acceptLoss() {
     return ledger.post("loss/accept", Map.of(), DONE);

@@ -23,6 +23,7 @@ import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.cover.Turns;
 
 /** Follows a ledger's new replicas as they load from its keeper, until it serves. */
 final class RecoveryWatch {
@@ -41,6 +42,8 @@ final class RecoveryWatch {
           "Put the ledger's own key in the operator's folder, or start its own keeper, and run this again",
           "other_rules",
           "Start the new replicas with the release that the old ones ran, and run this again",
+          "later_run",
+          "Stop the replicas, move their data/ aside and start them again, so that they load those",
           "damaged_run",
           "Start the keeper on a sound copy of its disk and run this again, or restore a backup");
 
@@ -77,6 +80,10 @@ final class RecoveryWatch {
         }
         LockSupport.parkNanos(POLL.toNanos());
       }
+      if (unproved.contains(ledger)) {
+        // Old machines that were uncovered may answer clients for so long after they are shut out.
+        LockSupport.parkNanos(Duration.ofMillis(Turns.LEASE_MILLIS).toNanos());
+      }
       say.accept(
           unproved.contains(ledger)
               ? ledger
@@ -101,7 +108,9 @@ final class RecoveryWatch {
     OperatorClient leader = network.survey().client(ledger, best.replica()).operator();
     try {
       if (best.isLeader() && cover.state() == Cover.State.HALTED) {
-        acceptLoss(ledger, cover, leader);
+        if (!"keeper_silent".equals(cover.obstacle()) && !CURES.containsKey(cover.obstacle())) {
+          acceptLoss(ledger, cover, leader);
+        }
       } else if (best.isLeader()) {
         return awaitNeighbours(ledger, cover, leader);
       }

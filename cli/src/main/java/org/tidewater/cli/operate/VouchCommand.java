@@ -1,6 +1,7 @@
 package org.tidewater.cli.operate;
 
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.cli.client.LedgerCommand;
 import picocli.CommandLine.Command;
@@ -24,17 +25,29 @@ public final class VouchCommand extends LedgerCommand {
       description = "Your word that this ledger's clocks are right, and a parent's are behind.")
   private boolean clocks;
 
+  @Option(
+      names = "--accept-local-loss",
+      description = "Gives up the work that every disk lacks, with the precautions of a restore.")
+  private boolean lossAccepted;
+
   @Override
   protected boolean run(LedgerClient client) {
     if (clocks) {
-      require(!confirmed, "vouch for the disk and for the clocks one at a time");
+      require(!confirmed && !lossAccepted, "vouch for the disk and for the clocks one at a time");
       print(client.vouchForClocks().join(), "the ledger goes by its own clocks");
       return true;
     }
     require(isGiven("--replica"), "name the replica with --replica");
     LedgerStatus status = client.status(false).join();
     String replica = "replica " + status.replica() + " of " + status.ledger();
-    boolean awaitsParent = status.alarms().containsKey("parent_unheard");
+    if (lossAccepted) {
+      print(client.operator().acceptLoss().join(), replica + " has given up what its disks lack");
+      return true;
+    }
+    Cover cover = status.keeper();
+    boolean awaitsParent =
+        status.alarms().containsKey("parent_unheard")
+            || (cover != null && "referee_silent".equals(cover.obstacle()));
     require(
         !awaitsParent || !status.isCaughtUp() || status.isLeader(),
         "the ledger waits for a parent, so vouch at its leader, which `status` names");

@@ -15,6 +15,9 @@ public sealed interface Protecting extends Command.Recovering {
    */
   record Turn(CoverTag tag, boolean covers, boolean reloaded) implements Protecting {}
 
+  /** A fresh tag for a ledger that stays uncovered. Nothing waits for its grant. */
+  record Renewal(CoverTag tag) implements Protecting {}
+
   /** The referee holds this tag. */
   record Granted(CoverTag tag) implements Protecting {}
 
@@ -34,7 +37,9 @@ public sealed interface Protecting extends Command.Recovering {
     /** They came from a run that may have lost its end. */
     BROKEN_RUN,
     /** They came from the keeper, and no referee can say that no turn followed. */
-    NO_REFEREE
+    NO_REFEREE,
+    /** They lack work that a process remembers, and an operator has given that up already. */
+    GIVEN_UP
   }
 
   default void write(ByteWriter out) {
@@ -49,6 +54,7 @@ public sealed interface Protecting extends Command.Recovering {
         next.write(out);
       }
       case Halted(Cause cause) -> out.writeByte(5).writeEnum(cause);
+      case Renewal(CoverTag tag) -> tag.write(out.writeByte(6));
     }
   }
 
@@ -63,6 +69,7 @@ public sealed interface Protecting extends Command.Recovering {
       case 3 -> new Waived();
       case 4 -> new Swap(LedgerName.read(in), CoverTag.read(in), CoverTag.read(in));
       case 5 -> new Halted(in.readEnum(Cause.values()));
+      case 6 -> new Renewal(CoverTag.read(in));
       default -> throw new MalformedException("no such change of protection");
     };
   }

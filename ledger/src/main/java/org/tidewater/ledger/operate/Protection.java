@@ -22,7 +22,9 @@ import org.tidewater.protocol.value.LedgerName;
  */
 public final class Protection {
   /** Of those before the granted one, which a referee that has gone back in time may hold. */
-  private static final int PAST_TAGS = 16;
+  private static final int PAST_TAGS = 1_024;
+
+  private static final int PAST_RUNS = 16;
 
   /** The referee may hold any later one, and each start while it is away adds another. */
   private static final int MOST_TAGS = 4_096;
@@ -44,7 +46,11 @@ public final class Protection {
   /** This ledger's own, oldest first. */
   private final List<CoverTag> recent = new ArrayList<>();
 
+  /** Those that covered it, which outlast any number of renewals. */
+  private final List<CoverTag> runs = new ArrayList<>();
+
   private CoverTag granted = CoverTag.NONE;
+  private boolean renewing;
   private boolean covered;
   private boolean waived;
   private boolean reloaded;
@@ -86,7 +92,7 @@ public final class Protection {
 
   /** Whether its last turn was granted, or an operator's word stands in for that. */
   public boolean isInForce() {
-    return isGranted() || waived;
+    return isGranted() || waived || renewing;
   }
 
   public boolean isWaived() {
@@ -128,6 +134,10 @@ public final class Protection {
     return forgotten ? Finding.FORGOTTEN : Finding.UNKNOWN;
   }
 
+  public boolean wasCoveredBy(CoverTag run) {
+    return runs.contains(run);
+  }
+
   /** As referee. */
   public CoverTag tagOf(LedgerName child) {
     return childTags.getOrDefault(child, otherChildren);
@@ -137,7 +147,8 @@ public final class Protection {
     switch (command) {
       case Protecting.Turn turn -> take(turn);
       case Protecting.Granted(CoverTag tag) -> grant(tag);
-      case Protecting.Waived() -> waived = !isGranted();
+      case Protecting.Renewal(CoverTag tag) -> renew(tag);
+      case Protecting.Waived() -> waived = !isGranted() || (hasTurned() && !covered);
       case Protecting.Swap(LedgerName child, CoverTag previous, CoverTag next) -> {
         if (tagOf(child).equals(previous)) {
           childTags.put(child, next);
@@ -148,22 +159,45 @@ public final class Protection {
   }
 
   private void take(Protecting.Turn turn) {
-    if (recent.size() == MOST_TAGS) {
-      recent.removeFirst();
-    }
-    recent.add(turn.tag());
     covered = turn.covers();
     reloaded |= turn.reloaded();
     owesTurn = false;
-    if (referee == null) {
-      grant(turn.tag());
+    renewing = false;
+    if (covered) {
+      remember(runs, turn.tag());
     }
+    bear(turn.tag());
+  }
+
+  private void renew(CoverTag tag) {
+    if (isGranted() && !covered && !owesTurn) {
+      renewing = true;
+      bear(tag);
+    }
+  }
+
+  private void bear(CoverTag tag) {
+    remember(recent, tag);
+    if (referee == null) {
+      grant(tag);
+    }
+  }
+
+  private static void remember(List<CoverTag> tags, CoverTag tag) {
+    tags.add(tag);
+    keepLast(tags, MOST_TAGS);
+  }
+
+  private static void keepLast(List<CoverTag> tags, int count) {
+    tags.subList(0, Math.max(0, tags.size() - count)).clear();
   }
 
   private void grant(CoverTag tag) {
     if (tag.equals(tag()) && !owesTurn) {
       granted = tag;
-      recent.subList(0, Math.max(0, recent.size() - 1 - PAST_TAGS)).clear();
+      keepLast(recent, 1 + PAST_TAGS);
+      keepLast(runs, 1 + PAST_RUNS);
+      renewing = false;
       waived = false;
       reloaded = false;
       adrift = false;
@@ -183,7 +217,9 @@ public final class Protection {
 
   private record Stored(
       List<Long> recent,
+      List<Long> runs,
       long granted,
+      boolean renewing,
       boolean covered,
       boolean waived,
       boolean reloaded,
@@ -202,7 +238,9 @@ public final class Protection {
     childTags.forEach((child, tag) -> children.put(child, tag.bits()));
     return new Stored(
         recent.stream().map(CoverTag::bits).toList(),
+        runs.stream().map(CoverTag::bits).toList(),
         granted.bits(),
+        renewing,
         covered,
         waived,
         reloaded,
@@ -215,7 +253,9 @@ public final class Protection {
 
   private void restore(Stored stored) {
     stored.recent().forEach(bits -> recent.add(new CoverTag(bits)));
+    stored.runs().forEach(bits -> runs.add(new CoverTag(bits)));
     granted = new CoverTag(stored.granted());
+    renewing = stored.renewing();
     covered = stored.covered();
     waived = stored.waived();
     reloaded = stored.reloaded();

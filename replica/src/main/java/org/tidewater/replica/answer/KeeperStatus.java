@@ -38,6 +38,7 @@ public record KeeperStatus(State state, long keptIndex, @Nullable Obstacle obsta
     DAMAGED_RUN("the keeper's run is damaged"),
     REFEREE_SILENT("the referee does not answer"),
     TAKEN_OVER("other machines have taken this ledger's run from the keeper"),
+    LATER_RUN("the keeper has later books than these"),
     BROKEN_RUN("these books came from a run that a crash of the keeper may have cut short"),
     NO_REFEREE("these books came from the keeper, and no referee can say that they are the last"),
     OUTDATED("the ledger has gone on since these books, without this keeper or on other machines");

@@ -28,7 +28,7 @@ public final class CoverStatus {
 
   static Obstacle obstacleOf(Protecting.Cause cause) {
     return switch (cause) {
-      case OUTDATED -> Obstacle.OUTDATED;
+      case OUTDATED, GIVEN_UP -> Obstacle.OUTDATED;
       case BROKEN_RUN -> Obstacle.BROKEN_RUN;
       case NO_REFEREE -> Obstacle.NO_REFEREE;
     };

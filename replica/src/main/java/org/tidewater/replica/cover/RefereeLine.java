@@ -1,73 +1,53 @@
 package org.tidewater.replica.cover;
 
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.wire.LinkFrame;
 
-/** A leader's one question to its referee, which it repeats until that is answered or replaced. */
+/** A leader's one question to its referee about its tag. */
 final class RefereeLine {
-  private static final int RETRY_MILLIS = 100;
-  private static final int SLOW_RETRY_MILLIS = 300;
-  private static final int SILENT_MILLIS = 1_000;
   private static final int STALE_MILLIS = 5_000;
-  private static final long NEVER = Long.MAX_VALUE;
 
-  private final LinkEnd end;
+  private final Reminder reminder;
   private final RandomGenerator nonces;
-  private LinkFrame.@Nullable Swap question;
-  private long askedMillis;
-  private long dueMillis = NEVER;
   private long answeredMillis = Long.MIN_VALUE;
 
   RefereeLine(LinkEnd end, RandomGenerator nonces) {
-    this.end = end;
+    this.reminder = new Reminder(end);
     this.nonces = nonces;
   }
 
   /** With two equal tags, it only asks which the referee holds. */
   void ask(CoverTag previous, CoverTag next, long nowMillis) {
-    question = new LinkFrame.Swap(nonces.nextLong(), previous, next);
-    askedMillis = nowMillis;
-    dueMillis = nowMillis + RETRY_MILLIS;
-    end.broadcast(question);
+    reminder.ask(new LinkFrame.Swap(nonces.nextLong(), previous, next), nowMillis);
   }
 
-  /** Returns the question, if this answers it. */
-  LinkFrame.@Nullable Swap receive(LinkFrame.Swapped answer, long nowMillis) {
-    LinkFrame.Swap asked = question;
-    if (asked == null || asked.nonce() != answer.nonce()) {
-      return null;
+  /** Returns whether this answers the question. */
+  boolean receive(LinkFrame.Swapped answer, long nowMillis) {
+    if (reminder.question() instanceof LinkFrame.Swap asked && asked.nonce() == answer.nonce()) {
+      drop();
+      answeredMillis = nowMillis;
+      return true;
     }
-    drop();
-    answeredMillis = nowMillis;
-    return asked;
+    return false;
   }
 
   void drop() {
-    question = null;
-    dueMillis = NEVER;
+    reminder.drop();
   }
 
   /** Returns when more is due. */
   long step(long nowMillis) {
-    if (question != null && nowMillis >= dueMillis) {
-      dueMillis = nowMillis + (isSilent(nowMillis) ? SLOW_RETRY_MILLIS : RETRY_MILLIS);
-      end.broadcast(question);
-      if (nowMillis - askedMillis > RETRY_MILLIS) {
-        end.seekLeader(nowMillis); // It is worth a detour.
-      }
-    }
-    return dueMillis;
+    return reminder.step(nowMillis);
   }
 
   boolean isAsking() {
-    return question != null;
+    return reminder.question() != null;
   }
 
   boolean isSilent(long nowMillis) {
-    return question != null && nowMillis - askedMillis >= SILENT_MILLIS;
+    return reminder.isSilent(nowMillis);
   }
 
   boolean isStale(long nowMillis) {
@@ -75,6 +55,6 @@ final class RefereeLine {
   }
 
   boolean hasJustAnswered(long nowMillis) {
-    return answeredMillis > nowMillis - SILENT_MILLIS;
+    return answeredMillis > nowMillis - Reminder.SILENT_MILLIS;
   }
 }

@@ -13,6 +13,7 @@ import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.kept.Feed;
 import org.tidewater.replica.kept.KeeperLine;
+import org.tidewater.replica.kept.LastLook;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
 import org.tidewater.replica.link.Uplink;
@@ -33,6 +34,14 @@ public final class Turns {
   /** How long a keeper that has failed must stay level before the ledger waits for it again. */
   private static final int PROBATION_MILLIS = 2_000;
 
+  /**
+   * An uncovered ledger takes a new tag so often, whatever its work, so older disks are noticed.
+   */
+  private static final int RENEWAL_MILLIS = 1_000;
+
+  /** It serves clients only so long after a word from its keeper or its referee. */
+  public static final int LEASE_MILLIS = 4_000;
+
   private static final int RETRY_MILLIS = 500;
 
   /** For so long after a failure, entries stay in memory so that the next run needs no base. */
@@ -45,7 +54,7 @@ public final class Turns {
   private final Protection protection;
   private final @Nullable KeeperLine keeper;
   private final @Nullable RefereeLine referee;
-  private final @Nullable OtherRoot otherRoot;
+  private final @Nullable Presence presence;
   private final Proposer proposer;
   private final RandomGenerator tags;
   private final Observer observer;
@@ -61,6 +70,13 @@ public final class Turns {
 
   /** By when a turn must be taken, with a new run if one is level by then. */
   private long turnByMillis = NEVER;
+
+  /** That turn is needless if the keeper takes up the old run first. */
+  private boolean mayResume;
+
+  private long renewalMillis;
+  private boolean vouched;
+  private @Nullable LastLook lastLook;
 
   /** The last entry that this logged. Nothing more is decided until it is applied. */
   private long loggedIndex;
@@ -91,8 +107,8 @@ public final class Turns {
     this.keeper = member.keeper();
     LedgerName name = protection.referee();
     this.referee = name == null ? null : new RefereeLine(links.to(name), uplink.noncesFor(name));
-    LedgerName other = name == null ? member.ledger().config().otherRoot() : null;
-    this.otherRoot = other == null ? null : new OtherRoot(links.to(other), uplink.noncesFor(other));
+    LedgerName above = name == null ? member.ledger().config().otherRoot() : name;
+    this.presence = above == null ? null : new Presence(links.to(above), uplink.noncesFor(above));
     this.proposer = proposer;
     this.tags = tags;
     this.observer = observer;
@@ -111,6 +127,30 @@ public final class Turns {
     // Books that were never covered have promised nothing, so claims go on without the referee.
     LedgerName name = protection.referee();
     return !protection.hasTurned() && name != null && recovery.isUnheard(name);
+  }
+
+  /** Machines that have been replaced hear nothing, and if uncovered have no gate to stop them. */
+  public boolean isLeased() {
+    return !needsLease() || heardMillis() > steppedMillis - LEASE_MILLIS;
+  }
+
+  private boolean needsLease() {
+    return isUncovered() && !protection.isWaived() && presence != null;
+  }
+
+  private boolean isUncovered() {
+    return protection.hasTurned() && !protection.isCovered();
+  }
+
+  private long heardMillis() {
+    return Math.max(
+        presence == null ? Long.MIN_VALUE : presence.heardMillis(),
+        feed == null ? Long.MIN_VALUE : feed.openMillis());
+  }
+
+  /** Whether halted books may give up what they lack. */
+  public boolean mayAcceptLoss() {
+    return keeper == null || (lastLook != null && lastLook.obstacle() == null);
   }
 
   /** Whether the log shows any later leader what is still to be done for this start. */
@@ -134,6 +174,8 @@ public final class Turns {
   public void receive(KeeperFrame.Reply reply, long nowMillis) {
     if (feed != null) {
       feed.receive(reply, nowMillis);
+    } else if (lastLook != null) {
+      lastLook.receive(reply);
     }
   }
 
@@ -146,7 +188,12 @@ public final class Turns {
     if (!recovery.isServing()) {
       dropFeed(nowMillis);
       member.raft().holdAfter(NEVER);
-      return NEVER;
+      if (keeper == null || protection.haltedBy() == null) {
+        lastLook = null;
+        return NEVER;
+      }
+      lastLook = lastLook == null ? new LastLook(keeper, protection) : lastLook;
+      return lastLook.step(nowMillis);
     }
     if (!isLogging()) {
       decide(nowMillis);
@@ -164,10 +211,7 @@ public final class Turns {
     long levelDue = levelSinceMillis == NEVER ? NEVER : levelSinceMillis + PROBATION_MILLIS;
     for (long timer :
         new long[] {
-          turnByMillis,
-          feedNotBeforeMillis,
-          levelDue,
-          otherRoot == null ? NEVER : otherRoot.dueMillis()
+          turnByMillis, feedNotBeforeMillis, levelDue, isUncovered() ? renewalMillis : NEVER
         }) {
       due = timer > nowMillis ? Math.min(due, timer) : due;
     }
@@ -177,6 +221,7 @@ public final class Turns {
   /** Sends the keeper what has been proposed. Returns when more is due. */
   public long flush(long nowMillis) {
     long due = referee == null || !recovery.isServing() ? NEVER : referee.step(nowMillis);
+    due = presence == null ? due : Math.min(due, presence.step(nowMillis));
     if (feed == null || feed.isOver()) {
       return due;
     }
@@ -201,6 +246,7 @@ public final class Turns {
       checkFirstTag(nowMillis);
     } else if (start == Start.UNTURNED || protection.owesTurn()) {
       start = Start.UNTURNED;
+      mayResume = false;
       turnBy(nowMillis + START_MILLIS);
     }
     Protecting.Cause cause = whyToHalt();
@@ -209,8 +255,21 @@ public final class Turns {
       return;
     }
     reviewFeed(nowMillis);
+    boolean beat = nowMillis >= renewalMillis;
+    long beatMillis = nowMillis - Math.floorMod(nowMillis, RENEWAL_MILLIS);
+    renewalMillis = beatMillis + RENEWAL_MILLIS;
+    if (presence != null && isUncovered()) {
+      var _ = presence.isHeardSince(beatMillis, nowMillis);
+    }
     if (turnByMillis != NEVER) {
       turnWhenReady(nowMillis);
+    } else if (vouched) {
+      vouched = false;
+      proved = false;
+      log(new Protecting.Waived());
+    } else if (beat && isRenewable(nowMillis)) {
+      log(new Protecting.Renewal(newTag()));
+      dropQuestions();
     } else if (!protection.isGranted() && referee != null && !referee.isAsking()) {
       referee.ask(protection.granted(), protection.tag(), nowMillis);
     } else if (!protection.isCovered() && protection.isInForce() && start == Start.DONE) {
@@ -219,6 +278,13 @@ public final class Turns {
       // A referee that was restored has forgotten the tag, and could prove no start until a turn.
       referee.ask(protection.tag(), protection.tag(), nowMillis);
     }
+  }
+
+  /** The cash root has no tag to show, but a renewal ends an operator's waiver. */
+  private boolean isRenewable(long nowMillis) {
+    boolean needed =
+        referee != null || (protection.isWaived() && heardMillis() > nowMillis - LEASE_MILLIS);
+    return needed && isUncovered() && protection.isGranted() && start == Start.DONE;
   }
 
   /** Books that have never turned need only know that no others have. */
@@ -271,15 +337,19 @@ public final class Turns {
 
   /** Replaces a feed that is over, and begins one where there is none. */
   private void reviewFeed(long nowMillis) {
-    boolean resumes = protection.isCovered() && turnByMillis == NEVER;
+    boolean resumes = isResuming();
     if (feed != null && feed.isOver()) {
       Feed.Stage end = feed.stage();
       obstacle = end == Feed.Stage.TAKEN ? Obstacle.TAKEN_OVER : feed.obstacle();
       boolean hurried =
-          resumes ? end == Feed.Stage.SHUT : turnByMillis != NEVER && turnByMillis > nowMillis;
+          resumes
+              ? end == Feed.Stage.SHUT || obstacle == Obstacle.KEEPER_SILENT
+              : turnByMillis != NEVER && turnByMillis > nowMillis;
       feedNotBeforeMillis = hurried ? 0 : nowMillis + RETRY_MILLIS;
       dropFeed(nowMillis);
+      mayResume = resumes && end == Feed.Stage.FAILED;
       if (end == Feed.Stage.TAKEN && resumes) {
+        turnByMillis = NEVER;
         giveWay(nowMillis);
       } else if (end == Feed.Stage.SHUT && resumes) {
         turnBy(nowMillis + Feed.PATIENCE_MILLIS);
@@ -292,10 +362,14 @@ public final class Turns {
       turnBy(nowMillis);
     } else if (keeper != null && feed == null && nowMillis >= feedNotBeforeMillis) {
       feed =
-          protection.isCovered() && turnByMillis == NEVER
+          isResuming()
               ? Feed.resuming(keeper, member.books(), protection.tag())
               : Feed.opening(keeper, member.books(), newTag(), protection.isAdrift());
     }
+  }
+
+  private boolean isResuming() {
+    return protection.isCovered() && (turnByMillis == NEVER || mayResume);
   }
 
   /** A turn now would beat the machines that an operator has put in this group's place. */
@@ -319,7 +393,11 @@ public final class Turns {
   }
 
   private void turnWhenReady(long nowMillis) {
-    if (feed != null && feed.isLevel()) {
+    if (feed != null && !feed.opens() && feed.keptIndex() > 0) {
+      turnByMillis = NEVER;
+      mayResume = false;
+      obstacle = null;
+    } else if (feed != null && feed.opens() && feed.isLevel()) {
       turn(feed.run(), true);
     } else if ((nowMillis >= turnByMillis || keeper == null) && mayUncover(nowMillis)) {
       warn("goes on without its keeper" + (obstacle == null ? "" : ", since " + obstacle.text()));
@@ -327,13 +405,24 @@ public final class Turns {
     }
   }
 
+  /** A turn that no referee grants would stop the ledger even after its keeper was back. */
   private boolean mayUncover(long nowMillis) {
-    return otherRoot == null || !protection.isCovered() || otherRoot.hasAnswered(nowMillis);
+    return presence == null
+        || !isUncovering()
+        || presence.isHeardSince(Math.min(turnByMillis, nowMillis), nowMillis);
+  }
+
+  /** Whether it would give up its keeper, and needs a neighbour's word first. */
+  private boolean isUncovering() {
+    return turnByMillis != NEVER
+        && protection.isCovered()
+        && (referee == null || (start == Start.DONE && protection.isGranted()))
+        && !vouched;
   }
 
   public void receive(LinkEnd from, LinkFrame.Time answer) {
-    if (otherRoot != null) {
-      otherRoot.receive(from, answer);
+    if (presence != null) {
+      presence.receive(from, answer);
     }
   }
 
@@ -368,11 +457,17 @@ public final class Turns {
     log(new Protecting.Turn(tag, covers, reloadedFrom() != null));
     start = start == Start.UNTURNED ? Start.UNGRANTED : start;
     obstacle = covers ? null : obstacle;
-    if (otherRoot != null) {
-      otherRoot.reset();
+    if (feed != null && !feed.opens()) {
+      dropFeed(steppedMillis);
+      feedNotBeforeMillis = steppedMillis + RETRY_MILLIS;
     }
     turnByMillis = NEVER;
+    mayResume = false;
     levelSinceMillis = NEVER;
+    dropQuestions();
+  }
+
+  private void dropQuestions() {
     fence.askAgain();
     if (referee != null) {
       referee.drop();
@@ -380,14 +475,13 @@ public final class Turns {
   }
 
   public void receive(LinkEnd from, LinkFrame.Swapped answer, long nowMillis) {
-    LinkFrame.Swap asked =
-        referee != null && from.link().neighbour().equals(protection.referee())
-            ? referee.receive(answer, nowMillis)
-            : null;
-    if (referee == null || asked == null || isLogging() || !recovery.isServing()) {
-      if (asked != null) {
-        fence.askAgain();
-      }
+    if (referee == null
+        || !from.link().neighbour().equals(protection.referee())
+        || !referee.receive(answer, nowMillis)) {
+      return;
+    }
+    if (isLogging() || !recovery.isServing()) {
+      fence.askAgain();
       return;
     }
     Protection.Finding finding = protection.judge(answer.held());
@@ -409,7 +503,9 @@ public final class Turns {
   private void isCurrent() {
     if (!protection.isGranted()) {
       log(new Protecting.Granted(protection.tag()));
-      notice(protection.isCovered() ? "is covered by its keeper" : "is uncovered");
+      if (!protection.isInForce()) {
+        notice(protection.isCovered() ? "is covered by its keeper" : "is uncovered");
+      }
     } else if (!protection.hasTurned() && !protection.owesTurn()) {
       start = Start.DONE;
     }
@@ -423,6 +519,7 @@ public final class Turns {
     if (feed != null && isFeedingItsCover(feed)) {
       dropFeed(nowMillis);
     }
+    mayResume = false;
     turnBy(nowMillis + Feed.PATIENCE_MILLIS);
   }
 
@@ -445,7 +542,9 @@ public final class Turns {
         fence.askKeeper(feed);
       }
     } else if (referee == null || !protection.hasTurned() || protection.isWaived()) {
-      fence.pass();
+      if (isLeased()) {
+        fence.pass();
+      }
     } else if (!isLogging()) {
       fence.askReferee(referee, protection.tag(), nowMillis);
     }
@@ -453,49 +552,56 @@ public final class Turns {
 
   /** Whether answers can leave, or soon will. */
   public boolean isOpen(long nowMillis) {
-    if (otherRoot != null && otherRoot.isSilent(nowMillis)) {
-      return false;
-    }
     return isStarted()
+        && !isForsaken(nowMillis)
         && (protection.isInForce() || referee == null || !referee.isSilent(nowMillis));
   }
 
+  private boolean isForsaken(long nowMillis) {
+    return presence != null && presence.isSilent(nowMillis) && (isUncovering() || !isLeased());
+  }
+
   public boolean awaitsReferee() {
-    if (otherRoot != null && otherRoot.isAwaited()) {
-      return true;
-    }
-    return recovery.isServing() && isKept() && !(isStarted() && protection.isInForce());
+    return recovery.isServing()
+        && isKept()
+        && (!isStarted() || !protection.isInForce() || isForsaken(steppedMillis));
   }
 
   /** An operator's word stands in for a referee that is gone. */
   public void vouch() {
-    if (otherRoot != null) {
-      otherRoot.waive();
-    }
-    if (!recovery.isServing() || isLogging()) {
+    if (!recovery.isServing()) {
       return;
     }
     if (!protection.hasTurned() && !protection.owesTurn()) {
       start = Start.DONE;
-    } else if (!protection.isInForce()) {
-      proved = false;
-      log(new Protecting.Waived());
+    } else {
+      vouched |= awaitsReferee();
     }
   }
 
   public KeeperStatus status(long nowMillis) {
     KeeperStatus logged = CoverStatus.of(member);
-    boolean silent = referee != null && referee.isSilent(nowMillis);
+    boolean silent = isForsaken(nowMillis) || (referee != null && referee.isSilent(nowMillis));
     Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
     long kept = feed == null ? 0 : feed.keptIndex();
     return switch (logged.state()) {
-      case NONE, HALTED, ASKING, LOADING -> logged;
+      case NONE, ASKING, LOADING -> logged;
+      case HALTED ->
+          mayAcceptLoss()
+              ? logged
+              : new KeeperStatus(
+                  State.HALTED, 0, lastLook == null ? Obstacle.KEEPER_SILENT : lastLook.obstacle());
       case TURNING -> new KeeperStatus(State.TURNING, kept, why);
       case UNCOVERED ->
           new KeeperStatus(
-              isStarted() ? State.UNCOVERED : State.TURNING, 0, obstacle != null ? obstacle : why);
+              isStarted() ? State.UNCOVERED : State.TURNING,
+              0,
+              obstacle != null && isLeased() ? obstacle : why);
       case COVERED ->
-          new KeeperStatus(isStarted() && kept > 0 ? State.COVERED : State.TURNING, kept, obstacle);
+          new KeeperStatus(
+              isStarted() && kept > 0 ? State.COVERED : State.TURNING,
+              kept,
+              isForsaken(nowMillis) ? why : obstacle);
     };
   }
 

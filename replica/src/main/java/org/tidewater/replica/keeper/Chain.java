@@ -63,6 +63,17 @@ final class Chain {
     return chain;
   }
 
+  /** Stands for one whose files cannot be read. */
+  static Chain lost(Locker locker, long id, KeptRun.Base base) {
+    Chain chain = new Chain(locker, id, base.position());
+    chain.base = base;
+    return chain;
+  }
+
+  boolean reaches(Position position) throws IOException {
+    return base != null && holdsBundlesOf(base) && end.index() >= position.index();
+  }
+
   long id() {
     return id;
   }

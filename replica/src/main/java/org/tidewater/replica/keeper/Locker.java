@@ -46,6 +46,10 @@ record Locker(Vault vault, LedgerName ledger) {
     vault.append(ledger, file, record);
   }
 
+  void fence() {
+    vault.fence(ledger);
+  }
+
   void delete(String file) throws IOException {
     vault.delete(ledger, file);
   }

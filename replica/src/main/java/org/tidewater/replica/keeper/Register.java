@@ -77,8 +77,17 @@ final class Register {
     if (saved == null || base == null) {
       return null;
     }
-    return Run.recover(
-        locker, saved.run(), Chain.recover(locker, saved.chain(), base, saved.sinceBaseBytes()));
+    boolean closed = saved.run().status() == KeptRun.Status.CLOSED;
+    Chain chain;
+    try {
+      chain = Chain.recover(locker, saved.chain(), base, saved.sinceBaseBytes());
+    } catch (IOException e) {
+      if (!closed) {
+        throw e;
+      }
+      chain = Chain.lost(locker, saved.chain(), base);
+    }
+    return closed ? Run.closed(locker, saved.run(), chain) : Run.broken(locker, saved.run(), chain);
   }
 
   void save(@Nullable Run named, @Nullable Run opened) throws IOException {

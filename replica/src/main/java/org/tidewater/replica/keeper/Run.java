@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryRun;
@@ -33,6 +34,9 @@ final class Run {
   private int term;
   private Position committed;
 
+  /** Where it ended when it was closed, if its files have since lost any of that. */
+  private @Nullable Position lostEnd;
+
   Run(Locker locker, CoverTag tag, byte[] label, int term, Chain chain) {
     this.locker = locker;
     this.tag = tag;
@@ -42,25 +46,35 @@ final class Run {
     this.committed = chain.end();
   }
 
-  /** One that was not closed, or lacks anything that it had then, is broken. */
-  static Run recover(Locker locker, KeptRun saved, Chain chain) throws IOException {
+  /** One that was not closed has whatever reached the disk. */
+  static Run broken(Locker locker, KeptRun saved, Chain chain) {
+    Run run =
+        new Run(
+            locker, saved.tag(), saved.label(), Math.max(saved.term(), chain.end().term()), chain);
+    run.taken = saved.taken();
+    run.status = Status.BROKEN;
+    return run;
+  }
+
+  /** It was whole on disk before it was called closed, so anything that it lacks is damage. */
+  static Run closed(Locker locker, KeptRun saved, Chain chain) {
     Run run = new Run(locker, saved.tag(), saved.label(), saved.term(), chain);
     run.taken = saved.taken();
-    long first = saved.committed().index() + 1;
-    long uncommitted = saved.last().index() - saved.committed().index();
-    if (saved.status() == Status.CLOSED
-        && chain.end().index() >= saved.committed().index()
-        && locker.count(run.tailFile()) == uncommitted) {
-      run.status = Status.CLOSED;
-      run.committed = saved.committed();
-      for (int record = 0; record < uncommitted; record++) {
-        run.tail.add(locker.readEntry(run.tailFile(), record, first + record));
+    run.status = Status.CLOSED;
+    run.committed = saved.committed();
+    try {
+      for (long index = saved.committed().index() + 1; index <= saved.last().index(); index++) {
+        run.tail.add(locker.readEntry(run.tailFile(), run.tail.size(), index));
       }
-    } else {
-      run.status = Status.BROKEN;
-      run.term = Math.max(run.term, run.committed.term());
+      run.lostEnd = chain.reaches(saved.committed()) ? null : saved.last();
+    } catch (IOException e) {
+      run.lostEnd = saved.last();
     }
     return run;
+  }
+
+  boolean isDamaged() {
+    return lostEnd != null;
   }
 
   CoverTag tag() {
@@ -80,6 +94,9 @@ final class Run {
   }
 
   private Position last() {
+    if (lostEnd != null) {
+      return lostEnd;
+    }
     return tail.isEmpty() ? committed : tail.getLast().position();
   }
 
@@ -93,7 +110,10 @@ final class Run {
   }
 
   boolean canBeContinuedFrom(Position from) {
-    return status != Status.BROKEN && chain.base() != null && chain.end().equals(from);
+    return status != Status.BROKEN
+        && !isDamaged()
+        && chain.base() != null
+        && chain.end().equals(from);
   }
 
   /** Returns whether the entries joined on. */
@@ -152,6 +172,7 @@ final class Run {
       for (Entry entry : tail) {
         locker.append(tailFile(), entry);
       }
+      locker.fence();
     }
   }
 
@@ -160,6 +181,9 @@ final class Run {
   }
 
   KeeperFrame.Found read(long nonce, Position after) throws IOException {
+    if (isDamaged()) {
+      throw new IOException("its files have lost some of what they held when it was closed");
+    }
     KeptRun.Base base = chain.base();
     if (base == null || after.index() < base.position().index()) {
       return new KeeperFrame.Missing(nonce, KeeperFrame.Lack.TRIMMED);

@@ -43,6 +43,8 @@ final class Runs {
     damaged = found.damaged();
     if (named != null && named.account().status() == KeptRun.Status.BROKEN) {
       observer.warn(locker.ledger() + ": its run was not closed, so its end may be missing");
+    } else if (named != null && named.isDamaged()) {
+      observer.warn(locker.ledger() + ": its run has been damaged since it was closed");
     }
   }
 

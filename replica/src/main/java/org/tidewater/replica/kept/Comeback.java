@@ -15,6 +15,7 @@ import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.KeptRun.Status;
+import org.tidewater.replica.wire.LinkFrame;
 
 /**
  * What a starting replica does when its peers cannot vouch for its disk. It closes the keeper's
@@ -24,7 +25,7 @@ import org.tidewater.replica.wire.KeptRun.Status;
 public final class Comeback {
   private static final int RETRY_MILLIS = 100;
 
-  /** Books that were not covered may go on without an answer, as they did before this start. */
+  /** Books that were not covered may go on without an answer, unless they show to be old. */
   private static final int PATIENCE_MILLIS = 1_000;
 
   private static final int BLOCKED_RETRY_MILLIS = 5_000;
@@ -51,6 +52,12 @@ public final class Comeback {
 
     /** Whether every disk is empty, though this machine is not known to be new. */
     boolean isWiped();
+
+    /** Sends this to each of the referee's replicas, if there is a referee. */
+    void askReferee(LinkFrame.Swap glance);
+
+    /** Whether its own log is the best, and no turn has followed it. The tag is the referee's. */
+    boolean hasLastTurn(@Nullable CoverTag held);
 
     /** The lost history may have used any term, so the next is far beyond this one. */
     void willLoad(int term);
@@ -95,6 +102,8 @@ public final class Comeback {
   private Position committed = Position.START;
   private CoverTag seenRun = CoverTag.NONE;
   private long seenMillis;
+  private final LinkFrame.Swap glance;
+  private @Nullable CoverTag refereeHolds;
 
   public Comeback(
       LedgerName ledger, KeeperLine line, Replica replica, DiskShelf shelf, Observer observer) {
@@ -104,6 +113,7 @@ public final class Comeback {
     this.shelf = shelf;
     this.observer = observer;
     this.nonce = line.nonce();
+    this.glance = LinkFrame.Swap.glance(line.nonce());
   }
 
   /** Returns when more is due. */
@@ -125,8 +135,14 @@ public final class Comeback {
       nonce = line.nonce();
       dueMillis = 0;
     }
+    boolean uncovered = disks.whole() && disks.run().equals(CoverTag.NONE) && !replica.isWiped();
+    if (uncovered && !answered && nowMillis >= dueMillis && nowMillis > askedSinceMillis) {
+      replica.askReferee(glance);
+    }
     if (!answered && nowMillis >= askedSinceMillis + PATIENCE_MILLIS) {
-      if (disks.whole() && disks.run().equals(CoverTag.NONE) && !replica.isWiped()) {
+      // An election would put entries in the places of the keeper's, which could then not be
+      // loaded.
+      if (uncovered && (!disks.unled() || replica.hasLastTurn(refereeHolds))) {
         settle(null);
         return nowMillis;
       }
@@ -141,6 +157,10 @@ public final class Comeback {
       line.send(close != null ? close : new KeeperFrame.Survey(nonce));
     }
     return dueMillis;
+  }
+
+  public void receive(LinkFrame.Swapped answer) {
+    refereeHolds = answer.nonce() == glance.nonce() ? answer.held() : refereeHolds;
   }
 
   public void receive(KeeperFrame.Reply reply, long nowMillis) {

@@ -79,6 +79,12 @@ public final class Feed {
   private long sentMillis = Long.MIN_VALUE;
   private long tripMillis;
 
+  /** One round at a time is dated, since an answer may have lain unread through a pause. */
+  private long datedRound;
+
+  private long datedMillis = Long.MIN_VALUE;
+  private long openMillis = Long.MIN_VALUE;
+
   /** Since when an answer has been owed, and since when somebody has been waiting for it. */
   private long owedMillis = NEVER;
 
@@ -216,6 +222,7 @@ public final class Feed {
         }
         stage = Stage.FEEDING;
         answeredRound = Math.max(answeredRound, kept.round());
+        openMillis = answeredRound >= datedRound ? datedMillis : openMillis;
         held = Math.max(held, kept.held());
         committed = Math.max(committed, kept.committed());
         named |= kept.named();
@@ -314,6 +321,10 @@ public final class Feed {
   private void append(EntryRun entries, long nowMillis) {
     toldCommitted = books.applied().index();
     sent = entries.last().index();
+    if (answeredRound >= datedRound) {
+      datedRound = round + 1;
+      datedMillis = nowMillis;
+    }
     send(
         new KeeperFrame.Append(run, term, line.seal(entries), toldCommitted, names, ++round),
         nowMillis);
@@ -368,6 +379,11 @@ public final class Feed {
   /** Whether a ledger that began to wait for this run would not wait long. */
   public boolean isLevel() {
     return stage == Stage.FEEDING && base != null && raft.last().index() - held <= LEVEL_ENTRIES;
+  }
+
+  /** The latest time at which the run is known to have been open. */
+  public long openMillis() {
+    return openMillis;
   }
 
   public CoverTag run() {

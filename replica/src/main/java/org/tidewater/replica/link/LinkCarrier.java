@@ -54,6 +54,13 @@ public final class LinkCarrier {
     }
   }
 
+  /** Straight to each of the neighbour's replicas, since a detour needs a leader at each end. */
+  public void broadcast(LinkFrame frame) {
+    for (int far = 0; far < route.replicas(); far++) {
+      route.send(far, frame);
+    }
+  }
+
   void send(Path path, LinkFrame frame) {
     if (spend(frame)) {
       peers.send(path.near(), new PeerMessage.Outward(neighbour, path.far(), frame));

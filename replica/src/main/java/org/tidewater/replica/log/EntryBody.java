@@ -90,8 +90,8 @@ public final class EntryBody {
     }
   }
 
-  /** The turn that this entry is, or null. A turn has a small entry to itself. */
-  public static Protecting.@Nullable Turn turnIn(byte[] body, LedgerReader ledger) {
+  /** The change of protection that this entry is, or null. Each has a small entry to itself. */
+  public static @Nullable Protecting protectingIn(byte[] body, LedgerReader ledger) {
     if (body.length == 0 || body.length > TURN_BYTES) {
       return null;
     }
@@ -99,8 +99,8 @@ public final class EntryBody {
     in.readLong();
     return in.remaining() > 0
             && in.readByte() == COMMAND
-            && CommandCodec.read(in) instanceof Protecting.Turn turn
-        ? turn
+            && CommandCodec.read(in) instanceof Protecting change
+        ? change
         : null;
   }
 

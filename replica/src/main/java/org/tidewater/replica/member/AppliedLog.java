@@ -40,6 +40,7 @@ final class AppliedLog {
   private int commitTerm;
   private long lastBatchIndex;
   private Position mark;
+  private Position lastFilled;
 
   AppliedLog(
       RaftContext context,
@@ -57,6 +58,7 @@ final class AppliedLog {
   void adopt(LogReplay replay) {
     ledger = replay.ledger();
     applied = replay.applied();
+    lastFilled = applied;
     lineage = replay.lineage();
     digest = ledger.digest();
     lastBatchIndex = applied.index();
@@ -119,6 +121,7 @@ final class AppliedLog {
     }
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
+    lastFilled = entry.body().length > 0 ? applied : lastFilled;
     commitTerm = raft.term();
     digest = ledger.digest();
     crossCheck.applied(applied, digest);
@@ -180,13 +183,29 @@ final class AppliedLog {
   /** The run that covers the ledger at the end of this log, or none. */
   CoverTag runAtEnd() {
     for (Entry entry : requireNonNull(raft.after(applied)).entries().reversed()) {
-      Protecting.Turn turn = EntryBody.turnIn(entry.body(), ledger);
-      if (turn != null) {
+      if (EntryBody.protectingIn(entry.body(), ledger) instanceof Protecting.Turn turn) {
         return turn.covers() ? turn.tag() : CoverTag.NONE;
       }
     }
     Protection protection = ledger.recovery().protection();
     return protection.isCovered() ? protection.tag() : CoverTag.NONE;
+  }
+
+  /** Whether a referee that holds this tag knows of no turn beyond this log. */
+  boolean knows(CoverTag held) {
+    for (Entry entry : requireNonNull(raft.after(applied)).entries()) {
+      Protecting change = EntryBody.protectingIn(entry.body(), ledger);
+      if ((change instanceof Protecting.Turn turn && turn.tag().equals(held))
+          || new Protecting.Renewal(held).equals(change)) {
+        return true;
+      }
+    }
+    return ledger.recovery().protection().judge(held) != Protection.Finding.UNKNOWN;
+  }
+
+  /** Only the blank entries of elections have been applied after this one. */
+  Position lastFilled() {
+    return lastFilled;
   }
 
   /** The books as they are, with no entries after them. */

@@ -1,7 +1,11 @@
 package org.tidewater.replica.member;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.operate.Protection;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.kept.Comeback;
 import org.tidewater.replica.log.EntryBody;
@@ -13,6 +17,7 @@ import org.tidewater.replica.rejoin.Fork;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.wire.KeptRun;
+import org.tidewater.replica.wire.LinkFrame;
 
 /** Lets a {@link Comeback} see a starting replica's peers, and add to its log. */
 final class FromKeeper implements Comeback.Replica {
@@ -23,6 +28,7 @@ final class FromKeeper implements Comeback.Replica {
   private final boolean firstStart;
   private final Consumer<String> diverge;
   private final Runnable wake;
+  private final BiConsumer<LedgerName, LinkFrame> neighbours;
 
   FromKeeper(
       RaftContext context,
@@ -31,7 +37,9 @@ final class FromKeeper implements Comeback.Replica {
       Sessions sessions,
       boolean firstStart,
       Consumer<String> diverge,
+      BiConsumer<LedgerName, LinkFrame> neighbours,
       Runnable wake) {
+    this.neighbours = neighbours;
     this.context = context;
     this.log = log;
     this.rejoin = rejoin;
@@ -56,6 +64,26 @@ final class FromKeeper implements Comeback.Replica {
   @Override
   public boolean isWiped() {
     return !firstStart && rejoin.bestLast().equals(Position.START);
+  }
+
+  @Override
+  public void askReferee(LinkFrame.Swap glance) {
+    LedgerName referee = log.ledger().recovery().protection().referee();
+    if (referee != null) {
+      neighbours.accept(referee, glance);
+    }
+  }
+
+  @Override
+  public boolean hasLastTurn(@Nullable CoverTag held) {
+    Protection protection = log.ledger().recovery().protection();
+    if (rejoin.bestLast().isAfter(log.raft().last())) {
+      return false;
+    } else if (protection.referee() == null || protection.isAdrift()) {
+      return true;
+    }
+    // Books that were never covered have promised nothing, so they do not wait for the referee.
+    return held == null ? !protection.hasTurned() : log.knows(held);
   }
 
   @Override

@@ -1,10 +1,12 @@
 package org.tidewater.replica.member;
 
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
@@ -31,6 +33,7 @@ import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
+import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.ReplicaStanding;
 import org.tidewater.replica.wire.Route;
@@ -94,6 +97,7 @@ public final class GroupMember {
       ReplicaStore store,
       Route route,
       @Nullable KeeperLine keeper,
+      BiConsumer<LedgerName, LinkFrame> neighbours,
       Listener listener,
       Runnable wake) {
     this.config = config;
@@ -131,7 +135,8 @@ public final class GroupMember {
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
     this.keeper = keeper;
     var loader =
-        new FromKeeper(context, log, rejoin, sessions, host.firstStart(), this::diverge, wake);
+        new FromKeeper(
+            context, log, rejoin, sessions, host.firstStart(), this::diverge, neighbours, wake);
     comeback =
         keeper == null
             ? null
@@ -211,6 +216,12 @@ public final class GroupMember {
     }
     if (comeback != null && stage == Stage.PROBING) {
       comeback.receive(reply, now());
+    }
+  }
+
+  public void receive(LedgerName neighbour, LinkFrame.Swapped answer) {
+    if (comeback != null && neighbour.equals(ledger().recovery().protection().referee())) {
+      comeback.receive(answer);
     }
   }
 
@@ -452,7 +463,7 @@ public final class GroupMember {
     if (rejoin.isVoting()) {
       return true;
     }
-    if (comeback != null && stage == Stage.PROBING && comeback.provesOld(rejoin.bestLast())) {
+    if (isBehindKeeper()) {
       observer.warn(
           config.name()
               + ": refused an operator's word, since the keeper has entries that these disks lack");
@@ -461,8 +472,8 @@ public final class GroupMember {
       observer.warn(
           config.name() + ": an operator has vouched for these disks in the keeper's place");
     } else if (isGroupOld()) {
-      observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
-      rejoin.waive();
+      observer.warn(config.name() + ": refused an operator's word, since all its disks are old");
+      return false;
     } else if (context.store().isDoubted()) {
       observer.warn(config.name() + ": refused an operator's word, since this disk is damaged");
       return false;
@@ -476,11 +487,35 @@ public final class GroupMember {
       String loss = lacked == null ? "" : ", though it lacks entry " + lacked.index();
       observer.warn(config.name() + ": an operator has vouched for this disk" + loss);
     }
+    goOnByOperatorsWord();
+    return true;
+  }
+
+  private boolean isBehindKeeper() {
+    return comeback != null && stage == Stage.PROBING && comeback.provesOld(rejoin.bestLast());
+  }
+
+  /** Returns false unless the group stands still for work that neither disk nor keeper has. */
+  public boolean giveUpMarkedWork() {
+    if (!isGroupOld() || isBehindKeeper()) {
+      return false;
+    }
+    observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
+    rejoin.waive();
+    goOnByOperatorsWord();
+    return true;
+  }
+
+  private void goOnByOperatorsWord() {
     reviewRejoin(); // No peer may hear that it votes before it is in its new term.
     if (stage == Stage.RUNNING) {
       raft().start(rejoin.highestTerm());
     }
-    return true;
+  }
+
+  /** For a new leader: whether work has been given up, and the log does not say so yet. */
+  public boolean lacksMarkedWork() {
+    return rejoin.latestMark().isAfter(log.lastFilled());
   }
 
   /** The leader, once an entry of its term is applied here; until then {@link Vote#NOBODY}. */

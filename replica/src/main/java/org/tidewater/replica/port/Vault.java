@@ -28,6 +28,9 @@ public interface Vault {
   /** Adds a record of up to a packet's size, and the file if need be. It may keep the array. */
   void append(LedgerName ledger, String file, byte[] record) throws IOException;
 
+  /** No crash keeps a later record of this ledger, unless all its earlier ones are durable. */
+  void fence(LedgerName ledger);
+
   /** No crash finds the file gone, unless all that was appended before this call is durable. */
   void delete(LedgerName ledger, String file) throws IOException;
 

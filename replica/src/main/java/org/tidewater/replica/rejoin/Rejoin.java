@@ -178,8 +178,12 @@ public final class Rejoin {
 
   /** Returns the latest mark, if no log that it knows of reaches that. */
   private @Nullable Position unreachedMark() {
-    Position mark = withOwn().map(ReplicaStanding::mark).max(Position::compareTo).orElseThrow();
+    Position mark = latestMark();
     return mark.isAfter(best().last()) ? mark : null;
+  }
+
+  public Position latestMark() {
+    return withOwn().map(ReplicaStanding::mark).max(Position::compareTo).orElseThrow();
   }
 
   /** A peer's present term is left out, since that peer may have just skipped too. */

@@ -62,7 +62,16 @@ public sealed interface LinkFrame extends Frame {
    * Asks the sender's referee to replace its tag, if that is {@code previous}. It passes the
    * sender's gate, which is shut until the answer comes.
    */
-  record Swap(long nonce, CoverTag previous, CoverTag next) implements LinkFrame {}
+  record Swap(long nonce, CoverTag previous, CoverTag next) implements LinkFrame {
+    /** Asks which tag the referee holds. Any leader answers at once, so that proves nothing. */
+    public static Swap glance(long nonce) {
+      return new Swap(nonce, CoverTag.BLANK, CoverTag.BLANK);
+    }
+
+    public boolean isGlance() {
+      return equals(glance(nonce));
+    }
+  }
 
   /** The tag that the referee holds for the receiver. */
   record Swapped(long nonce, CoverTag held) implements LinkFrame {}

@@ -89,6 +89,11 @@ final class DiskVault implements Vault, Closeable {
   }
 
   @Override
+  public void fence(LedgerName ledger) {
+    scribe.fence(folderOf(ledger));
+  }
+
+  @Override
   public void delete(LedgerName ledger, String file) {
     RecordFile gone = filesOf(ledger).remove(file);
     if (gone != null) {

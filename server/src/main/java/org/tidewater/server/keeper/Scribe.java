@@ -44,6 +44,8 @@ final class Scribe implements Closeable {
     record Write(RecordFile file, long heapBytes) implements Task {}
 
     record Delete(RecordFile file) implements Task {}
+
+    record Fence(Path ledger) implements Task {}
   }
 
   private final Path folder;
@@ -81,6 +83,10 @@ final class Scribe implements Closeable {
 
   void delete(RecordFile file) {
     tasks.add(new Task.Delete(file));
+  }
+
+  void fence(Path ledger) {
+    tasks.add(new Task.Fence(ledger));
   }
 
   boolean isFull() {
@@ -125,6 +131,10 @@ final class Scribe implements Closeable {
           counts.merge(write.file(), 1, Integer::sum);
           heapBytes += write.heapBytes();
         }
+        case Task.Fence(Path ledger) -> {
+          writeAll(counts);
+          syncAllIn(ledger);
+        }
         case Task.Delete(RecordFile file) -> {
           writeAll(counts);
           delete(file.path());
@@ -153,9 +163,13 @@ final class Scribe implements Closeable {
   private void delete(Path file) throws IOException {
     Path ledger = requireNonNull(file.getParent());
     unsynced.remove(file);
-    sync(unsynced.stream().filter(path -> path.startsWith(ledger)).toList());
+    syncAllIn(ledger);
     held.release(file, () -> Files.delete(file));
     unsynced.add(ledger);
+  }
+
+  private void syncAllIn(Path ledger) throws IOException {
+    sync(unsynced.stream().filter(path -> path.startsWith(ledger)).toList());
   }
 
   private void sync(List<Path> paths) throws IOException {

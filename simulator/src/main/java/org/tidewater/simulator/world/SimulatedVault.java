@@ -64,6 +64,11 @@ public final class SimulatedVault implements Vault {
   }
 
   @Override
+  public void fence(LedgerName ledger) {
+    of(ledger).values().forEach(file -> file.durable = file.all.size());
+  }
+
+  @Override
   public void delete(LedgerName ledger, String file) {
     sync();
     of(ledger).remove(file);

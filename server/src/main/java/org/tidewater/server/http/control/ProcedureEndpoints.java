@@ -93,7 +93,8 @@ public final class ProcedureEndpoints {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
           null,
-          "this replica does not lead a ledger that has halted for want of proof");
+          "nothing was given up: this replica neither leads a halted ledger nor stands still on old"
+              + " disks, or its keeper is silent or has later books");
     }
     reply.ok(new Done(true));
   }
