@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
+import org.tidewater.network.holding.Catalogue;
 import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
@@ -30,7 +32,9 @@ final class DriverTrades {
   static DriverTrades of(List<Trade> all, Assignment assignment) {
     int[] numbers =
         IntStream.range(0, all.size()).filter(at -> assignment.hasPartyIn(all.get(at))).toArray();
-    return new DriverTrades(IntStream.of(numbers).mapToObj(all::get).toList(), numbers);
+    Trades own = new Trades(Trades.of(all).catalogue());
+    IntStream.of(numbers).mapToObj(all::get).forEach(own::add);
+    return new DriverTrades(own, numbers);
   }
 
   int number(int index) {
@@ -70,7 +74,7 @@ final class DriverTrades {
     List<LedgerAccount> accounts = new ArrayList<>();
     List<Asset> assets = new ArrayList<>();
     int[] numbers = new int[in.readInt()];
-    List<Trade> trades = new ArrayList<>(numbers.length);
+    Trades trades = new Trades(new Catalogue());
     for (int index = 0; index < numbers.length; index++) {
       numbers[index] = in.readInt();
       trades.add(
