@@ -33,12 +33,19 @@ Moves have no new try. A job that is run again would book a move that was refuse
 | Issue of a credential | A name in use, a full table | That grant stays refused |
 | Suspension | `not_a_child` | The child is admitted with its revision raised |
 | Any with a revision | `revision_conflict` | Nothing: revisions only rise |
-| Opening an account | `too_many_accounts` | **Nothing.** The same bytes must work once the limit is raised, and a late copy only opens an empty account |
-| Revocation with no `issued_at` | `unknown_credential` | **Nothing.** To refuse a revocation is worse than to carry out one too many. The Java client always sends the field |
+| Opening an account | `too_many_accounts` | It is no longer a refusal, but a 503 like `draining`. The same bytes must work once the limit is raised, and an account cannot take a new name as a move takes a new reference |
+| Revocation with no `issued_at` | `unknown_credential` | A name alone works once. We first left this open, since to refuse a revocation seemed worse than one too many, but the refusal says what to send |
+
+A control that finds its instruction uses the reference up too. Otherwise, after the keeping time, its late copy ended a new instruction of that reference. The other way was to let the reference be used again and demand a proof of each later cancel, which would refuse a desk just when it wants to stop a trade.
+
+An issue is remembered by what its sender gave, and not by the token or the client that the server chose for one copy. The guard after a restore moved from the server into the ledger, since a refusal that is not logged binds nothing. [One case](bugs/drawn-token-issued-twice.md) has no fix.
+
+An instruction that is sent again with its parties named otherwise, or not at all, stays a conflict. As a repeat it would get the old ticket, which still binds the old names. The refusal now says that the first one stands.
 
 ## Order
 
 Once every answer stands, a copy of a batch can only judge moves that have none. That leaves moves that were put off, so the ledger puts off all behind them, and a batch can name the move that it follows.
+An invalid item is logged in its place, and uses up its reference. Before, a batch that followed it waited for ever. To mark it without using it up would let that batch overtake the mended item.
 This replaced a rule of 100 lines that worked out which funds a resent batch might not spend, and which had had three bugs of its own.
 
 ## What it costs

@@ -37,7 +37,4 @@ So 99% on real processes is not shown, and `dealer` may be worse than it was.
 ## Found and not yet followed up
 
 - With the cash root down, a keeper that pauses for 0.6 s stops its institution's writes until the root is back. The turn that uncovers it needs the referee, and the keeper's return does not undo that turn.
-- After the keeping time, a late copy of a cancel ends a new instruction that has taken the same reference.
-- `moves/batch?after=X` answers `overloaded` for ever if X was an invalid item.
 - A purchase whose account was emptied while its seller is away shows no shortfall until the seller comes.
-- `cancel` of an unknown reference uses it up, and the command does not say so.

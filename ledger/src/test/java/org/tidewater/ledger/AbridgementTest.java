@@ -28,6 +28,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.Amount;
@@ -81,8 +82,9 @@ class AbridgementTest {
 
   @Test
   void aBlockThatWasLookedUpIsForgottenLikeAnyOther() {
-    Reference reference = instructBlock(true);
-    assertThat(root.lookUpBriefly(CLIENT, reference)).isNotNull();
+    Reference reference = instructBlock(false);
+    net.idle("C", 60_000);
+    assertThat(root.lookUpBriefly(CLIENT, reference).status()).isEqualTo(Status.EXPIRED);
     net.idle("C", 2 * Limits.DEFAULT.keepMillis());
     Order small = order(null, split(EURO, accounts.subList(0, 1)));
     net.instruct("C", small);

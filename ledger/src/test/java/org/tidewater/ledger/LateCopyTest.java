@@ -88,7 +88,6 @@ class LateCopyTest {
   void aConflictOutlastsTheInstructionThatCausedIt() {
     apply(issue("i", 10));
     apply(receive("r", MAIN, 0));
-    apply(new Command.Cancel(CLIENT, new Reference("r")));
     assertThat(reason(move("r", 3))).isEqualTo(Refusal.REFERENCE_CONFLICT);
 
     outlastTheKeepingTime();
@@ -166,6 +165,34 @@ class LateCopyTest {
 
     assertThat(reason(cancel)).isEqualTo(Refusal.CONTROLLED_TOO_SOON);
     assertThat(root().lookUp(CLIENT, new Reference("r")).status()).isEqualTo(Status.PENDING);
+  }
+
+  @Test
+  void aCancelThatFoundAnInstructionNeverFindsAnother() {
+    apply(receive("cancelled", MAIN, 0));
+    apply(receive("expired", MAIN, 0));
+    Command cancel = new Command.Cancel(CLIENT, new Reference("cancelled"));
+    assertThat(reason(cancel)).isNull();
+
+    outlastTheKeepingTime();
+
+    assertThat(reason(receive("expired", MAIN, 0))).isNull();
+    assertThat(reason(receive("cancelled", MAIN, 0))).isEqualTo(Refusal.REFERENCE_CONTROLLED);
+    assertThat(reason(cancel)).isEqualTo(Refusal.UNKNOWN_REFERENCE);
+  }
+
+  @Test
+  void anAccountPastTheLimitIsOnlyPutOff() {
+    net = network(new Limits(9, 9, 9, DAY_MILLIS, 9, 9, 9, 9, DAY_MILLIS, 256, 0));
+    for (int i = 0; i < 9; i++) {
+      apply(new Command.Open(new AccountPath("filler-" + i)));
+    }
+
+    assertThat(reason(new Command.Open(NOT_YET)))
+        .isEqualTo(Refusal.TOO_MANY_ACCOUNTS)
+        .matches(Refusal::putsOff);
+    apply(new Command.RaiseLimit(Limit.ACCOUNTS, 10));
+    assertThat(reason(new Command.Open(NOT_YET))).isNull();
   }
 
   @Test

@@ -175,8 +175,11 @@ class RecoveryTest {
     Grant renamed = grant("desk-2", "desk-2", Rights.TRADER, "c");
     Credentials credentials = net.ledgers.get("beta").credentials();
     assertThat(credentials.awaitingReplacement(renamed)).isEqualTo(trader);
+    Command rename = new Access.Issue(renamed, false, true);
+    Result.Refused refused = (Result.Refused) net.apply("beta", rename);
     net.apply("beta", new Access.Issue(grant("successor", "desk", Rights.TRADER, "d")));
     assertThat(credentials.awaitingReplacement(renamed)).isNull();
+    assertThat(net.apply("beta", rename)).as("a late copy").isEqualTo(refused.again());
   }
 
   @Test

@@ -285,7 +285,8 @@ final class Call<T> implements Exchange {
       retry(error, retryAfterMillis);
     } else if (error.retry()
         && error.code() != ErrorCode.FROZEN
-        && error.code() != ErrorCode.DRAINING) {
+        && error.code() != ErrorCode.DRAINING
+        && error.code() != ErrorCode.TOO_MANY_ACCOUNTS) {
       failOver(error);
     } else {
       fail(error);

@@ -29,7 +29,6 @@ public enum ErrorCode {
   UNDER_A_LEAF(422),
   OMNIBUS_ACCOUNT(422),
   SAME_ACCOUNT(422),
-  TOO_MANY_ACCOUNTS(422),
   ASSET_NOT_HELD_HERE(422),
   NOT_A_ROOT(422),
   INSUFFICIENT_BALANCE(422),
@@ -60,6 +59,7 @@ public enum ErrorCode {
   NOT_FRESH(503),
   FROZEN(503),
   DRAINING(503),
+  TOO_MANY_ACCOUNTS(503),
   /** The write may or may not take effect. Sending it again, to any replica, is safe. */
   UNKNOWN_OUTCOME(504),
   INTERNAL_ERROR(500),

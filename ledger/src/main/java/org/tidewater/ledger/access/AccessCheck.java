@@ -52,6 +52,7 @@ public final class AccessCheck {
       case Command.Open open -> check(grant.subtree(), open.account(), Field.ACCOUNT);
       case Command.Instruct instruct ->
           instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
+      case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
       default -> operatorsOnly(grant);
     };

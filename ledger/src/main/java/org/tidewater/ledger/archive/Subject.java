@@ -1,7 +1,9 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
@@ -21,16 +23,22 @@ public record Subject(int kind, String owner, String text) {
         2, sender.value(), control.client().value() + "\n" + control.reference().composed());
   }
 
-  public static Subject grant(Grant grant) {
+  public static Subject issue(Access.Issue issue) {
+    Grant grant = issue.grant();
     return new Subject(
         3,
         grant.name().value(),
         String.join(
             "\n",
-            grant.client().value(),
+            issue.clientGiven() ? grant.client().value() : "",
             grant.rights().name(),
             grant.subtree().top() == null ? "" : grant.subtree().top().value(),
-            grant.tokenSha256()));
+            issue.tokenGiven() ? grant.tokenSha256() : ""));
+  }
+
+  /** One that does not say which credential of that name it means. */
+  public static Subject revocation(CredentialName name) {
+    return new Subject(5, "", name.value());
   }
 
   public static Subject child(LedgerName child) {

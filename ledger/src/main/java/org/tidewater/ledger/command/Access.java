@@ -2,8 +2,15 @@ package org.tidewater.ledger.command;
 
 /** The requests that issue, revoke and use credentials. */
 public sealed interface Access extends Command.Request {
-  /** Issuing an equal grant again changes nothing, even once it has been revoked. */
-  record Issue(Grant grant) implements Access {}
+  /**
+   * Issuing an equal grant again changes nothing, even once it has been revoked. What the sender
+   * did not give, the server chose, and may choose otherwise for another copy.
+   */
+  record Issue(Grant grant, boolean clientGiven, boolean tokenGiven) implements Access {
+    public Issue(Grant grant) {
+      this(grant, true, true);
+    }
+  }
 
   /**
    * Ends a credential for good. Its name may then be given to another.

@@ -10,7 +10,10 @@ final class AccessCodec {
 
   static void write(Access access, ByteWriter out) {
     switch (access) {
-      case Access.Issue issue -> issue.grant().write(out.writeByte(1));
+      case Access.Issue issue -> {
+        issue.grant().write(out.writeByte(1));
+        out.writeBoolean(issue.clientGiven()).writeBoolean(issue.tokenGiven());
+      }
       case Access.Revoke revoke ->
           out.writeByte(2).writeString(revoke.name().value()).writeLong(revoke.issuedMillis());
       case Access.Signed signed ->
@@ -29,7 +32,7 @@ final class AccessCodec {
 
   static Access readUnsigned(int tag, ByteReader in) {
     return switch (tag) {
-      case 1 -> new Access.Issue(Grant.read(in));
+      case 1 -> new Access.Issue(Grant.read(in), in.readBoolean(), in.readBoolean());
       case 2 -> new Access.Revoke(CredentialName.read(in), in.readLong());
 
       default -> throw new MalformedException("no such request about credentials");

@@ -21,6 +21,7 @@ public sealed interface Command {
           Command.Open,
           Command.Instruct,
           Command.InOrder,
+          Command.Invalid,
           Command.Admit,
           Command.RaiseLimit,
           Command.RequireTotals,
@@ -84,6 +85,9 @@ public sealed interface Command {
    * @param after the client's reference that is before them all, if any is
    */
   record InOrder(int items, ClientId client, @Nullable Reference after) implements Request {}
+
+  /** Stands in a list for an item that the server found invalid, so that it has its answer too. */
+  record Invalid(ClientId client, Reference reference) implements Request {}
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

@@ -42,6 +42,10 @@ public final class CommandCodec {
         list.client().write(out.writeByte(11).writeInt(list.items()));
         out.writeNullable(list.after(), Reference::write);
       }
+      case Command.Invalid item -> {
+        item.client().write(out.writeByte(13));
+        item.reference().write(out);
+      }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
@@ -115,6 +119,7 @@ public final class CommandCodec {
               tag == AFTER_REFUSAL ? in.readLong() : 0);
       case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
+      case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -7,7 +7,8 @@ public enum Refusal {
   UNDER_A_LEAF("an account above this one is a leaf, so it cannot have sub-accounts"),
   OMNIBUS_ACCOUNT("a child's omnibus account moves only on that child's messages"),
   SAME_ACCOUNT("a move needs two different accounts"),
-  TOO_MANY_ACCOUNTS("the ledger has reached its limit of accounts"),
+  /** Worth retrying once an operator has acted. */
+  TOO_MANY_ACCOUNTS("the ledger opens no more accounts until an operator raises their limit"),
   ASSET_NOT_HELD_HERE("this ledger is not in that asset's tree"),
   NOT_A_ROOT("only the root of an asset's tree issues and redeems it"),
   INSUFFICIENT_BALANCE("the account's unlocked balance is too small"),
@@ -87,7 +88,14 @@ public enum Refusal {
   REFERENCE_REFUSED(
       "this reference was used up when a different request was refused under it; use a new one, or for an instruction send after_refusal"),
   REFERENCE_CONTROLLED(
-      "this reference was used up by a cancel, a hold, a release or a priority that came before any instruction"),
+      "this reference was used up by a cancel, a hold, a release or a priority that could otherwise act on this instruction"),
+  NAMES_DIFFER(
+      "this instruction was accepted with its parties named otherwise, and stands as it was first sent; to change them, cancel it and use a new reference"),
+  INVALID_ITEM("the item is invalid"),
+  WHICH_CREDENTIAL(
+      "nothing was revoked: an earlier revocation gave this name alone, and this may be a late copy of it; give the listed issued_at"),
+  AWAITS_REPLACEMENT(
+      "a restore revoked a trader of these accounts, and under a new client its requests would be booked twice if sent again; name the client"),
   CONTROLLED_TOO_SOON(
       "this client sent a control before the instruction came, and this one may be a late copy of that; use a credential of another client"),
   /** Worth retrying. */
@@ -115,6 +123,7 @@ public enum Refusal {
   public boolean putsOff() {
     return switch (this) {
       case OVERLOADED,
+          TOO_MANY_ACCOUNTS,
           MEMORY_FULL,
           HISTORY_FULL,
           OUT_OF_TURN,

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
 import org.tidewater.ledger.archive.Subject;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -77,12 +78,36 @@ final class PastRefusals {
   }
 
   /**
-   * A control found no instruction, and a copy of it must not find one later. So none may take that
-   * reference. Another client has no say in that, and instead loses its own say in the instruction.
+   * A later batch may wait for any item of a list, so even a fault of form is answered for good.
+   */
+  void noteItem(Command.Request item, Result.Refused refused) {
+    if (refused.reason() == Refusal.REVOKED || refused.reason() == Refusal.FORBIDDEN) {
+      return;
+    }
+    switch (Access.unsigned(item)) {
+      case Command.Invalid(var client, var reference) ->
+          keep(Subject.reference(client, reference), refused);
+      case Command.Instruct move ->
+          keep(Subject.reference(move.client(), move.reference()), refused);
+      default -> {}
+    }
+  }
+
+  /**
+   * A copy of a control must find no other instruction than this one did, even once that has been
+   * forgotten. So no new one may take the reference.
+   */
+  void note(Control control) {
+    keep(Subject.reference(control.client(), control.reference()), USED_BY_CONTROL);
+  }
+
+  /**
+   * The same, for a control that found no instruction. Another client may not use up a reference
+   * that is free, and instead loses its own say in the instruction.
    */
   void noteUnknown(Control control, ClientId sender) {
     if (sender.equals(control.client())) {
-      keep(Subject.reference(sender, control.reference()), USED_BY_CONTROL);
+      note(control);
     } else {
       keep(Subject.controlBy(sender, control), TOO_SOON);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.AccessCheck;
@@ -40,6 +41,7 @@ import org.tidewater.protocol.value.Secret;
 public final class Reception {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+  private static final Result OUT_OF_TURN = new Result.Refused(Refusal.OUT_OF_TURN, Field.NONE);
 
   private final Context context;
   private final Book book;
@@ -51,6 +53,7 @@ public final class Reception {
   private final Restrictions restrictions;
   private final Roster roster;
   private final PastRefusals refusals;
+  private final AccessChanges access;
 
   /** How many items of a {@link Command.InOrder} list are still to come in this entry. */
   private int listed;
@@ -73,6 +76,7 @@ public final class Reception {
     this.archive = archive;
     this.refusals = new PastRefusals(archive);
     this.credentials = new Credentials(context, this::hasInstructed);
+    this.access = new AccessChanges(credentials, refusals);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
     this.vetting = new Vetting(context, book, parties, archive, credentials);
   }
@@ -82,7 +86,15 @@ public final class Reception {
     listed -= inList ? 1 : 0;
     outOfTurn &= inList;
     Result result = serve(request, null);
-    outOfTurn |= inList && result instanceof Result.Refused refused && refused.reason().putsOff();
+    if (inList && result instanceof Result.Refused refused) {
+      if (refused.reason().putsOff()) {
+        outOfTurn = true;
+      } else if (outOfTurn) {
+        return OUT_OF_TURN;
+      } else {
+        refusals.noteItem(request, refused);
+      }
+    }
     return result;
   }
 
@@ -97,10 +109,11 @@ public final class Reception {
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> instruct(instruct);
       case Command.InOrder list -> begin(list);
+      case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.Admit admit -> admit(admit.child());
       case Control control -> control(control, signer);
-      case Access.Issue issue -> issue(issue.grant());
-      case Access.Revoke revoke -> credentials.revoke(revoke);
+      case Access.Issue issue -> access.issue(issue);
+      case Access.Revoke revoke -> access.revoke(revoke);
       case Access.Signed signed -> serveSigned(signed);
       case Command.Restrict restrict -> restrict(restrict);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
@@ -130,16 +143,6 @@ public final class Reception {
             && lookUpBriefly(list.client(), after) == null
             && refusals.binding(Subject.reference(list.client(), after)) == null;
     return Result.DONE;
-  }
-
-  private Result issue(Grant grant) {
-    Subject subject = Subject.grant(grant);
-    Result.Refused earlier = refusals.binding(subject);
-    Result result = earlier != null ? earlier.again() : credentials.issue(grant);
-    if (result instanceof Result.Refused refused) {
-      refusals.keep(subject, refused);
-    }
-    return result;
   }
 
   private Result restrict(Command.Restrict request) {
@@ -242,7 +245,7 @@ public final class Reception {
     if (earlier != null) {
       return earlier.order().isRepeatedBy(request.order())
           ? new Result.Accepted(earlier, false)
-          : CONFLICT;
+          : conflict(earlier.order(), request.order());
     }
     if (!request.reference().isClear()) {
       return new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
@@ -254,6 +257,18 @@ public final class Reception {
     Result.Refused bound = refusals.binding(request);
     Refusal stop = whyStopped();
     return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
+  }
+
+  /** A desk that is told only of "a different instruction" would send this one again as new. */
+  private static Result conflict(Order earlier, Order later) {
+    if (earlier instanceof Order.Settle first
+        && later instanceof Order.Settle again
+        && Objects.equals(first.byName(), again.byName())
+        && first.isRepeatedBy(again.named(first.names()))) {
+      boolean same = Objects.equals(first.names().counterparty(), again.names().counterparty());
+      return new Result.Refused(Refusal.NAMES_DIFFER, same ? Field.PARTY : Field.COUNTERPARTY);
+    }
+    return CONFLICT;
   }
 
   /** Why it would refuse every new instruction, or null if it would not. */
@@ -369,12 +384,17 @@ public final class Reception {
             case Control.Hold change -> row.hold().change(change, sender, party::setHold);
           };
       if (result instanceof Result.Refused) {
+        refusals.note(request);
         return result;
       }
       context.runErrands();
     }
     Instruction state = lookUpBriefly(request.client(), request.reference());
-    return state == null ? unknown(request, client) : new Result.Accepted(state, false);
+    if (state == null) {
+      return unknown(request, client);
+    }
+    refusals.note(request);
+    return new Result.Accepted(state, false);
   }
 
   private Result unknown(Control control, ClientId sender) {

@@ -31,9 +31,21 @@ public final class Refusals {
     return ApiError.of(first.code(), field, first.message() + remedy);
   }
 
+  /** Unlike a look-up that finds nothing, a control leaves its mark. */
+  public static ApiError ofUnknownControl(boolean usesUpReference) {
+    return ApiError.of(
+        ErrorCode.UNKNOWN_REFERENCE,
+        Json.name(Field.REFERENCE),
+        Refusal.UNKNOWN_REFERENCE.explanation()
+            + (usesUpReference
+                ? "; it is now used up, so that none can take it later"
+                : "; if one takes it later, this client cannot control it"));
+  }
+
   private static String newTry(ErrorCode code) {
     return switch (code) {
-      case CREDENTIAL_CONFLICT, TOO_MANY_CREDENTIALS -> "a new token";
+      case CREDENTIAL_CONFLICT, TOO_MANY_CREDENTIALS, MISSING_FIELD ->
+          "a new token, given as token_sha256";
       case DEADLINE_TOO_NEAR, DEADLINE_TOO_FAR, TICKET_IN_USE, UNKNOWN_ACCOUNT, ROUTE_TOO_OLD ->
           "a new reference, or for an instruction after_refusal";
       default -> "a new reference";
@@ -86,9 +98,14 @@ public final class Refusals {
       case NOT_A_ROOT -> ErrorCode.NOT_A_ROOT;
       case INSUFFICIENT_BALANCE -> ErrorCode.INSUFFICIENT_BALANCE;
       case TOO_LARGE -> ErrorCode.AMOUNT_TOO_LARGE;
-      case REFERENCE_CONFLICT, TWIN_REFERENCE, REFERENCE_REFUSED, REFERENCE_CONTROLLED ->
+      case REFERENCE_CONFLICT,
+          TWIN_REFERENCE,
+          REFERENCE_REFUSED,
+          REFERENCE_CONTROLLED,
+          NAMES_DIFFER ->
           ErrorCode.REFERENCE_CONFLICT;
-      case UNCLEAR_REFERENCE -> ErrorCode.INVALID_VALUE;
+      case UNCLEAR_REFERENCE, INVALID_ITEM -> ErrorCode.INVALID_VALUE;
+      case WHICH_CREDENTIAL, AWAITS_REPLACEMENT -> ErrorCode.MISSING_FIELD;
       case UNKNOWN_REFERENCE -> ErrorCode.UNKNOWN_REFERENCE;
       case DEADLINE_TOO_NEAR -> ErrorCode.DEADLINE_TOO_NEAR;
       case DEADLINE_TOO_FAR -> ErrorCode.DEADLINE_TOO_FAR;

@@ -25,6 +25,7 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
@@ -41,13 +42,16 @@ import org.tidewater.api.text.Tokens;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.translate.Orders;
+import org.tidewater.server.translate.Refusals;
 
 /** Nothing that is called refused has acted, or still can. */
 class RefusedMeansNotDoneTest extends WithClient {
@@ -55,6 +59,9 @@ class RefusedMeansNotDoneTest extends WithClient {
       "reference,side,isin,quantity,amount,currency,deadline,securities_account,block\n";
   private static final String MOVE =
       Json.MAPPER.writeValueAsString(MoveRequest.of("m", "a", "b", SHARES, 1));
+  private static final String INVALID_MOVE = MOVE.replace("\"1\"", "\"1.5\"");
+  private static final String NEXT_MOVE = MOVE.replace("\"m\"", "\"n\"");
+  private static final String READER = "{\"name\": \"desk\", \"role\": \"reader\"}";
 
   private final Instant deadline = Instant.now().plusSeconds(600);
 
@@ -322,6 +329,96 @@ class RefusedMeansNotDoneTest extends WithClient {
     assertThat(rig.send(OPERATOR, "POST", "moves", MOVE).statusCode()).isEqualTo(201);
     assertThat(rig.send(OPERATOR, "POST", "moves/batch?after=m", second).body())
         .contains("insufficient_balance");
+  }
+
+  @Test
+  void anInvalidItemHasItsAnswerForGoodAndHoldsUpNoBatch() throws Exception {
+    assertThat(post("moves/batch", batchOf(INVALID_MOVE))).contains("invalid_value");
+
+    assertThat(post("moves/batch?after=m", batchOf(NEXT_MOVE))).contains("insufficient_balance");
+    assertThat(post("moves/batch", batchOf(INVALID_MOVE))).contains("invalid_value");
+    assertThat(post("moves/batch", batchOf(MOVE))).contains("reference_conflict");
+  }
+
+  @Test
+  void anInvalidItemLetsNothingOvertakeTheMoveBeforeIt() throws Exception {
+    assertThat(post("moves/batch?after=l", batchOf(INVALID_MOVE))).contains("ahead of it");
+    assertThat(post("moves/batch?after=m", batchOf(NEXT_MOVE))).contains("ahead of it");
+  }
+
+  @Test
+  void aForbiddenItemHoldsUpNoBatchEither() throws Exception {
+    String desk = Tokens.draw();
+    client.credentials().issue("a-desk", null, CredentialRole.TRADER, "a", desk).join();
+    assertThat(rig.send(desk, "POST", "moves/batch", batchOf(MOVE)).body()).contains("forbidden");
+
+    String within = batchOf(NEXT_MOVE.replace("\"b\"", "\"a/c\""));
+    assertThat(rig.send(desk, "POST", "moves/batch?after=m", within).body())
+        .contains("unknown_account");
+  }
+
+  @Test
+  void whateverOnlyPutsARequestOffSaysToSendItAgain() {
+    assertThat(Refusal.values())
+        .allMatch(reason -> Refusals.of(reason, Field.NONE).retry() == reason.putsOff());
+    assertThat(Refusals.of(Refusal.TOO_MANY_ACCOUNTS, Field.ACCOUNT).retry()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationByNameAloneSparesTheNextCredential(boolean foundOne) throws Exception {
+    if (foundOne) {
+      post("credentials", READER);
+    }
+    String revocation = "{\"name\": \"desk\"}";
+    post("credentials/revoke", revocation);
+    assertThat(post("credentials/revoke", revocation))
+        .contains(foundOne ? "revoked_at" : "unknown_credential");
+    assertThat(post("credentials", READER)).contains("twk_");
+
+    assertThat(post("credentials/revoke", revocation)).contains("missing_field", "issued_at");
+    assertThat(client.credentials().list().join().credentials().getFirst().revokedAt()).isNull();
+    assertThat(client.credentials().revoke("desk").join().revokedAt()).isNotNull();
+  }
+
+  @Test
+  void aRefusedIssueStaysSoThoughTheServerDrawsEachCopyAnotherToken() throws Exception {
+    client.credentials().issue("desk", null, CredentialRole.READER, null, Tokens.draw()).join();
+    assertThat(post("credentials", READER)).contains("credential_conflict");
+    client.credentials().revoke("desk").join();
+
+    assertThat(post("credentials", READER)).contains("credential_conflict", "token_sha256");
+  }
+
+  @Test
+  @ExpectedToFail(value = "drawn-token-issued-twice", withExceptions = AssertionError.class)
+  void norDoesOneThatWasCarriedOutActAgain() throws Exception {
+    post("credentials", READER);
+    client.credentials().revoke("desk").join();
+
+    assertThat(post("credentials", READER)).doesNotContain("twk_");
+  }
+
+  @Test
+  void aCancelThatUsesUpAReferenceSaysSo() throws Exception {
+    assertThat(post("instructions/nothing/cancel", "{}")).contains("unknown_reference", "used up");
+  }
+
+  @Test
+  void aRepeatWithoutItsCounterpartyIsToldThatTheFirstStands() throws Exception {
+    String file = HEADER.replace("block", "Counterparty") + row("sale", "a", "Birch");
+    assertThat(post("files", file)).contains("\"accepted\":1");
+
+    assertThat(post("files?ignore_columns=Counterparty", file))
+        .contains("reference_conflict", "\"counterparty\"", "was accepted");
+  }
+
+  private String post(String path, String body) throws Exception {
+    return rig.send(OPERATOR, "POST", path, body).body();
+  }
+
+  private static String batchOf(String item) {
+    return "{\"items\": [" + item + "]}";
   }
 
   @Test

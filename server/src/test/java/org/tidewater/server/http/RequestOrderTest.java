@@ -115,7 +115,7 @@ class RequestOrderTest extends WithClient {
   @Test
   void aRevocationDoesNotOvertakeAnIssue() throws Exception {
     client.credentials().issue("r", null, CredentialRole.READER, null, "old").join();
-    rig.send(OPERATOR, "POST", "credentials/revoke", "{\"name\":\"r\"}");
+    client.credentials().revoke("r").join();
 
     assertThat(statuses(exchange(issue("new") + REVOKE))).containsExactly(200, 200, 200);
     assertThat(rig.send("new", "GET", "whoami", "").statusCode()).isEqualTo(401);

@@ -10,6 +10,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.ErrorCode;
@@ -60,16 +61,6 @@ public final class CredentialEndpoints {
             request,
             token != null ? Tokens.sha256(token) : requireNonNull(request.tokenSha256()),
             known);
-    Grant replaced = request.client() == null ? known.awaitingReplacement(grant) : null;
-    if (replaced != null) {
-      throw new ApiException(
-          ErrorCode.MISSING_FIELD,
-          "client",
-          ("the restore revoked %s, and under a new client its requests would be booked twice if sent again."
-                  + " Issue %1$s again or name its client, %s; for a new desk, name the client %s")
-              .formatted(
-                  replaced.name().value(), replaced.client().value(), grant.client().value()));
-    }
     if (!grant.subtree().isWhole() && caller.ledger().fileClients().contains(grant.client())) {
       throw new ApiException(Refusals.of(Refusal.CLIENT_CONFLICT, Field.CLIENT));
     }
@@ -92,7 +83,23 @@ public final class CredentialEndpoints {
           "token_age_millis",
           "this token was drawn before the ledger was restored, and may have been revoked since the backup; draw a new one");
     }
-    change(caller, new Access.Issue(grant), grant.name(), token, reply);
+    Access.Issue issue = new Access.Issue(grant, request.client() != null, token == null);
+    change(caller, issue, grant.name(), token, reply);
+  }
+
+  private static ApiError explain(Access command, Result.Refused refused, Credentials known) {
+    Grant asked = command instanceof Access.Issue issue ? issue.grant() : null;
+    Grant replaced = asked == null ? null : known.awaitingReplacement(asked);
+    if (refused.reason() == Refusal.AWAITS_REPLACEMENT && asked != null && replaced != null) {
+      return ApiError.of(
+          ErrorCode.MISSING_FIELD,
+          "client",
+          ("the restore revoked %s, and under a new client its requests would be booked twice if sent again."
+                  + " Issue %1$s again or name its client, %s; for a new desk, name the client %s")
+              .formatted(
+                  replaced.name().value(), replaced.client().value(), asked.client().value()));
+    }
+    return Refusals.of(refused);
   }
 
   public static void revoke(Caller caller, ByteBuf body, Reply reply) {
@@ -107,13 +114,12 @@ public final class CredentialEndpoints {
         List.of(command),
         reply::canBeSent,
         reply.onAnswer(results -> {
-          if (results.getFirst() instanceof Result.Refused refused) {
-            throw new ApiException(Refusals.of(refused));
-          }
           // A replica answers a write only once it has applied it.
-          reply.ok(
-              Grants.view(
-                  requireNonNull(caller.replica().inspect().credentials().find(name)), token));
+          Credentials known = caller.replica().inspect().credentials();
+          if (results.getFirst() instanceof Result.Refused refused) {
+            throw new ApiException(explain(command, refused, known));
+          }
+          reply.ok(Grants.view(requireNonNull(known.find(name)), token));
         }));
   }
 

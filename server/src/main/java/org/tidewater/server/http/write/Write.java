@@ -1,16 +1,17 @@
 package org.tidewater.server.http.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Batch;
@@ -18,13 +19,16 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.log.Requests;
@@ -34,6 +38,7 @@ import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.Orders;
 import org.tidewater.server.translate.Refusals;
 import tools.jackson.databind.ObjectReader;
 
@@ -58,6 +63,9 @@ public final class Write<T> {
 
   /** About 30 instructions. Fewer are read sooner than they could be handed over. */
   private static final int LONG_BATCH_BYTES = 8 << 10;
+
+  /** One that is {@code logged} has a result too, which counts only if it puts the item off. */
+  private record InvalidItem(int place, ApiError error, boolean logged) {}
 
   private final Class<T> type;
   private final Function<Request, Function<T, Command.Request>> toCommands;
@@ -147,12 +155,17 @@ public final class Write<T> {
           "a batch has at most " + Wire.MAX_BATCH_ITEMS + " items");
     }
     List<Command.Request> commands = new ArrayList<>(items.size());
-    Map<Integer, ApiError> invalid = new TreeMap<>();
+    boolean inOrder = request.endpoint().parameters().contains(Wire.AFTER);
+    List<InvalidItem> invalid = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       try {
         commands.add(toCommand.apply(Fields.required("items", items.get(i), type::cast)));
       } catch (ApiException e) {
-        invalid.put(i, e.error());
+        Reference reference = inOrder ? referenceOf(items.get(i)) : null;
+        if (reference != null) {
+          commands.add(new Command.Invalid(caller.client(), reference));
+        }
+        invalid.add(new InvalidItem(i, e.error(), reference != null));
       }
     }
     Consumer<List<Result>> answer = results -> reply.ok(merge(caller, commands, results, invalid));
@@ -160,7 +173,7 @@ public final class Write<T> {
       return () -> answer.accept(List.of());
     }
     List<Command.Request> sent = new ArrayList<>(caller.signed(commands));
-    if (request.endpoint().parameters().contains(Wire.AFTER)) {
+    if (inOrder) {
       sent.addFirst(new Command.InOrder(commands.size(), caller.client(), after));
     }
     int first = sent.size() - commands.size();
@@ -174,22 +187,47 @@ public final class Write<T> {
                 reply.onAnswer(results -> answer.accept(results.subList(first, results.size()))));
   }
 
+  /** Null if it has none that a later batch could name. */
+  private static @Nullable Reference referenceOf(@Nullable Object item) {
+    try {
+      return switch (item) {
+        case MoveRequest move -> Orders.reference(move.reference());
+        case SupplyRequest supply -> Orders.reference(supply.reference());
+        case null, default -> null;
+      };
+    } catch (ApiException e) {
+      return null;
+    }
+  }
+
   private static Batch.Reply<Object> merge(
       Caller caller,
       List<Command.Request> commands,
       List<Result> results,
-      Map<Integer, ApiError> invalid) {
+      List<InvalidItem> invalid) {
     List<ItemResult<Object>> merged = new ArrayList<>(commands.size() + invalid.size());
     for (int i = 0; i < commands.size(); i++) {
       merged.add(describe(caller, commands.get(i), results.get(i)));
     }
-    invalid.forEach((place, error) -> merged.add(place, ItemResult.failed(error)));
+    for (InvalidItem item : invalid) {
+      if (!item.logged()) {
+        merged.add(item.place(), ItemResult.failed(item.error()));
+      } else if (!requireNonNull(merged.get(item.place()).error()).retry()) {
+        merged.set(item.place(), ItemResult.failed(item.error()));
+      }
+    }
     return new Batch.Reply<>(merged);
   }
 
   private static ItemResult<Object> describe(
       Caller caller, Command.Request command, Result result) {
     return switch (result) {
+      case Result.Refused refused
+          when refused.reason() == Refusal.UNKNOWN_REFERENCE
+              && command instanceof Control control ->
+          ItemResult.failed(
+              Refusals.ofUnknownControl(
+                  caller.issued() == null || control.client().equals(caller.client())));
       case Result.Refused refused -> ItemResult.failed(Refusals.of(refused));
       case Result.Accepted accepted ->
           ItemResult.of(
