@@ -58,6 +58,7 @@ final class Applier {
       parts.trees.runTimers();
       parts.context.runErrands();
       parts.parties.runTimers();
+      parts.counterparties.runTimers();
       parts.context.runErrands();
     }
     Result result = Result.DONE;

@@ -33,6 +33,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Salt;
@@ -45,6 +46,7 @@ import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
@@ -281,6 +283,16 @@ public final class Ledger implements StateMachine {
   @Override
   public PausePolicies pausePolicies() {
     return parts.parties.allocator().pauses().policies();
+  }
+
+  @Override
+  public Directory directory() {
+    return parts.counterparties.directory();
+  }
+
+  /** For this package's tests. */
+  Counterparties counterparties() {
+    return parts.counterparties;
   }
 
   @Override

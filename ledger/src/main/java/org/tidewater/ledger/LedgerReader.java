@@ -33,6 +33,7 @@ import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
@@ -156,6 +157,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   Credentials credentials();
+
+  Directory directory();
 
   @Nullable Instruction lookUp(ClientId client, Reference reference);
 

@@ -15,6 +15,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.operate.Succession;
+import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.section.Section;
@@ -32,6 +33,7 @@ final class Parts {
   final Links links;
   final Lag lag;
   final Succession succession;
+  final Counterparties counterparties;
   final Book book;
   final Trees trees;
   final Roster roster;
@@ -48,16 +50,17 @@ final class Parts {
     links = new Links(config.neighbours(), digest);
     lag = new Lag(context, links);
     succession = new Succession(context.levels(), links);
+    counterparties = new Counterparties(context, links);
     book = new Book(salt, this::changed, this::posted);
     journal = new Journal(context, book, shelf);
-    trees = new Trees(context, links, lag, book, this::owner);
+    trees = new Trees(context, links, lag, counterparties.mailbox(), book, this::owner);
     archive = new Archive(context, shelf);
     parties = new Parties(context, book, archive, trees::relay, lag, this::hasDesks);
-    roster =
-        new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
+    roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     recovery = new Recovery(context, links, trees, roster, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
-    reception = new Reception(context, restrictions, book, parties, archive, roster);
+    reception =
+        new Reception(context, restrictions, book, parties, archive, roster, counterparties);
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
   }
@@ -68,15 +71,18 @@ final class Parts {
         + parties.heapBytes()
         + trees.heapBytes()
         + links.heapBytes()
+        + counterparties.heapBytes()
         + archive.heapBytes();
   }
 
-  /** The first timer of any trade or transfer, or now if a neighbour is owed a SPEAKS. */
+  /** The first timer of any trade, transfer or note, or now if a neighbour is owed a SPEAKS. */
   long nextWorkMillis() {
     if (succession.hasNews()) {
       return context.nowMillis();
     }
-    return Math.min(trees.nextTimerMillis(), parties.nextTimerMillis());
+    return Math.min(
+        counterparties.nextTimerMillis(),
+        Math.min(trees.nextTimerMillis(), parties.nextTimerMillis()));
   }
 
   List<Extent> extents() {
@@ -92,6 +98,7 @@ final class Parts {
             links.sections(),
             lag.sections(),
             succession.sections(),
+            counterparties.sections(),
             book.sections(),
             parties.sections(),
             reception.credentials().sections(),

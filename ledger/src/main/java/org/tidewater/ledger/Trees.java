@@ -25,6 +25,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.match.Bridge;
 import org.tidewater.ledger.match.CashVenue;
 import org.tidewater.ledger.match.SecuritiesVenue;
@@ -46,6 +47,7 @@ final class Trees implements Recovery.Children {
   private final Context context;
   private final Book book;
   private final Lag lag;
+  private final Mailbox mailbox;
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
   private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
 
@@ -56,10 +58,17 @@ final class Trees implements Recovery.Children {
   /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
   private boolean venuesAwake;
 
-  Trees(Context context, Links links, Lag lag, Book book, IntFunction<Holder.Owner> owners) {
+  Trees(
+      Context context,
+      Links links,
+      Lag lag,
+      Mailbox mailbox,
+      Book book,
+      IntFunction<Holder.Owner> owners) {
     this.context = context;
     this.book = book;
     this.lag = lag;
+    this.mailbox = mailbox;
     LedgerConfig config = context.config();
     for (Tree tree : Tree.values()) {
       Branch branch = config.branch(tree);
@@ -91,6 +100,13 @@ final class Trees implements Recovery.Children {
     return requireNonNull(find(tree), "not in that tree");
   }
 
+  void addChild(Tree tree, Link child) {
+    relay(tree).addChild(child);
+    if (tree == Tree.SECURITIES) {
+      mailbox.addChild(child);
+    }
+  }
+
   private @Nullable Relay find(Tree tree) {
     return tree == Tree.CASH ? cash : securities;
   }
@@ -114,6 +130,7 @@ final class Trees implements Recovery.Children {
       case Message.Allowance allowance when find(allowance.tree()) != null ->
           relay(allowance.tree()).fromParent(sender, allowance);
       case Message.Speaks speaks -> context.levels().hear(sender.neighbour(), speaks);
+      case Message.Mail mail -> mailbox.receive(sender, mail);
       case Message.Probe probe -> lag.receive(sender, probe);
       case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
           venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -82,6 +83,9 @@ final class TestNetwork {
   private final Random tags = new Random(3);
   private Predicate<Hop> held = _ -> false;
   private int references;
+
+  /** What each message has become by the time that it arrives. */
+  Function<Hop, Message> tamper = Hop::message;
 
   /** Rows of "name securities-parent cash-parent", with "-" for none, below the roots M and C. */
   TestNetwork(Limits limits, String... rows) {
@@ -223,6 +227,7 @@ final class TestNetwork {
     if (next.isEmpty() || held.test(new Hop(from, to, next.getFirst()))) {
       return false;
     }
+    next = List.of(tamper.apply(new Hop(from, to, next.getFirst())));
     if (!(next.getFirst() instanceof Message.Watermark)) {
       hops.add(new Hop(from, to, next.getFirst()));
     }
@@ -232,8 +237,11 @@ final class TestNetwork {
 
   /** Sends a message that the sender's own ledger knows nothing of, as a cheat would. */
   void forge(String from, String to, Message message) {
-    ledgers.get(from).links().get(new LedgerName(to)).send(message);
-    twins.get(from).links().get(new LedgerName(to)).send(message);
+    withTwin(from).forEach(copy -> copy.links().get(new LedgerName(to)).send(message));
+  }
+
+  List<Ledger> withTwin(String ledger) {
+    return List.of(ledgers.get(ledger), twins.get(ledger));
   }
 
   /** Delivers until nothing moves. No time passes. */

@@ -18,6 +18,7 @@ public sealed interface Command {
       permits Restrict,
           Control,
           Access,
+          Carding,
           Command.Open,
           Command.Instruct,
           Command.InOrder,

@@ -58,6 +58,13 @@ public enum Refusal {
   CREDENTIAL_CONFLICT("this is in use for a different credential"),
   CLIENT_CONFLICT("this client has another sub-tree, and a client's sub-tree never changes"),
   TOO_MANY_CREDENTIALS("the ledger has reached its limit of credentials or of clients"),
+  NOT_AN_INSTITUTION("only an institution's or a fund's ledger has counterparties"),
+  UNKNOWN_COUNTERPARTY("this ledger has no card with that name, BIC or LEI"),
+  CARD_CONFLICT(
+      "another counterparty has this card's key or one of its names, or this one has another key of the same or a later generation"),
+  CARD_REVOKED("this card was revoked here; its owner must rotate, and send the next"),
+  CARDS_CHANGED("the cards changed while this request was on its way; send it again"),
+  TOO_MANY_CARDS("the ledger has reached its limit of 4,096 counterparties"),
   NOT_A_CHILD("this ledger has no child of that name"),
   /** Worth retrying. */
   OVERLOADED("the network or this ledger has more work than it can carry"),

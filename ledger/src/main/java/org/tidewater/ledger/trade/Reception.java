@@ -17,6 +17,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -33,6 +34,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
+import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
@@ -52,6 +54,7 @@ public final class Reception {
   private final Vetting vetting;
   private final Restrictions restrictions;
   private final Roster roster;
+  private final Counterparties counterparties;
   private final PastRefusals refusals;
   private final AccessChanges access;
 
@@ -67,7 +70,9 @@ public final class Reception {
       Book book,
       Parties parties,
       Archive archive,
-      Roster roster) {
+      Roster roster,
+      Counterparties counterparties) {
+    this.counterparties = counterparties;
     this.roster = roster;
     this.context = context;
     this.restrictions = restrictions;
@@ -111,6 +116,7 @@ public final class Reception {
       case Command.InOrder list -> begin(list);
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.Admit admit -> admit(admit.child());
+      case Carding change -> counterparties.change(change);
       case Control control -> control(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
@@ -336,6 +342,7 @@ public final class Reception {
             ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
             : HoldState.NEVER_HELD;
     parties.allocator().pauses().stir(request.entropy());
+    counterparties.seed(request.entropy());
     PartyRow row = parties.start(request, hash, shadowed, hold);
     context.runErrands();
     return row.isFinished()

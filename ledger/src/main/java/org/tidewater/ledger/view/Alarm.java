@@ -23,7 +23,13 @@ public enum Alarm {
   /** The ledger goes on without its keeper, so losing its machines now would lose work. */
   UNCOVERED,
   /** These books may lack acknowledged work. They serve nothing until an operator gives it up. */
-  HALTED;
+  HALTED,
+  /** A note came that no trusted card's key opens, or that makes no sense. It was dropped. */
+  NOTE_UNREADABLE,
+  /** A child sent more than its share of boxes or notes, and the excess was turned away. */
+  MAIL_FLOOD,
+  /** There was no room, here or above, for some of this ledger's own boxes. It tries again. */
+  BOXES_REFUSED;
 
   public boolean freezes() {
     return this == OMNIBUS_MISMATCH

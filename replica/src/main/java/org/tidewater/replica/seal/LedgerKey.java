@@ -39,7 +39,7 @@ public final class LedgerKey {
 
   private final byte[] secret;
 
-  private LedgerKey(byte[] secret) {
+  LedgerKey(byte[] secret) {
     this.secret = secret;
   }
 

@@ -142,6 +142,9 @@ public final class Refusals {
       case FROZEN, WITHHELD -> ErrorCode.FROZEN;
       case DRAINING -> ErrorCode.DRAINING;
       case NOT_WAITING, CHILD_NEEDED, LIMIT_LOWERED -> ErrorCode.INVALID_VALUE;
+      case NOT_AN_INSTITUTION, UNKNOWN_COUNTERPARTY, CARD_CONFLICT, CARD_REVOKED, TOO_MANY_CARDS ->
+          ErrorCode.INVALID_VALUE;
+      case CARDS_CHANGED -> ErrorCode.REVISION_CONFLICT;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
       case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;

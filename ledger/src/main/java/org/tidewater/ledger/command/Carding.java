@@ -1,0 +1,55 @@
+package org.tidewater.ledger.command;
+
+import java.util.List;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** An operator changes whom the ledger can trade with by name. A repeat changes nothing. */
+public sealed interface Carding extends Command.Request {
+  /**
+   * Takes a new counterparty's card, or a known one's next.
+   *
+   * @param keys one for each of this ledger's own cards that is in use, or is about to be
+   * @param entropy freshly drawn, for addresses and moments
+   */
+  record Add(Card card, List<PairKey> keys, Secret entropy) implements Carding {}
+
+  /** Stops trusting a counterparty's cards up to this generation, for good. */
+  record Revoke(PartyName name, int upToGeneration) implements Carding {}
+
+  /** Starts this ledger's next card, once an {@link Add} has brought each counterparty's key. */
+  record Rotate(int generation) implements Carding {}
+
+  /** Stops using this ledger's own cards up to this generation. The newest always stays. */
+  record Retire(int upToGeneration) implements Carding {}
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Add add -> {
+        add.card().write(out.writeByte(1));
+        add.entropy().write(out.writeList(add.keys(), PairKey::write));
+      }
+      case Revoke revoke -> {
+        revoke.name().write(out.writeByte(2));
+        out.writeInt(revoke.upToGeneration());
+      }
+      case Rotate rotate -> out.writeByte(3).writeInt(rotate.generation());
+      case Retire retire -> out.writeByte(4).writeInt(retire.upToGeneration());
+    }
+  }
+
+  static Carding read(ByteReader in) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case 1 -> new Add(Card.read(in), in.readList(PairKey::read), Secret.read(in));
+      case 2 -> new Revoke(PartyName.read(in), in.readInt());
+      case 3 -> new Rotate(in.readInt());
+      case 4 -> new Retire(in.readInt());
+      default -> throw new MalformedException("no such change of cards: " + tag);
+    };
+  }
+}

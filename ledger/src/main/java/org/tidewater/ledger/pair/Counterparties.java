@@ -1,0 +1,370 @@
+package org.tidewater.ledger.pair;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.mail.Mailbox;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** Everybody whose card this ledger has taken, and the notes that come from them. */
+public final class Counterparties {
+  /** Whoever reads the bodies. It may send from any of these. */
+  public interface Listener {
+    /**
+     * The next body, padded with zeros. For one that makes no sense it throws {@link
+     * MalformedException} before changing anything.
+     */
+    void received(Counterparty from, ByteReader body);
+
+    /** A body that was turned away may be sent now. */
+    void hasRoom(Counterparty to);
+
+    /** Bodies either way may be lost or forgotten, so both sides must say again what is open. */
+    void restarted(Counterparty with);
+
+    /** What it has said may have been forged. {@link #restarted} follows. */
+    void revoked(Counterparty whose);
+  }
+
+  private static final int MOST = 4_096;
+
+  /** With two cards of usual length, their keys, and a channel at rest. */
+  private static final int COUNTERPARTY_BYTES = 2_048;
+
+  private static final int QUEUED_BODY_BYTES = 160;
+
+  /** Doors wait for the rest of a directory, since their order would show whom each is for. */
+  private static final int DOORS_MILLIS = 250;
+
+  private static final int AFTER_REFUSAL_MILLIS = 5_000;
+  private static final int MOST_TIMERS_AT_ONCE = 256;
+
+  private final Context context;
+  private final Post post;
+  private final Noise noise = new Noise();
+  private final List<Counterparty> all = new ArrayList<>();
+  private final Map<String, Counterparty> byName = new TreeMap<>();
+
+  /** Of each newest card that is trusted. */
+  private final Map<String, Counterparty> byAlias = new TreeMap<>();
+
+  private final Map<CardKey, Counterparty> byKey = new LinkedHashMap<>();
+  private int generation = 1;
+  private int oldestGeneration = 1;
+  private long doorsMillis = Timers.NEVER;
+
+  public Counterparties(Context context, Links links) {
+    this.context = context;
+    this.post = new Post(context, new Mailbox(context, links, new Sorter()));
+  }
+
+  public Mailbox mailbox() {
+    return post.mailbox;
+  }
+
+  public void listen(Listener listener) {
+    post.listener = listener;
+  }
+
+  /** By the name on its card, or by a BIC or LEI there. */
+  public @Nullable Counterparty find(PartyName name) {
+    String key = name.key();
+    Counterparty named = byName.get(key);
+    return named != null ? named : byAlias.get(key);
+  }
+
+  public Counterparty get(int number) {
+    return all.get(number - 1);
+  }
+
+  public Directory directory() {
+    return new Directory(
+        generation, oldestGeneration, all.stream().map(Counterparty::toEntry).toList());
+  }
+
+  /** Takes an instruction's entropy, for {@link #noise}. */
+  public void seed(long entropy) {
+    noise.seed(entropy);
+  }
+
+  /** For a payer that names no counterparty. */
+  public Proof noise(Attempt attempt) {
+    return noise.of(attempt);
+  }
+
+  public Result change(Carding change) {
+    Refusal refusal =
+        context.config().role() != Role.INSTITUTION
+            ? Refusal.NOT_AN_INSTITUTION
+            : switch (change) {
+              case Carding.Add add -> add(add);
+              case Carding.Revoke revoke -> revoke(revoke);
+              case Carding.Rotate rotate -> rotate(rotate.generation());
+              case Carding.Retire retire -> retire(retire.upToGeneration());
+            };
+    return refusal == null ? Result.DONE : new Result.Refused(refusal, Field.NONE);
+  }
+
+  private @Nullable Refusal add(Carding.Add add) {
+    Card card = add.card();
+    Counterparty known = byName.get(card.name().key());
+    Refusal refusal = whyNot(add, known);
+    if (refusal != null) {
+      return refusal;
+    }
+    post.draws.stir(add.entropy());
+    Counterparty counterparty = known != null ? known : enrol(card.name());
+    boolean returns = known != null && !known.isLive();
+    boolean rotates = known != null && known.isLive() && !byKey.containsKey(card.key());
+    unlist(counterparty);
+    List<PairKey> useful =
+        add.keys().stream()
+            .filter(
+                key -> key.generation() >= oldestGeneration && key.generation() <= generation + 1)
+            .toList();
+    if (counterparty.keys.add(card, useful)) {
+      doorsMillis = context.nowMillis() + DOORS_MILLIS;
+    }
+    list(counterparty);
+    post.spare.plan();
+    if (returns) {
+      counterparty.channel.renew();
+    } else if (rotates) {
+      counterparty.channel.greet();
+    }
+    if (known != null) {
+      counterparty.channel.advance();
+    }
+    return null;
+  }
+
+  private @Nullable Refusal whyNot(Carding.Add add, @Nullable Counterparty known) {
+    Card card = add.card();
+    if (Stream.concat(card.names().stream().map(this::find), Stream.of(byKey.get(card.key())))
+        .anyMatch(holder -> holder != null && !holder.equals(known))) {
+      return Refusal.CARD_CONFLICT;
+    }
+    if (!IntStream.rangeClosed(oldestGeneration, generation)
+        .allMatch(own -> add.keys().stream().anyMatch(key -> key.generation() == own))) {
+      return Refusal.CARDS_CHANGED;
+    }
+    if (known != null) {
+      return known.keys.whyNot(card);
+    }
+    if (all.size() >= MOST) {
+      return Refusal.TOO_MANY_CARDS;
+    }
+    return context.memory().hasRoomForAccount() ? null : Refusal.MEMORY_FULL;
+  }
+
+  private Counterparty enrol(PartyName name) {
+    all.add(new Counterparty(post, all.size() + 1, name, generation));
+    byName.put(name.key(), all.getLast());
+    return all.getLast();
+  }
+
+  private void list(Counterparty counterparty) {
+    List<Card> cards = counterparty.keys.cards();
+    cards.forEach(card -> byKey.put(card.key(), counterparty));
+    if (!cards.isEmpty()) {
+      cards.getLast().aliases().forEach(alias -> byAlias.put(alias.key(), counterparty));
+    }
+  }
+
+  private void unlist(Counterparty counterparty) {
+    for (Card card : counterparty.keys.cards()) {
+      byKey.remove(card.key());
+      card.aliases().forEach(alias -> byAlias.remove(alias.key(), counterparty));
+    }
+  }
+
+  private @Nullable Refusal revoke(Carding.Revoke revoke) {
+    Counterparty counterparty = find(revoke.name());
+    if (counterparty == null) {
+      return Refusal.UNKNOWN_COUNTERPARTY;
+    }
+    unlist(counterparty);
+    boolean wasTrusted = counterparty.keys.revoke(revoke.upToGeneration());
+    list(counterparty);
+    if (wasTrusted) {
+      post.tell(listener -> listener.revoked(counterparty));
+      counterparty.channel.renew();
+      counterparty.channel.advance();
+    }
+    return null;
+  }
+
+  private @Nullable Refusal rotate(int next) {
+    if (next <= generation) {
+      return null;
+    }
+    if (next > generation + 1 || !all.stream().allMatch(each -> each.keys.hasKeysFor(next))) {
+      return Refusal.CARDS_CHANGED;
+    }
+    generation = next;
+    return retire(next - Keyring.CARDS_IN_USE);
+  }
+
+  private @Nullable Refusal retire(int upToGeneration) {
+    oldestGeneration = Math.clamp(upToGeneration + 1L, oldestGeneration, generation);
+    all.forEach(each -> each.keys.retireBefore(oldestGeneration));
+    return null;
+  }
+
+  /** For a ledger that has gone back in time, and must not repeat what it drew or numbered. */
+  public void rebuilt() {
+    post.draws.stir(new Secret(context.nowMillis(), 0, 0, 0));
+    post.spare.forgetAll();
+    for (Counterparty each : all) {
+      each.channel.renew();
+      each.channel.advanceSoon();
+    }
+  }
+
+  public void runTimers() {
+    long nowMillis = context.nowMillis();
+    if (doorsMillis <= nowMillis) {
+      openDoors();
+    }
+    if (post.spare.dueMillis() <= nowMillis) {
+      post.spare.refill();
+    }
+    for (int left = MOST_TIMERS_AT_ONCE; left > 0 && post.timers.isDue(nowMillis); left--) {
+      get(post.timers.poll()).channel.advance();
+    }
+  }
+
+  /** In the order of their addresses, which is no order. */
+  private void openDoors() {
+    doorsMillis = Timers.NEVER;
+    Map<Long, Integer> doors = new TreeMap<>();
+    all.forEach(each -> each.keys.openDoors(door -> doors.put(door.bits(), each.number())));
+    doors.forEach((door, number) -> post.mailbox.open(new Address(door), number));
+  }
+
+  public long nextTimerMillis() {
+    return Math.min(Math.min(doorsMillis, post.spare.dueMillis()), post.timers.nextMillis());
+  }
+
+  /** Gives each of the mailbox's reports to whomever the box was for. */
+  private final class Sorter implements Mailbox.Owner {
+    @Override
+    public void received(int label, Message.Note note) {
+      if (label == SpareBoxes.LABEL) {
+        context.raise(Alarm.NOTE_UNREADABLE);
+        post.spare.lose(note.address(), context.nowMillis());
+        return;
+      }
+      Counterparty from = get(label);
+      boolean isCall = from.keys.loseDoor(note.address());
+      if (isCall) {
+        doorsMillis = Math.min(doorsMillis, post.within(DOORS_MILLIS));
+      } else {
+        from.channel.usedUp(note.address());
+      }
+      try {
+        Letter letter = from.keys.open(note);
+        if (isCall) {
+          from.channel.called(letter);
+        } else {
+          from.channel.receive(letter);
+        }
+      } catch (MalformedException e) {
+        context.raise(Alarm.NOTE_UNREADABLE);
+      }
+      from.channel.advance();
+    }
+
+    /** A box that a counterparty was given is like any lost note, which it sends again. */
+    @Override
+    public void refused(int label, Address address) {
+      long untilMillis = context.nowMillis() + AFTER_REFUSAL_MILLIS;
+      if (label == SpareBoxes.LABEL) {
+        post.spare.lose(address, untilMillis);
+      } else if (get(label).keys.loseDoor(address)) {
+        doorsMillis = Math.min(doorsMillis, untilMillis);
+      }
+    }
+
+    @Override
+    public void lostAll() {
+      post.spare.forgetAll();
+      for (Counterparty each : all) {
+        doorsMillis = context.nowMillis() + 1;
+        each.keys.loseDoors();
+        each.channel.loseBoxes();
+        each.channel.advanceSoon();
+      }
+    }
+  }
+
+  public long heapBytes() {
+    return post.mailbox.heapBytes()
+        + (long) COUNTERPARTY_BYTES * all.size()
+        + (long) QUEUED_BODY_BYTES * post.queuedBodies;
+  }
+
+  public List<Section> sections() {
+    return List.of(
+        post.mailbox.section(), new Section("counterparties", this::freeze, this::restore));
+  }
+
+  private Frozen freeze() {
+    List<Frozen> channels = all.stream().map(each -> each.channel.freeze()).toList();
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> {
+          noise.write(out.writeInt(generation).writeInt(oldestGeneration).writeLong(doorsMillis));
+          post.draws.write(out);
+          post.spare.write(out);
+          out.writeList(
+              all,
+              (each, _) -> {
+                each.name().write(out);
+                each.keys.write(out);
+              });
+        }),
+        out -> channels.forEach(channel -> channel.writeTo(out)));
+  }
+
+  private void restore(ByteReader in) {
+    generation = in.readInt();
+    oldestGeneration = in.readInt();
+    doorsMillis = in.readLong();
+    noise.restore(in);
+    post.draws.restore(in);
+    post.spare.restore(in);
+    for (int left = in.readCount(); left > 0; left--) {
+      Counterparty counterparty = enrol(PartyName.read(in));
+      counterparty.keys.restore(in);
+      list(counterparty);
+    }
+    all.forEach(each -> each.channel.restore(in));
+  }
+}

@@ -1,0 +1,221 @@
+package org.tidewater.ledger.pair;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/**
+ * One counterparty's cards, and the key that each shares with each of this ledger's own. Every key
+ * has a door: the one box that the counterparty can write to without having been given it.
+ */
+final class Keyring {
+  /** On each side, so that a rotation has time to reach everybody. */
+  static final int CARDS_IN_USE = 2;
+
+  private static final int MOST_REVOKED = 16;
+
+  private static final class Key {
+    final int theirGeneration;
+    final PairKey pair;
+    final Address door;
+    boolean isDoorOpen;
+
+    Key(int theirGeneration, PairKey pair, Address door) {
+      this.theirGeneration = theirGeneration;
+      this.pair = pair;
+      this.door = door;
+    }
+  }
+
+  private final Post post;
+  private final List<Card> cards = new ArrayList<>(1);
+  private final List<CardKey> revoked = new ArrayList<>(0);
+
+  /** By the counterparty's generation and then by this ledger's, the newest first. */
+  private final List<Key> keys = new ArrayList<>(1);
+
+  /** Which of this ledger's cards the counterparty last used, or is taken to have. */
+  private int knownGeneration;
+
+  Keyring(Post post, int ownGeneration) {
+    this.post = post;
+    this.knownGeneration = ownGeneration;
+  }
+
+  /** The newest last. */
+  List<Card> cards() {
+    return Collections.unmodifiableList(cards);
+  }
+
+  boolean isEmpty() {
+    return cards.isEmpty();
+  }
+
+  @Nullable Refusal whyNot(Card card) {
+    if (revoked.contains(card.key())) {
+      return Refusal.CARD_REVOKED;
+    }
+    int known = placeOf(card);
+    boolean fits =
+        known >= 0
+            ? cards.get(known).generation() == card.generation()
+            : cards.isEmpty() || cards.getLast().generation() < card.generation();
+    return fits ? null : Refusal.CARD_CONFLICT;
+  }
+
+  private int placeOf(Card card) {
+    return cards.stream().map(Card::key).toList().indexOf(card.key());
+  }
+
+  /** Returns whether any key is new. */
+  boolean add(Card card, List<PairKey> pairs) {
+    int known = placeOf(card);
+    if (known >= 0) {
+      cards.set(known, card);
+    } else {
+      cards.add(card);
+    }
+    if (cards.size() > CARDS_IN_USE) {
+      int oldest = cards.removeFirst().generation();
+      drop(key -> key.theirGeneration == oldest);
+    }
+    int before = keys.size();
+    for (PairKey pair : pairs) {
+      if (find(card.generation(), pair.generation()) == null) {
+        keys.add(new Key(card.generation(), pair, post.ciphers.door(pair.inward())));
+      }
+    }
+    keys.sort(
+        Comparator.<Key>comparingInt(key -> -key.theirGeneration)
+            .thenComparingInt(key -> -key.pair.generation()));
+    return keys.size() > before;
+  }
+
+  boolean hasKeysFor(int ownGeneration) {
+    return cards.stream().allMatch(card -> find(card.generation(), ownGeneration) != null);
+  }
+
+  /** Returns whether it trusted any of them. */
+  boolean revoke(int upToGeneration) {
+    int before = cards.size();
+    while (!cards.isEmpty() && cards.getFirst().generation() <= upToGeneration) {
+      revoked.add(cards.removeFirst().key());
+    }
+    revoked.subList(0, Math.max(0, revoked.size() - MOST_REVOKED)).clear();
+    drop(key -> key.theirGeneration <= upToGeneration);
+    return cards.size() < before;
+  }
+
+  void retireBefore(int ownGeneration) {
+    drop(key -> key.pair.generation() < ownGeneration);
+    knownGeneration = Math.max(knownGeneration, ownGeneration);
+  }
+
+  private void drop(Predicate<Key> which) {
+    keys.stream().filter(which).forEach(key -> post.mailbox.shut(key.door));
+    keys.removeIf(which);
+  }
+
+  private @Nullable Key find(int theirGeneration, int ownGeneration) {
+    for (Key key : keys) {
+      if (key.theirGeneration == theirGeneration && key.pair.generation() == ownGeneration) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  /** The newest that the counterparty is known to have too. */
+  PairKey current() {
+    Key known = find(cards.getLast().generation(), knownGeneration);
+    return (known != null ? known : keys.getFirst()).pair;
+  }
+
+  /** A counterparty that does not answer may hold this ledger's other card. */
+  void tryAnother() {
+    int theirs = cards.getLast().generation();
+    int older = current().generation() - 1;
+    knownGeneration = find(theirs, older) != null ? older : keys.getFirst().pair.generation();
+  }
+
+  boolean hasProved(Attempt attempt, Proof proof) {
+    for (Key key : keys) {
+      if (post.ciphers.proof(key.pair.inward(), attempt).equals(proof)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Throws {@link MalformedException} if no key opens it. */
+  Letter open(Message.Note note) {
+    for (Key key : keys) {
+      byte[] text = post.ciphers.open(key.pair.inward(), note);
+      if (text != null) {
+        knownGeneration = key.pair.generation();
+        return Letter.read(new ByteReader(text));
+      }
+    }
+    throw new MalformedException("no key opens the note");
+  }
+
+  /** Returns whether the address is a door's. */
+  boolean loseDoor(Address address) {
+    for (Key key : keys) {
+      if (key.door.equals(address)) {
+        key.isDoorOpen = false;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void loseDoors() {
+    keys.forEach(key -> key.isDoorOpen = false);
+  }
+
+  void openDoors(Consumer<Address> opener) {
+    for (Key key : keys) {
+      if (!key.isDoorOpen) {
+        key.isDoorOpen = true;
+        opener.accept(key.door);
+      }
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.writeInt(knownGeneration).writeList(cards, Card::write).writeList(revoked, CardKey::write);
+    out.writeList(
+        keys,
+        (key, _) -> {
+          key.pair.write(out.writeInt(key.theirGeneration));
+          key.door.write(out);
+          out.writeBoolean(key.isDoorOpen);
+        });
+  }
+
+  void restore(ByteReader in) {
+    knownGeneration = in.readInt();
+    cards.addAll(in.readList(Card::read));
+    revoked.addAll(in.readList(CardKey::read));
+    for (int left = in.readCount(); left > 0; left--) {
+      keys.add(new Key(in.readInt(), PairKey.read(in), Address.read(in)));
+      keys.getLast().isDoorOpen = in.readBoolean();
+    }
+  }
+}

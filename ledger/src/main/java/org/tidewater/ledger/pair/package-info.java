@@ -1,0 +1,5 @@
+/** An institution's counterparties: their cards and keys, and a sealed channel to each. */
+@NullMarked
+package org.tidewater.ledger.pair;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,32 @@
+package org.tidewater.ledger.view;
+
+import java.util.List;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.PartyName;
+
+/**
+ * Whom a ledger can trade with by name.
+ *
+ * @param generation of its own newest card
+ * @param oldestGeneration of the oldest of its own that it still uses
+ * @param entries in the order in which they were added
+ */
+public record Directory(int generation, int oldestGeneration, List<Entry> entries) {
+  /** How the channel to a counterparty stands. */
+  public enum State {
+    /** Neither side has needed it yet. */
+    IDLE,
+    /** The counterparty has not answered. It may not have this ledger's card. */
+    CALLING,
+    OPEN,
+    REVOKED
+  }
+
+  /**
+   * One counterparty.
+   *
+   * @param cards those that are trusted, the newest last
+   * @param unacknowledged notes that it is not known to have
+   */
+  public record Entry(PartyName name, List<Card> cards, State state, int unacknowledged) {}
+}

@@ -1,0 +1,61 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
+
+/** Cards for a {@link TestNetwork}, whose keys follow from names and generations. */
+final class Cards {
+  private Cards() {}
+
+  static Card of(String ledger, int generation, String... aliases) {
+    return new Card(
+        new PartyName(ledger),
+        Stream.of(aliases).map(PartyName::new).toList(),
+        generation,
+        new CardKey(ledger.hashCode(), generation, 0, 0));
+  }
+
+  static void exchange(TestNetwork net, String one, String other) {
+    assertThat(add(net, one, newest(net, other))).isEqualTo(Result.DONE);
+    assertThat(add(net, other, newest(net, one))).isEqualTo(Result.DONE);
+  }
+
+  static Card newest(TestNetwork net, String ledger) {
+    return of(ledger, net.ledgers.get(ledger).directory().generation());
+  }
+
+  static Result add(TestNetwork net, String ledger, Card card) {
+    return add(net, ledger, card, newest(net, ledger).generation());
+  }
+
+  private static Result add(TestNetwork net, String ledger, Card card, int upToGeneration) {
+    List<PairKey> keys =
+        IntStream.rangeClosed(1, upToGeneration)
+            .mapToObj(own -> of(ledger, own))
+            .map(own -> new PairKey(own.generation(), oneWay(own, card), oneWay(card, own)))
+            .toList();
+    return net.apply(ledger, new Carding.Add(card, keys, net.drawSecret()));
+  }
+
+  static void rotate(TestNetwork net, String ledger) {
+    Directory directory = net.ledgers.get(ledger).directory();
+    int next = directory.generation() + 1;
+    directory.entries().forEach(entry -> entry.cards().forEach(c -> add(net, ledger, c, next)));
+    assertThat(net.apply(ledger, new Carding.Rotate(next))).isEqualTo(Result.DONE);
+  }
+
+  private static Secret oneWay(Card from, Card to) {
+    return new Secret(from.key().word0(), from.key().word1(), to.key().word0(), to.key().word1());
+  }
+}

@@ -1,0 +1,111 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Proof;
+
+/** Adding, rotating and revoking cards, and what their keys prove. */
+class CardsTest {
+  private static final byte[] TERMS = {1, 2, 3};
+
+  private final TestNetwork net = TestNetwork.standard();
+  private final Attempt attempt = new Attempt(net.drawSecret().hash(), new Cutoff(5_000));
+
+  private Counterparty at(String ledger, String name) {
+    return net.ledgers.get(ledger).counterparties().find(new PartyName(name));
+  }
+
+  private static Result refused(Refusal reason) {
+    return new Result.Refused(reason, Field.NONE);
+  }
+
+  private boolean proves(String payer, String receiver) {
+    return at(receiver, payer).hasProved(attempt, at(payer, receiver).prove(attempt));
+  }
+
+  @Test
+  void aCounterpartyGoesByAnyNameOnItsCardAndNoTwoShareOne() {
+    Cards.add(net, "alpha", Cards.of("beta", 2, "BETAGB2LXXX"));
+    assertThat(at("alpha", "betagb2l")).isNotNull().isSameAs(at("alpha", "Beta"));
+    assertThat(at("alpha", "gamma")).isNull();
+    for (Card card :
+        List.of(
+            Cards.of("gamma", 1, "BETAGB2L"),
+            Cards.of("BETAGB2L", 1),
+            Cards.of("beta", 1),
+            new Card(new PartyName("beta"), List.of(), 2, Cards.of("gamma", 1).key()),
+            new Card(new PartyName("gamma"), List.of(), 2, Cards.of("beta", 2).key()))) {
+      assertThat(Cards.add(net, "alpha", card)).isEqualTo(refused(Refusal.CARD_CONFLICT));
+    }
+    assertThat(Cards.add(net, "alpha", Cards.of("beta", 2, "BETAGB2LXXX"))).isEqualTo(Result.DONE);
+    assertThat(net.ledgers.get("alpha").directory().entries()).hasSize(1);
+    assertThat(Cards.add(net, "bank1", Cards.of("beta", 1)))
+        .isEqualTo(refused(Refusal.NOT_AN_INSTITUTION));
+  }
+
+  @Test
+  void aProofIsGoodForOnePayerOneReceiverAndOneAttempt() {
+    Cards.exchange(net, "alpha", "beta");
+    Cards.exchange(net, "alpha", "gamma");
+    Counterparty buyer = at("alpha", "beta");
+    Proof proof = at("beta", "alpha").prove(attempt);
+    assertThat(buyer.hasProved(attempt, proof)).isTrue();
+    assertThat(buyer.hasProved(new Attempt(attempt.hash(), new Cutoff(6_000)), proof)).isFalse();
+    assertThat(buyer.hasProved(attempt, at("gamma", "alpha").prove(attempt))).isFalse();
+    assertThat(buyer.hasProved(attempt, buyer.prove(attempt))).isFalse();
+    assertThat(buyer.guess(true, TERMS))
+        .isEqualTo(at("beta", "alpha").guess(false, TERMS))
+        .isNotEqualTo(buyer.guess(false, TERMS));
+  }
+
+  @Test
+  void proofsHoldAtEachStepOfARotationUntilTheOldCardIsRetired() {
+    Cards.exchange(net, "alpha", "beta");
+    Cards.exchange(net, "alpha", "gamma");
+    Cards.rotate(net, "alpha");
+    assertThat(proves("beta", "alpha") && proves("alpha", "beta")).isTrue();
+    Cards.add(net, "beta", Cards.of("alpha", 2));
+    assertThat(proves("beta", "alpha") && proves("alpha", "beta")).isTrue();
+    net.apply("alpha", new Carding.Retire(Integer.MAX_VALUE));
+    assertThat(proves("beta", "alpha") && proves("alpha", "beta")).isTrue();
+    assertThat(proves("gamma", "alpha") || proves("alpha", "gamma")).isFalse();
+    net.pass(1_000);
+    net.assertAtRest();
+  }
+
+  @Test
+  void aCardThatCrossesARotationMustBeSentAgain() {
+    Cards.exchange(net, "alpha", "beta");
+    assertThat(net.apply("alpha", new Carding.Rotate(2))).isEqualTo(refused(Refusal.CARDS_CHANGED));
+    Cards.rotate(net, "alpha");
+    PairKey old = new PairKey(1, net.drawSecret(), net.drawSecret());
+    assertThat(
+            net.apply("alpha", new Carding.Add(Cards.of("gamma", 1), List.of(old), old.inward())))
+        .isEqualTo(refused(Refusal.CARDS_CHANGED));
+  }
+
+  @Test
+  void aRevokedCardProvesNothingAndAnOldDirectoryDoesNotBringItBack() {
+    Cards.exchange(net, "alpha", "beta");
+    assertThat(net.apply("alpha", new Carding.Revoke(new PartyName("gamma"), 1)))
+        .isEqualTo(refused(Refusal.UNKNOWN_COUNTERPARTY));
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+    net.restoreTwin("alpha");
+    assertThat(proves("beta", "alpha")).isFalse();
+    assertThat(Cards.add(net, "alpha", Cards.of("beta", 1)))
+        .isEqualTo(refused(Refusal.CARD_REVOKED));
+    assertThat(at("alpha", "beta").isLive()).isFalse();
+  }
+}
