@@ -128,7 +128,9 @@ final class Lookahead {
       case Message.Allowance _,
           Message.Speaks _,
           Message.Probe _,
-          Message.Watermark _ -> {} // They name no record.
+          Message.Watermark _,
+          Message.Hold _,
+          Message.Release _ -> {} // They name no record.
       case Message.Decided _, Message.Matched _ -> {} // Only a root is sent them.
       case Message.Mail _ -> {}
       case null -> {}

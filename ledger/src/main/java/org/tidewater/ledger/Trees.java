@@ -289,6 +289,8 @@ final class Trees implements Recovery.Children {
                 tag(tree, "venue"),
                 () -> venue.freeze(relay(tree).records().freeze()),
                 in -> wake(tree).restore(in))));
+    relays.forEach((tree, relay) -> sections.add(relay.marks(tag(tree, "marks"))));
+    venues.values().forEach(venue -> sections.add(venue.marks()));
     return sections;
   }
 

@@ -13,6 +13,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.consensus.Handover;
@@ -63,6 +64,7 @@ final class Leadership {
   private final Handover handover;
   private final RollbackGuard guard;
   private final Uplink uplink;
+  private final RandomGenerator keys;
 
   private final RecentPeak queueDelay = new RecentPeak();
   private final Pace pace;
@@ -89,6 +91,7 @@ final class Leadership {
     this.term = raft.term();
     this.peers = peers;
     this.uplink = uplink;
+    this.keys = loop.ports().randomness().stream("seals/" + ledger.config().name());
     this.body = loop.entryBody();
     this.gate = member.gate();
     this.links = new LinkEnds(ledger, uplink.carriers(), isCleared());
@@ -334,6 +337,7 @@ final class Leadership {
   private void logFindings() {
     body.begin(ledger.config().rules(), ledger.nowMillis());
     guard.contribute(body, uplink::admitted);
+    drawSealKey();
     raft.propose(body.finish());
     findingsIndex = raft.last().index();
   }
@@ -395,6 +399,16 @@ final class Leadership {
   private void begin(long agreedMillis) {
     proposedTimeMillis = Math.max(agreedMillis, Math.max(proposedTimeMillis, ledger.nowMillis()));
     body.begin(ledger.config().rules(), proposedTimeMillis);
+    drawSealKey();
+  }
+
+  /** Before any work, so that every backup has the key of every seal. */
+  private void drawSealKey() {
+    if (!ledger.recovery().hasSealKey()) {
+      body.add(
+          new Command.SealKey(
+              new Secret(keys.nextLong(), keys.nextLong(), keys.nextLong(), keys.nextLong())));
+    }
   }
 
   /**

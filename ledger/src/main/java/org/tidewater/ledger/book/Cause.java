@@ -19,13 +19,23 @@ import org.tidewater.protocol.value.Secret;
  * @param proof present for a trade or a transfer
  * @param parentPosition of the parent's SETTLED on its link; 0 if this ledger decided
  * @param childPosition of the SETTLED that tells the child whose omnibus this is; otherwise 0
+ * @param receipt present with the proof, unless an earlier release made the posting
  */
 public record Cause(
     Kind kind,
     @Nullable Origin origin,
     @Nullable Proof proof,
     long parentPosition,
-    long childPosition) {
+    long childPosition,
+    @Nullable Receipt receipt) {
+  public Cause(
+      Kind kind,
+      @Nullable Origin origin,
+      @Nullable Proof proof,
+      long parentPosition,
+      long childPosition) {
+    this(kind, origin, proof, parentPosition, childPosition, null);
+  }
 
   /** Stored by position, so constants are only ever appended. */
   public enum Kind {

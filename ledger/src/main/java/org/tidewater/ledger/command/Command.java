@@ -143,7 +143,7 @@ public sealed interface Command {
 
   /** The only commands that a ledger applies while it may have gone back in time. */
   sealed interface Recovering extends Command
-      permits Protecting, Restored, Unwitnessed, Unheard, Excused, Compared {}
+      permits Protecting, SealKey, Restored, Unwitnessed, Unheard, Excused, Compared {}
 
   /**
    * The leader was read from a backup, so the ledger must wait for its neighbours.
@@ -155,6 +155,9 @@ public sealed interface Command {
       this(List.of());
     }
   }
+
+  /** The key of the ledger's seals, which its first leader draws. */
+  record SealKey(Secret key) implements Recovering {}
 
   /** A neighbour shows no gap, but is no witness: it may have gone back in time as well. */
   record Unwitnessed(LedgerName neighbour) implements Recovering {}

@@ -78,6 +78,7 @@ public final class CommandCodec {
       case Command.Widen widen ->
           out.writeByte(40).writeLong(widen.extraMillis()).writeLong(widen.leadMillis());
       case Protecting change -> change.write(out.writeByte(36));
+      case Command.SealKey drawn -> drawn.key().write(out.writeByte(61));
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
       case Command.Restored restored ->
           out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
@@ -148,6 +149,7 @@ public final class CommandCodec {
       case 45 -> new Command.RequireTotals(in.readBoolean(), Revision.read(in));
       case 35 -> new Command.Unwitnessed(LedgerName.read(in));
       case 32 -> Command.Compared.read(in);
+      case 61 -> new Command.SealKey(Secret.read(in));
       case 34 -> new Command.Excused(LedgerName.read(in));
       case 33 -> new Command.Unheard(LedgerName.read(in));
       default -> throw new MalformedException("no such command: " + tag);

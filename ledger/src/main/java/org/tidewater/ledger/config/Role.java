@@ -36,6 +36,11 @@ public enum Role {
     };
   }
 
+  /** Whether it decides nothing, and passes every record to its parent. */
+  public boolean isHub() {
+    return this == CUSTODIAN || this == BANK;
+  }
+
   public boolean isRoot() {
     return this == DEPOSITORY || this == CENTRAL_BANK;
   }

@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
@@ -30,6 +31,7 @@ public final class Context {
 
   private final Hasher hasher = new Hasher();
   private final Salt salt;
+  private final Seals seals = new Seals();
   private final Closures closures = new Closures();
   private final RecentCredits recentCredits;
   private Queue<Runnable> errands = new ArrayDeque<>();
@@ -96,6 +98,10 @@ public final class Context {
 
   public Salt salt() {
     return salt;
+  }
+
+  public Seals seals() {
+    return seals;
   }
 
   public Hasher hasher() {
@@ -231,6 +237,7 @@ public final class Context {
         Section.ofRecord("context", Stored.class, this::stored, this::restore),
         closures.section(),
         levels.section(),
+        seals.section(),
         Section.ofRecord(
             "totals-rule", TotalsRule.class, () -> totalsRule, rule -> totalsRule = rule),
         Section.flat("recent-credits", recentCredits::write, recentCredits::restore),

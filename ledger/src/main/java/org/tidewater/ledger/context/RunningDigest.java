@@ -6,6 +6,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Terms;
 
 /**
@@ -50,17 +51,24 @@ public final class RunningDigest {
     mix(
         neighbour.value().hashCode()
             + switch (message) {
-              case Message.Expect m -> 1 + m.hash().word0() + of(m.terms()) + m.tag().bits();
+              case Message.Expect m ->
+                  1 + m.hash().word0() + of(m.terms()) + m.via().bits() + m.tag().bits();
               case Message.Wanted m -> 2 + m.hash().word0();
               case Message.Unwanted m -> 3 + m.hash().word0();
               case Message.Ready m -> 4 + of(m.attempt());
               case Message.Lock m ->
-                  6 + of(m.attempt()) + of(m.terms()) + m.tag().bits() + m.proof().bits();
-              case Message.Matched m -> 20 + of(m.attempt()) + m.tag().bits();
-              case Message.Locked m -> 7 + of(m.attempt()) + m.proof().bits();
+                  6
+                      + of(m.attempt())
+                      + of(m.terms())
+                      + m.via().bits()
+                      + m.tag().bits()
+                      + m.proof().bits();
+              case Message.Matched m -> 20 + of(m.attempt()) + of(m.memo()) + m.tag().bits();
+              case Message.Locked m -> 7 + of(m.attempt()) + m.seal().bits() + m.proof().bits();
               case Message.Claim m -> 8 + of(m.attempt());
-              case Message.Decided m -> 9 + of(m.attempt());
-              case Message.Settled m -> 10 + of(m.attempt()) + (m.balance().units() << 5);
+              case Message.Decided m -> 9 + of(m.attempt()) + of(m.memo());
+              case Message.Settled m ->
+                  10 + of(m.attempt()) + m.seal().bits() + (m.balance().units() << 5);
               case Message.Refunded m -> 11 + of(m.attempt());
               case Message.Withdraw m -> 12 + m.hash().word0();
               case Message.Gone m -> 13 + m.hash().word0();
@@ -76,12 +84,18 @@ public final class RunningDigest {
               case Message.Shut m -> 31 + m.address().bits();
               case Message.Note m -> 32 + m.address().bits() + m.envelope().hashCode();
               case Message.Reopen _ -> 33;
+              case Message.Hold m -> 60 + of(m.attempt());
+              case Message.Release m -> 61 + of(m.attempt());
               case Message.Watermark m -> 15 + m.reached().epochMillis() * ODD;
             });
   }
 
   private static long of(Attempt attempt) {
     return attempt.hash().word0() + attempt.cutoff().epochMillis() * ODD;
+  }
+
+  private static long of(Memo memo) {
+    return memo.word0() + memo.word1() + memo.word2();
   }
 
   private static long of(Terms terms) {

@@ -7,6 +7,7 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
@@ -40,6 +41,9 @@ final class Bid extends Row {
   /** It has gone to the seller before the secret comes. */
   private static final Field PROOF = SECRET.firstWord();
 
+  private static final Field MEMO_0 = LAYOUT.word();
+  private static final Field MEMO_1 = LAYOUT.word();
+  private static final Field MEMO_2 = LAYOUT.word();
   static final int WIDTH = LAYOUT.words();
 
   Bid(Rows<Void> rows, int slot) {
@@ -112,6 +116,17 @@ final class Bid extends Row {
 
   void setSecret(Secret secret) {
     set(SECRET, secret);
+  }
+
+  /** Of one that is {@link Stage#VOUCHED}. */
+  Memo memo() {
+    return new Memo(get(MEMO_0), get(MEMO_1), get(MEMO_2));
+  }
+
+  void setMemo(Memo memo) {
+    set(MEMO_0, memo.word0());
+    set(MEMO_1, memo.word1());
+    set(MEMO_2, memo.word2());
   }
 
   void write(ByteWriter out) {

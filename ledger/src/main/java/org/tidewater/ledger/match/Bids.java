@@ -1,5 +1,7 @@
 package org.tidewater.ledger.match;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
@@ -8,6 +10,7 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
@@ -86,9 +89,7 @@ final class Bids {
     Rows<Void> frozen = rows.freeze();
     return out -> {
       out.writeInt(frozen.size());
-      for (int slot : frozen.sortedBy(each -> new Bid(frozen, each).serial())) {
-        new Bid(frozen, slot).write(out);
-      }
+      oldestFirst(frozen).forEach(bid -> bid.write(out));
     };
   }
 
@@ -98,5 +99,20 @@ final class Bids {
       move(bid, in.readEnum(Bid.STAGES));
       bid.setSecret(Secret.read(in));
     }
+  }
+
+  /** The memos of the bids, in their order. */
+  Frozen freezeMemos() {
+    Rows<Void> frozen = rows.freeze();
+    return out -> oldestFirst(frozen).forEach(bid -> bid.memo().write(out));
+  }
+
+  void restoreMemos(ByteReader in) {
+    oldestFirst(rows).forEach(bid -> bid.setMemo(Memo.read(in)));
+  }
+
+  private static Stream<Bid> oldestFirst(Rows<Void> table) {
+    return Arrays.stream(table.sortedBy(slot -> new Bid(table, slot).serial()))
+        .mapToObj(slot -> new Bid(table, slot));
   }
 }

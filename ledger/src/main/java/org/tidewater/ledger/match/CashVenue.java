@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.OpenRecord.AtVenue;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Alarm;
@@ -19,7 +21,9 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -37,6 +41,10 @@ public final class CashVenue implements Venue {
   private final Matcher matcher;
   private final Hashes wanted;
   private final Bids bids;
+
+  /** The memos of attempts that began with READY. No decision waits for one. */
+  private final Bids readied;
+
   private final Admission admission;
   private long nextWatermarkMillis;
 
@@ -46,6 +54,7 @@ public final class CashVenue implements Venue {
     this.relay = relay;
     this.toSecurities = toSecurities;
     this.bids = new Bids(context.salt());
+    this.readied = new Bids(context.salt());
     this.wanted = new Hashes(context.salt());
     this.admission = new Admission(context, relay);
     this.matcher = new Matcher(context, Tree.CASH, relay, admission);
@@ -80,7 +89,8 @@ public final class CashVenue implements Venue {
         }
       }
       case Message.Matched shares -> vouch(shares);
-      case Message.Decided _, Message.Watermark _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      case Message.Decided _, Message.Watermark _, Message.Hold _, Message.Release _ ->
+          context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
     openAttempts();
   }
@@ -229,7 +239,11 @@ public final class CashVenue implements Venue {
   private void claim(Message.Claim claim) {
     Bid bid = bids.find(claim.attempt());
     if (bid == null || bid.stage() == Bid.Stage.VOUCHED) {
-      decide(claim.attempt(), claim.secret(), bid);
+      decide(
+          claim.attempt(),
+          claim.secret(),
+          bid,
+          bid == null ? takeMemo(claim.attempt()) : bid.memo());
     } else if (bid.stage() == Bid.Stage.TAKEN) {
       bid.setSecret(claim.secret());
       bid.become(Bid.Stage.CLAIMED);
@@ -238,19 +252,47 @@ public final class CashVenue implements Venue {
 
   /** Rule 14: only the tag shows that the shares go to the bidder. */
   private void vouch(Message.Matched shares) {
+    if (!shares.tag().isPresent()) {
+      keepMemo(shares);
+      return;
+    }
     Bid bid = bids.find(shares.attempt());
     if (bid == null || !bid.tag().equals(shares.tag())) {
       return;
     }
     if (bid.stage() == Bid.Stage.CLAIMED) {
-      decide(shares.attempt(), bid.secret(), bid);
+      decide(shares.attempt(), bid.secret(), bid, shares.memo());
     } else if (bid.stage() == Bid.Stage.TAKEN) {
+      bid.setMemo(shares.memo());
       bid.become(Bid.Stage.VOUCHED);
     }
   }
 
+  private void keepMemo(Message.Matched shares) {
+    Attempt attempt = shares.attempt();
+    OpenRecord seller = relay.records().receiver(attempt.hash());
+    if (seller == null || seller.cutoffMillis() != attempt.cutoff().epochMillis()) {
+      return;
+    }
+    Bid earlier = readied.find(attempt.hash());
+    if (earlier != null) {
+      readied.remove(earlier);
+    }
+    readied.add(attempt, Tag.NONE, attempt.cutoff().epochMillis()).setMemo(shares.memo());
+  }
+
+  private Memo takeMemo(Attempt attempt) {
+    Bid kept = readied.find(attempt);
+    if (kept == null) {
+      return Memo.NONE;
+    }
+    Memo memo = kept.memo();
+    readied.remove(kept);
+    return memo;
+  }
+
   /** Timers run before each command, so a match that is still here is before its T. */
-  private void decide(Attempt attempt, Secret secret, @Nullable Bid bid) {
+  private void decide(Attempt attempt, Secret secret, @Nullable Bid bid, Memo shares) {
     OpenRecord match = matcher.match(attempt);
     if (match == null) {
       return;
@@ -258,10 +300,14 @@ public final class CashVenue implements Venue {
     if (bid != null) {
       bids.remove(bid);
     }
+    Receipt.Decision decision = null;
     if (match.kind() == Kind.TRADE) {
-      toSecurities.send(new Message.Decided(attempt, secret));
+      toSecurities.send(new Message.Decided(attempt, secret, relay.memoOf(attempt, match)));
+      if (toSecurities instanceof Bridge.Remote roots) {
+        decision = new Receipt.Decision(roots.link().sent(), shares);
+      }
     }
-    matcher.settle(match, secret);
+    matcher.settle(match, secret, decision);
   }
 
   private void endBids() {
@@ -288,6 +334,9 @@ public final class CashVenue implements Venue {
     endBids();
     matcher.closeUpTo(nowMillis);
     matcher.expireOffers();
+    for (Bid old = readied.pollDue(nowMillis); old != null; old = readied.pollDue(nowMillis)) {
+      readied.remove(old);
+    }
     admission.runTimers();
     admission.lapsed(openBefore - matcher.openAttempts());
     if (nowMillis >= nextWatermarkMillis) {
@@ -320,7 +369,7 @@ public final class CashVenue implements Venue {
   public long heapBytes() {
     return matcher.used().heapBytes()
         + (long) WANTED_BYTES * wanted.size()
-        + (long) Memory.RECORD_BYTES * (bids.size() + admission.entries());
+        + (long) Memory.RECORD_BYTES * (bids.size() + readied.size() + admission.entries());
   }
 
   @Override
@@ -340,5 +389,17 @@ public final class CashVenue implements Venue {
     admission.restore(in);
     matcher.restore(in);
     bids.restore(in);
+  }
+
+  @Override
+  public Section marks() {
+    return new Section(
+        "memos",
+        () -> Frozen.inOrder(bids.freezeMemos(), readied.freeze(), readied.freezeMemos()),
+        in -> {
+          bids.restoreMemos(in);
+          readied.restore(in);
+          readied.restoreMemos(in);
+        });
   }
 }

@@ -2,7 +2,10 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.relay.FrozenRecords;
@@ -10,10 +13,10 @@ import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.OpenRecord.AtVenue;
 import org.tidewater.ledger.relay.Records;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -57,6 +60,10 @@ final class Matcher {
 
   private final TidyingPace expiring = new TidyingPace();
   private final UsedAttempts used;
+
+  /** Matches that no cut-off ends, because a rebuilt cash root cannot tell yet how they ended. */
+  private final SortedSet<Attempt> held = new TreeSet<>();
+
   private int openRecords;
   private int openAttempts;
 
@@ -175,11 +182,9 @@ final class Matcher {
     return record != null && record.atVenue() == AtVenue.MATCHED ? record : null;
   }
 
-  /** The payer first, so that no total is ever above what was issued. */
-  void settle(OpenRecord match, Secret secret) {
-    Attempt attempt = endMatch(match);
-    relay.fromVenue(new Message.Settled(tree, attempt, Direction.OUT, secret, Amount.ZERO));
-    relay.fromVenue(new Message.Settled(tree, attempt, Direction.IN, secret, Amount.ZERO), match);
+  void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
+    var _ = endMatch(match);
+    relay.settle(match, secret, decision);
   }
 
   void refund(@Nullable OpenRecord match) {
@@ -189,7 +194,23 @@ final class Matcher {
     }
   }
 
+  void hold(Attempt attempt) {
+    if (match(attempt) != null) {
+      held.add(attempt);
+    }
+  }
+
+  Section holds() {
+    return Section.flat(
+        "held-matches",
+        out -> out.writeList(held, Attempt::write),
+        in -> held.addAll(in.readList(Attempt::read)));
+  }
+
   private Attempt endMatch(OpenRecord match) {
+    if (!held.isEmpty()) {
+      held.remove(match.attempt());
+    }
     cutoffsOf(match).clear(match.slot());
     openRecords--;
     openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
@@ -203,7 +224,7 @@ final class Matcher {
       OpenRecord record = records.at(cutoffs.poll());
       if (isOffer(record)) {
         withdraw(record);
-      } else {
+      } else if (!held.contains(record.attempt())) {
         refund(record);
       }
     }

@@ -3,18 +3,21 @@ package org.tidewater.ledger.match;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
@@ -62,7 +65,7 @@ public final class SecuritiesVenue implements Venue {
       case Message.Lock lock -> lock(lock);
       case Message.Decline decline -> matcher.refund(matcher.match(decline.attempt()));
       // A trade is claimed on its cash leg only. Settling it here would deliver one leg.
-      case Message.Claim claim -> settle(Kind.TRANSFER, claim.attempt(), claim.secret());
+      case Message.Claim claim -> settle(Kind.TRANSFER, claim.attempt(), claim.secret(), null);
     }
   }
 
@@ -92,8 +95,9 @@ public final class SecuritiesVenue implements Venue {
     if (offer == null && waitsForBuyer(lock)) {
       return;
     }
-    if (offer != null && offer.tag().isPresent()) {
-      toCash.send(new Message.Matched(lock.attempt(), offer.tag()));
+    Memo memo = offer == null ? Memo.NONE : relay.memoOf(lock.attempt(), offer);
+    if (offer != null && (offer.tag().isPresent() || memo.isPresent())) {
+      toCash.send(new Message.Matched(lock.attempt(), offer.tag(), memo));
     }
     matcher.answer(lock, offer);
   }
@@ -120,10 +124,11 @@ public final class SecuritiesVenue implements Venue {
     return offer != null && matcher.use(lock.attempt()) ? offer : null;
   }
 
-  private void settle(Kind kind, Attempt attempt, Secret secret) {
+  private void settle(
+      Kind kind, Attempt attempt, Secret secret, Receipt.@Nullable Decision decision) {
     OpenRecord match = matcher.match(attempt);
     if (match != null && match.kind() == kind) {
-      matcher.settle(match, secret);
+      matcher.settle(match, secret, decision);
     }
   }
 
@@ -145,7 +150,16 @@ public final class SecuritiesVenue implements Venue {
   @Override
   public void fromOtherVenue(Message.Across message) {
     switch (message) {
-      case Message.Decided decided -> settle(Kind.TRADE, decided.attempt(), decided.secret());
+      case Message.Decided decided ->
+          settle(
+              Kind.TRADE,
+              decided.attempt(),
+              decided.secret(),
+              toCash.isRemote()
+                  ? new Receipt.Decision(context.messagePosition(), decided.memo())
+                  : null);
+      case Message.Hold hold -> matcher.hold(hold.attempt());
+      case Message.Release release -> matcher.refund(matcher.match(release.attempt()));
       case Message.Watermark watermark -> {
         watermarkMillis = Math.max(watermarkMillis, watermark.reached().epochMillis());
         freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
@@ -208,5 +222,10 @@ public final class SecuritiesVenue implements Venue {
     freshUntilMillis = in.readLong();
     matcher.restore(in);
     early.restore(in);
+  }
+
+  @Override
+  public Section marks() {
+    return matcher.holds();
   }
 }

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.match;
 
 import org.tidewater.ledger.relay.FrozenRecords;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.wire.ByteReader;
@@ -29,4 +30,7 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
 
   /** After its relay. */
   void restore(ByteReader in);
+
+  /** What it keeps for a rebuild, which is restored after the rest. */
+  Section marks();
 }

@@ -41,6 +41,8 @@ public final class VenueLookahead {
           Message.Allowance _,
           Message.Speaks _,
           Message.Watermark _,
+          Message.Hold _,
+          Message.Release _,
           Message.Wanted _,
           Message.Unwanted _,
           Message.Decided _,

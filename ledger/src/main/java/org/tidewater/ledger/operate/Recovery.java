@@ -20,6 +20,7 @@ import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
 
 /**
  * Whether the whole ledger may have gone back in time, and what its neighbours' link positions say
@@ -86,6 +87,10 @@ public final class Recovery {
 
   public Protection protection() {
     return protection;
+  }
+
+  public boolean hasSealKey() {
+    return context.seals().hasKey();
   }
 
   public Stage stage() {
@@ -275,6 +280,7 @@ public final class Recovery {
         }
       }
       case Command.Compared comparison -> note(comparison);
+      case Command.SealKey(Secret key) -> context.seals().setKey(key);
       case Command.Excused(LedgerName child) -> {
         if (whyNotExcusable(child) == null && excused.add(child)) {
           context.closures().set(child, true);

@@ -5,6 +5,7 @@ import static org.tidewater.ledger.posting.LineFormat.SLOTS;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
@@ -98,7 +99,12 @@ final class LineReader {
     Cause.Origin origin = has(flags, LineFormat.HAS_ORIGIN) ? readOrigin(shown(flags), in) : null;
     Cause cause =
         new Cause(
-            KINDS[news & LineFormat.KIND], origin, shown(flags), parentPosition, childPosition);
+            KINDS[news & LineFormat.KIND],
+            origin,
+            shown(flags),
+            parentPosition,
+            childPosition,
+            in.remaining() > 0 ? Receipt.read(timeMillis, in) : null);
     return new JournalLine.Posting(
         ++sequence, timeMillis, known(accounts[accountSlot]), asset, amount, balance, cause);
   }

@@ -91,6 +91,9 @@ final class LineWriter {
     writePosition(cause.childPosition(), accounts, at + CHILD_POSITION);
     writeProof(cause.proof(), flags);
     writeOrigin(cause, news);
+    if (cause.receipt() != null) {
+      cause.receipt().write(nowMillis, line);
+    }
     sequence++;
     timeMillis = nowMillis;
     append();

@@ -1,14 +1,18 @@
 package org.tidewater.ledger.relay;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -26,12 +30,21 @@ final class Bookkeeper {
     this.gate = gate;
   }
 
-  /** Returns the SETTLED for the holder, which must be the next message that it is sent. */
-  Message.Settled settle(Message.Settled posting, OpenRecord record, Holder holder) {
+  /**
+   * Returns the SETTLED for the holder, which must be the next message that it is sent.
+   *
+   * @param other the code of whoever is on the lock's other side
+   */
+  Message.Settled settle(
+      Message.Settled posting,
+      OpenRecord record,
+      Holder holder,
+      int other,
+      Receipt.@Nullable Decision decision) {
     settled++;
     Leg leg = record.leg();
     ResolvedLeg stake = holder.stake(leg);
-    Cause cause = cause(posting, record, holder);
+    Cause cause = cause(posting, record, holder, decision);
     if (posting.direction() == Direction.OUT) {
       book.debitLocked(stake, cause);
     } else {
@@ -44,7 +57,23 @@ final class Bookkeeper {
     child.omnibus.markPosted(leg.asset(), cause.childPosition());
     Amount balance = new Amount(child.omnibus.balance(leg.asset()));
     return new Message.Settled(
-        posting.tree(), posting.attempt(), posting.direction(), posting.secret(), balance);
+        posting.tree(),
+        posting.attempt(),
+        posting.direction(),
+        posting.secret(),
+        balance,
+        seal(record, holder, cause.childPosition(), other));
+  }
+
+  /** A custodian or a bank needs none: its parent has seen all that it has. */
+  Seal seal(OpenRecord lock, Holder holder, long position, int other) {
+    if (context.config().role().isHub() || lock.isOwn()) {
+      return Seal.NONE;
+    }
+    var subject =
+        new Seals.Subject(
+            holder.code(), position, lock.attempt(), lock.kind(), lock.direction(), lock.leg());
+    return context.seals().seal(subject, other);
   }
 
   void refund(OpenRecord record, Holder holder) {
@@ -71,13 +100,18 @@ final class Bookkeeper {
     }
   }
 
-  private Cause cause(Message.Settled posting, OpenRecord record, Holder holder) {
+  private Cause cause(
+      Message.Settled posting,
+      OpenRecord record,
+      Holder holder,
+      Receipt.@Nullable Decision decision) {
     return new Cause(
         record.kind() == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
         holder instanceof Holder.Owner owner ? owner.origin() : null,
         new Cause.Proof(posting.attempt().hash(), posting.secret()),
         gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
-        holder instanceof Child child ? child.link.sent() + 1 : 0);
+        holder instanceof Child child ? child.link.sent() + 1 : 0,
+        new Receipt(posting.attempt().cutoff(), record.via(), posting.seal(), decision, false));
   }
 
   long settled() {

@@ -3,6 +3,7 @@ package org.tidewater.ledger.relay;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Leg;
 
@@ -10,6 +11,7 @@ import org.tidewater.protocol.value.Leg;
 final class Child implements Holder {
   final Link link;
   final Account omnibus;
+  private final int code;
   int expects;
   int locks;
 
@@ -22,6 +24,7 @@ final class Child implements Holder {
   Child(Link link, Account omnibus) {
     this.link = link;
     this.omnibus = omnibus;
+    this.code = HolderCode.of(link.neighbour());
   }
 
   @Override
@@ -37,5 +40,10 @@ final class Child implements Holder {
   @Override
   public int slot() {
     return link.number();
+  }
+
+  @Override
+  public int code() {
+    return code;
   }
 }

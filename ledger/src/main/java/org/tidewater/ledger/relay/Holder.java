@@ -2,6 +2,7 @@ package org.tidewater.ledger.relay;
 
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Leg;
 
@@ -14,6 +15,11 @@ public sealed interface Holder permits Child, Holder.Owner {
 
   /** Tells it from the others of its kind, in this replica's memory only. */
   int slot();
+
+  /** Names it in a seal. */
+  default int code() {
+    return HolderCode.OWN;
+  }
 
   /** One of this ledger's own instructions, which speaks to the relay just as a child does. */
   non-sealed interface Owner extends Holder {

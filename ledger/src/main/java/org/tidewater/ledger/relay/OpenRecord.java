@@ -14,8 +14,10 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Via;
 
 /** An EXPECT or a lock that was passed on. Only the answer from above ends it. */
 public final class OpenRecord extends Row {
@@ -59,6 +61,8 @@ public final class OpenRecord extends Row {
   private static final Field ASSET = LAYOUT.word();
   private static final Field UNITS = LAYOUT.word();
   private static final Field SERIAL = LAYOUT.word();
+  private static final Field SEAL = LAYOUT.word();
+  private static final Field VIA = LAYOUT.bits(32);
   static final int WIDTH = LAYOUT.words();
 
   OpenRecord(Rows<Void> rows, int slot) {
@@ -102,7 +106,7 @@ public final class OpenRecord extends Row {
     set(ANSWERED, false);
   }
 
-  boolean isLock() {
+  public boolean isLock() {
     return !is(STATE, State.EXPECT);
   }
 
@@ -111,7 +115,7 @@ public final class OpenRecord extends Row {
     return is(STATE, State.OUTGOING);
   }
 
-  Direction direction() {
+  public Direction direction() {
     return isPayment() ? Direction.OUT : Direction.IN;
   }
 
@@ -122,6 +126,24 @@ public final class OpenRecord extends Row {
 
   public Attempt attempt() {
     return new Attempt(hash(), new Cutoff(cutoffMillis()));
+  }
+
+  /** Its holder's, if that is a custodian or a bank. */
+  Via via() {
+    return new Via((int) get(VIA));
+  }
+
+  void setVia(Via via) {
+    set(VIA, Integer.toUnsignedLong(via.bits()));
+  }
+
+  /** Of the parent's LOCKED. */
+  public Seal seal() {
+    return new Seal(get(SEAL));
+  }
+
+  void setSeal(Seal seal) {
+    set(SEAL, seal.bits());
   }
 
   public AtVenue atVenue() {
@@ -190,7 +212,7 @@ public final class OpenRecord extends Row {
     return get(KIND, KINDS);
   }
 
-  Scope scope() {
+  public Scope scope() {
     return is(STEPS_UP) ? new Scope((int) get(STEPS_UP) - 1) : Scope.NETWORK;
   }
 

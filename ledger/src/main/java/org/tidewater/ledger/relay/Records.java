@@ -19,7 +19,9 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -262,6 +264,25 @@ public final class Records {
         queueWithdrawal(record);
       }
       record.setDeclined(in.readBoolean());
+    }
+  }
+
+  /** The vias and seals of the records, in their order. */
+  Frozen storedMarks() {
+    FrozenRecords frozen = freeze();
+    return out ->
+        frozen
+            .oldestFirst(_ -> true)
+            .forEach(record -> {
+              record.via().write(out);
+              record.seal().write(out);
+            });
+  }
+
+  void restoreMarks(ByteReader in) {
+    for (int slot : rows.sortedBy(each -> at(each).serial())) {
+      at(slot).setVia(Via.read(in));
+      at(slot).setSeal(Seal.read(in));
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.HoldingLookahead;
+import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.context.Context;
@@ -16,17 +17,26 @@ import org.tidewater.ledger.context.Memory;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.seal.Seals;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -113,7 +123,8 @@ public final class Relay {
     }
     OpenRecord record = records.addExpect(holder, expect.hash(), expect.terms());
     allowances.changed(holder);
-    passUp(record, climbs(record) ? expect.atParent() : expect);
+    record.setVia(expect.via());
+    passUp(record, changesAbove(record) ? expect.atParent(viaOf(record)) : expect);
   }
 
   private void lock(Holder holder, Message.Lock lock) {
@@ -128,7 +139,8 @@ public final class Relay {
     book.lock(stake);
     OpenRecord record = records.addOutgoing(holder, lock.attempt(), lock.terms());
     stopIfFull(holder);
-    passUp(record, climbs(record) ? lock.atParent() : lock);
+    record.setVia(lock.via());
+    passUp(record, changesAbove(record) ? lock.atParent(viaOf(record)) : lock);
   }
 
   /** A refusal to the holder of the first record would read as the end of that record. */
@@ -189,6 +201,52 @@ public final class Relay {
     fromAbove(message, record);
   }
 
+  /** The venue settles a match. The payer first, so that no total is ever above what was issued. */
+  public void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
+    Attempt attempt = match.attempt();
+    OpenRecord payment = paymentOf(attempt);
+    int payer = codeOf(payment);
+    settle(
+        new Message.Settled(tree, attempt, Direction.OUT, secret, Amount.ZERO),
+        payment,
+        codeOf(match),
+        decision);
+    settle(
+        new Message.Settled(tree, attempt, Direction.IN, secret, Amount.ZERO), match, payer, null);
+  }
+
+  private void settle(
+      Message.Settled posting, OpenRecord record, int other, Receipt.@Nullable Decision decision) {
+    Holder holder = holderOf(record);
+    records.remove(record);
+    tell(holder, bookkeeper.settle(posting, record, holder, other, decision));
+  }
+
+  /** What a root leaves with the other, about the attempt that pays this receiver. */
+  public Memo memoOf(Attempt attempt, OpenRecord receiver) {
+    return gate.isRoot()
+        ? context
+            .seals()
+            .memo(attempt, receiver.leg(), codeOf(paymentOf(attempt)), codeOf(receiver))
+        : Memo.NONE;
+  }
+
+  private OpenRecord paymentOf(Attempt attempt) {
+    return requireNonNull(records.lock(attempt, Direction.OUT), "a match has no payer");
+  }
+
+  /** A seal goes one hop, and only the ledger that matched the lock makes one. */
+  private Message.Locked resealed(Message.Locked locked, OpenRecord record, Holder holder) {
+    record.setSeal(locked.seal());
+    Seal own =
+        gate.goesToParent(record.scope())
+            ? Seal.NONE
+            : bookkeeper.seal(record, holder, Seals.OF_LOCKED, codeOf(paymentOf(locked.attempt())));
+    return own.bits() == locked.seal().bits()
+        ? locked
+        : new Message.Locked(tree, locked.attempt(), locked.proof(), own);
+  }
+
   private @Nullable OpenRecord recordOf(Message.Down message) {
     return switch (message) {
       case Message.Ready ready -> records.expect(ready.attempt().hash());
@@ -222,13 +280,10 @@ public final class Relay {
       case Message.Locked locked -> {
         records.lockIn(record, locked.attempt().cutoff());
         stopIfFull(holder);
-        tell(holder, locked);
+        tell(holder, resealed(locked, record, holder));
         allowances.changed(holder);
       }
-      case Message.Settled posting -> {
-        records.remove(record);
-        tell(holder, bookkeeper.settle(posting, record, holder));
-      }
+      case Message.Settled posting -> settle(posting, record, HolderCode.ABOVE, null);
       case Message.Refunded refund -> {
         records.remove(record);
         tell(holder, refund);
@@ -291,9 +346,22 @@ public final class Relay {
     return child == null ? 0 : child.expects + child.locks;
   }
 
-  /** Whether it is internal, and is decided further up. */
-  private boolean climbs(OpenRecord record) {
-    return record.scope().isInternal() && gate.goesToParent(record.scope());
+  /** Whether it gains a via, or is internal and is decided further up. */
+  private boolean changesAbove(OpenRecord record) {
+    return context.config().role().isHub()
+        || (record.scope().isInternal() && gate.goesToParent(record.scope()));
+  }
+
+  /** An institution gives none, since two splits must give the same bytes outside. */
+  public Via viaOf(OpenRecord record) {
+    long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
+    return context.config().role().isHub()
+        ? context.seals().via(codeOf(record), record.hash(), cutoffMillis)
+        : Via.NONE;
+  }
+
+  private int codeOf(OpenRecord record) {
+    return record.isOwn() ? HolderCode.OWN : children.at(record.holderSlot()).code();
   }
 
   private void passUp(OpenRecord record, Message.Up message) {
@@ -401,6 +469,11 @@ public final class Relay {
         records.stored(records.freeze(), numbers),
         Frozen.copyOf(allowances::write),
         Frozen.copyOf(withdrawing::write));
+  }
+
+  /** It is restored after the relay itself. */
+  public Section marks(String tag) {
+    return new Section(tag, records::storedMarks, records::restoreMarks);
   }
 
   public void restore(ByteReader in, LongFunction<Holder> owners) {

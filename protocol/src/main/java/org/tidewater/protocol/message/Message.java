@@ -9,11 +9,14 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 
 /** A message on a link. Messages of one type have one size, and none can name an account. */
 public sealed interface Message {
@@ -31,17 +34,21 @@ public sealed interface Message {
   sealed interface Across extends Message {}
 
   /** Someone below is to receive on these terms. It has a tag if it goes with a buyer's bid. */
-  record Expect(HashLock hash, Terms terms, Tag tag) implements Up {
+  record Expect(HashLock hash, Terms terms, Tag tag, Via via) implements Up {
     public Expect {
       checkTag(tag, terms, Tree.SECURITIES);
+    }
+
+    public Expect(HashLock hash, Terms terms, Tag tag) {
+      this(hash, terms, tag, Via.NONE);
     }
 
     public Expect(HashLock hash, Terms terms) {
       this(hash, terms, Tag.NONE);
     }
 
-    public Expect atParent() {
-      return new Expect(hash, terms.atParent(), tag);
+    public Expect atParent(Via own) {
+      return new Expect(hash, terms.atParent(), tag, own);
     }
 
     @Override
@@ -67,9 +74,13 @@ public sealed interface Message {
   /**
    * The payment is locked below. With a tag it is a bid: cash that is locked ahead of the shares.
    */
-  record Lock(Attempt attempt, Terms terms, Tag tag, Proof proof) implements Up {
+  record Lock(Attempt attempt, Terms terms, Tag tag, Proof proof, Via via) implements Up {
     public Lock {
       checkTag(tag, terms, Tree.CASH);
+    }
+
+    public Lock(Attempt attempt, Terms terms, Tag tag, Proof proof) {
+      this(attempt, terms, tag, proof, Via.NONE);
     }
 
     public Lock(Attempt attempt, Terms terms, Tag tag) {
@@ -80,8 +91,8 @@ public sealed interface Message {
       this(attempt, terms, Tag.NONE);
     }
 
-    public Lock atParent() {
-      return new Lock(attempt, terms.atParent(), tag, proof);
+    public Lock atParent(Via own) {
+      return new Lock(attempt, terms.atParent(), tag, proof, own);
     }
 
     @Override
@@ -91,24 +102,47 @@ public sealed interface Message {
   }
 
   /** A lock matched the EXPECT, on exactly its terms, and ends it. It has the lock's proof. */
-  record Locked(Tree tree, Attempt attempt, Proof proof) implements Down {
+  record Locked(Tree tree, Attempt attempt, Proof proof, Seal seal) implements Down {
+    public Locked(Tree tree, Attempt attempt, Proof proof) {
+      this(tree, attempt, proof, Seal.NONE);
+    }
+
     public Locked(Tree tree, Attempt attempt) {
       this(tree, attempt, Proof.NONE);
     }
   }
 
   /** From the securities root: shares are locked for the EXPECT that had this tag, and end it. */
-  record Matched(Attempt attempt, Tag tag) implements Across {}
+  record Matched(Attempt attempt, Tag tag, Memo memo) implements Across {
+    public Matched(Attempt attempt, Tag tag) {
+      this(attempt, tag, Memo.NONE);
+    }
+  }
 
   /** The secret, on its way to the ledger that decides. */
   record Claim(Tree tree, Attempt attempt, Secret secret) implements Up {}
 
   /** From the cash root to the securities root: the trade is settled. */
-  record Decided(Attempt attempt, Secret secret) implements Across {}
+  record Decided(Attempt attempt, Secret secret, Memo memo) implements Across {
+    public Decided(Attempt attempt, Secret secret) {
+      this(attempt, secret, Memo.NONE);
+    }
+  }
+
+  /** From a rebuilt cash root: nobody can tell yet how this ended, so no watermark refunds it. */
+  record Hold(Attempt attempt) implements Across {}
+
+  /** The attempt that was held did not settle. */
+  record Release(Attempt attempt) implements Across {}
 
   /** Book this lock. {@code balance} is the child's omnibus afterwards. */
-  record Settled(Tree tree, Attempt attempt, Direction direction, Secret secret, Amount balance)
-      implements Down {}
+  record Settled(
+      Tree tree, Attempt attempt, Direction direction, Secret secret, Amount balance, Seal seal)
+      implements Down {
+    public Settled(Tree tree, Attempt attempt, Direction direction, Secret secret, Amount balance) {
+      this(tree, attempt, direction, secret, balance, Seal.NONE);
+    }
+  }
 
   /** Release this lock. */
   record Refunded(Tree tree, Attempt attempt, Direction direction) implements Down {}

@@ -22,11 +22,14 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -39,54 +42,81 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 0, 0, 9, 9, 161, 1
+    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41
   };
+
+  /** Added to the tag of a message that ends with its via, its seal or its memo. */
+  private static final int MARKED = 0x40;
 
   private MessageCodec() {}
 
   static int bytesOf(int tag) {
+    if (tag >= MARKED) {
+      return markBytesOf(tag - MARKED) + bytesOf(tag - MARKED);
+    }
     if (tag < 1 || tag >= BYTES.length || BYTES[tag] == 0) {
       throw new MalformedException("no such message: " + tag);
     }
     return BYTES[tag];
   }
 
+  private static int markBytesOf(int tag) {
+    return switch (tag) {
+      case 1, 5, 18, 19 -> Integer.BYTES;
+      case 6, 9 -> Long.BYTES;
+      case 8, 20 -> Memo.BYTES;
+      default -> throw new MalformedException("no such message: " + (tag + MARKED));
+    };
+  }
+
+  private static int marked(int tag, boolean isMarked) {
+    return isMarked ? tag + MARKED : tag;
+  }
+
   public static void write(Message message, ByteWriter out) {
     switch (message) {
       case Expect m -> {
-        m.hash().write(out.writeByte(m.tag().isPresent() ? 18 : 1));
+        m.hash().write(out.writeByte(marked(m.tag().isPresent() ? 18 : 1, m.via().isPresent())));
         m.terms().write(out);
         writeIfPresent(m.tag(), out);
+        writeIfPresent(m.via(), out);
       }
       case Wanted m -> m.hash().write(out.writeByte(2));
       case Unwanted m -> m.hash().write(out.writeByte(3));
       case Ready m -> m.attempt().write(out.writeByte(4));
       case Lock m -> {
-        m.attempt().write(out.writeByte(m.tag().isPresent() ? 19 : 5));
+        m.attempt().write(out.writeByte(marked(m.tag().isPresent() ? 19 : 5, m.via().isPresent())));
         m.terms().write(out);
         writeIfPresent(m.tag(), out);
         m.proof().write(out);
+        writeIfPresent(m.via(), out);
       }
       case Message.Matched m -> {
-        m.attempt().write(out.writeByte(20));
+        m.attempt().write(out.writeByte(marked(20, m.memo().isPresent())));
         m.tag().write(out);
+        writeIfPresent(m.memo(), out);
       }
       case Locked m -> {
-        m.attempt().write(out.writeByte(6).writeEnum(m.tree()));
+        m.attempt().write(out.writeByte(marked(6, m.seal().isPresent())).writeEnum(m.tree()));
         m.proof().write(out);
+        writeIfPresent(m.seal(), out);
       }
       case Claim m -> {
         m.attempt().cutoff().write(out.writeByte(7).writeEnum(m.tree()));
         m.secret().write(out);
       }
       case Decided m -> {
-        m.attempt().cutoff().write(out.writeByte(8));
+        m.attempt().cutoff().write(out.writeByte(marked(8, m.memo().isPresent())));
         m.secret().write(out);
+        writeIfPresent(m.memo(), out);
       }
       case Settled m -> {
-        m.attempt().cutoff().write(out.writeByte(9).writeEnum(m.tree()));
+        m.attempt()
+            .cutoff()
+            .write(out.writeByte(marked(9, m.seal().isPresent())).writeEnum(m.tree()));
         m.secret().write(out.writeEnum(m.direction()));
         m.balance().write(out);
+        writeIfPresent(m.seal(), out);
       }
       case Refunded m -> {
         m.attempt().write(out.writeByte(10).writeEnum(m.tree()));
@@ -111,12 +141,32 @@ public final class MessageCodec {
         m.envelope().write(out);
       }
       case Message.Reopen _ -> out.writeByte(33);
+      case Message.Hold m -> m.attempt().write(out.writeByte(35));
+      case Message.Release m -> m.attempt().write(out.writeByte(36));
     }
   }
 
   private static void writeIfPresent(Tag tag, ByteWriter out) {
     if (tag.isPresent()) {
       tag.write(out);
+    }
+  }
+
+  private static void writeIfPresent(Via via, ByteWriter out) {
+    if (via.isPresent()) {
+      via.write(out);
+    }
+  }
+
+  private static void writeIfPresent(Seal seal, ByteWriter out) {
+    if (seal.isPresent()) {
+      seal.write(out);
+    }
+  }
+
+  private static void writeIfPresent(Memo memo, ByteWriter out) {
+    if (memo.isPresent()) {
+      memo.write(out);
     }
   }
 
@@ -143,13 +193,15 @@ public final class MessageCodec {
 
   private static Message decode(ByteReader in, Hasher hasher) {
     int tag = in.readByte();
-    return switch (tag) {
-      case 1 -> new Expect(HashLock.read(in), Terms.read(in));
+    boolean marked = tag >= MARKED && markBytesOf(tag - MARKED) > 0;
+    return switch (marked ? tag - MARKED : tag) {
+      case 1 -> new Expect(HashLock.read(in), Terms.read(in), Tag.NONE, via(in, marked));
       case 2 -> new Wanted(HashLock.read(in));
       case 3 -> new Unwanted(HashLock.read(in));
       case 4 -> new Ready(Attempt.read(in));
-      case 5 -> new Lock(Attempt.read(in), Terms.read(in), Tag.NONE, Proof.read(in));
-      case 6 -> new Locked(Tree.read(in), Attempt.read(in), Proof.read(in));
+      case 5 ->
+          new Lock(Attempt.read(in), Terms.read(in), Tag.NONE, Proof.read(in), via(in, marked));
+      case 6 -> new Locked(Tree.read(in), Attempt.read(in), Proof.read(in), seal(in, marked));
       case 7 -> {
         Tree tree = Tree.read(in);
         Cutoff cutoff = Cutoff.read(in);
@@ -159,7 +211,7 @@ public final class MessageCodec {
       case 8 -> {
         Cutoff cutoff = Cutoff.read(in);
         Secret secret = Secret.read(in);
-        yield new Decided(new Attempt(hasher.hash(secret), cutoff), secret);
+        yield new Decided(new Attempt(hasher.hash(secret), cutoff), secret, memo(in, marked));
       }
       case 9 -> {
         Tree tree = Tree.read(in);
@@ -167,7 +219,12 @@ public final class MessageCodec {
         Direction direction = Direction.read(in);
         Secret secret = Secret.read(in);
         yield new Settled(
-            tree, new Attempt(hasher.hash(secret), cutoff), direction, secret, Amount.read(in));
+            tree,
+            new Attempt(hasher.hash(secret), cutoff),
+            direction,
+            secret,
+            Amount.read(in),
+            seal(in, marked));
       }
       case 10 -> new Refunded(Tree.read(in), Attempt.read(in), Direction.read(in));
       case 11 -> new Withdraw(Tree.read(in), HashLock.read(in));
@@ -177,16 +234,32 @@ public final class MessageCodec {
       case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
       case 16 -> new Message.Ping(in.readInt());
       case 17 -> new Message.Pong(in.readInt(), in.readInt(), in.readInt());
-      case 18 -> new Expect(HashLock.read(in), Terms.read(in), readPresent(in));
-      case 19 -> new Lock(Attempt.read(in), Terms.read(in), readPresent(in), Proof.read(in));
-      case 20 -> new Message.Matched(Attempt.read(in), readPresent(in));
+      case 18 -> new Expect(HashLock.read(in), Terms.read(in), readPresent(in), via(in, marked));
+      case 19 ->
+          new Lock(
+              Attempt.read(in), Terms.read(in), readPresent(in), Proof.read(in), via(in, marked));
+      case 20 -> new Message.Matched(Attempt.read(in), Tag.read(in), memo(in, marked));
       case 21 -> new Message.Ping(in.readInt(), true);
       case 30 -> new Message.Box(Address.read(in));
       case 31 -> new Message.Shut(Address.read(in));
       case 32 -> new Message.Note(Address.read(in), Envelope.read(in));
       case 33 -> new Message.Reopen();
       case 22 -> new Message.Speaks(in.readByte(), in.readByte());
+      case 35 -> new Message.Hold(Attempt.read(in));
+      case 36 -> new Message.Release(Attempt.read(in));
       default -> throw new MalformedException("no such message: " + tag);
     };
+  }
+
+  private static Via via(ByteReader in, boolean marked) {
+    return marked ? Via.read(in) : Via.NONE;
+  }
+
+  private static Seal seal(ByteReader in, boolean marked) {
+    return marked ? Seal.read(in) : Seal.NONE;
+  }
+
+  private static Memo memo(ByteReader in, boolean marked) {
+    return marked ? Memo.read(in) : Memo.NONE;
   }
 }

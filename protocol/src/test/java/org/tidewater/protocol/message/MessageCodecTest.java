@@ -21,12 +21,15 @@ import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -97,6 +100,31 @@ class MessageCodecTest {
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
         .containsExactly(83, 75, 50, 9, 9, 161, 1);
+  }
+
+  @Property
+  void aMarkedMessageIsATypeOfItsOwn(@ForAll long seed) {
+    Random random = new Random(seed);
+    Message.Expect expect = (Message.Expect) ofABid(random).getFirst();
+    Message.Lock bid = (Message.Lock) ofABid(random).get(1);
+    Secret secret = new Secret(seed, 1, 2, 3);
+    Attempt attempt = new Attempt(secret.hash(), bid.attempt().cutoff());
+    Via via = new Via(random.nextInt() | 1);
+    Seal seal = new Seal(random.nextLong() | 1);
+    Memo memo = new Memo(1, random.nextLong(), random.nextLong());
+    List<Message> messages =
+        List.of(
+            expect.atParent(via),
+            bid.atParent(via),
+            new Message.Locked(Tree.CASH, attempt, Proof.NONE, seal),
+            new Message.Settled(Tree.CASH, attempt, Direction.IN, secret, Amount.ZERO, seal),
+            new Message.Matched(attempt, Tag.NONE, memo),
+            new Message.Decided(attempt, secret, memo),
+            new Message.Hold(attempt),
+            new Message.Release(attempt));
+    assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
+    assertThat(messages.stream().map(message -> encode(message).length))
+        .containsExactly(71, 87, 58, 59, 73, 65, 41, 41);
   }
 
   private static Terms terms(Kind kind, Scope scope, String asset) {

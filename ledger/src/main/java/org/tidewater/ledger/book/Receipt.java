@@ -1,0 +1,60 @@
+package org.tidewater.ledger.book;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Via;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * What is kept with a settlement's posting so that a neighbour can be rebuilt from it.
+ *
+ * @param via the child's, if this is its omnibus
+ * @param seal the parent's
+ * @param decision at a root, with the payer's posting of a trade
+ * @param rebuilt whether a rebuild made the posting, which is then not in the order of any link
+ */
+public record Receipt(
+    Cutoff cutoff, Via via, Seal seal, @Nullable Decision decision, boolean rebuilt) {
+  // Flags below the cut-off's distance from the posting's time.
+  private static final int HAS_VIA = 1;
+  private static final int HAS_SEAL = 2;
+  private static final int HAS_DECISION = 4;
+  private static final int REBUILT = 8;
+  private static final int FLAG_BITS = 4;
+
+  /** The position of a trade's DECIDED on the roots' link, and the other root's memo. */
+  public record Decision(long position, Memo memo) {}
+
+  public void write(long postedMillis, ByteWriter out) {
+    int flags =
+        (via.isPresent() ? HAS_VIA : 0)
+            | (seal.isPresent() ? HAS_SEAL : 0)
+            | (decision != null ? HAS_DECISION : 0)
+            | (rebuilt ? REBUILT : 0);
+    Compact.writeNear((cutoff.epochMillis() - postedMillis) << FLAG_BITS | flags, 0, out);
+    if (via.isPresent()) {
+      via.write(out);
+    }
+    if (seal.isPresent()) {
+      seal.write(out);
+    }
+    if (decision != null) {
+      Compact.writeNumber(decision.position(), out);
+      decision.memo().write(out);
+    }
+  }
+
+  public static Receipt read(long postedMillis, ByteReader in) {
+    long word = Compact.readNear(in, 0);
+    return new Receipt(
+        new Cutoff(postedMillis + (word >> FLAG_BITS)),
+        (word & HAS_VIA) == 0 ? Via.NONE : Via.read(in),
+        (word & HAS_SEAL) == 0 ? Seal.NONE : Seal.read(in),
+        (word & HAS_DECISION) == 0 ? null : new Decision(Compact.readNumber(in), Memo.read(in)),
+        (word & REBUILT) != 0);
+  }
+}

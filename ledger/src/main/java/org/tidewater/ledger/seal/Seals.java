@@ -1,0 +1,196 @@
+package org.tidewater.ledger.seal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Optional;
+import java.util.OptionalInt;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Via;
+
+/**
+ * Makes and reads a ledger's {@link Via}s, {@link Seal}s and {@link Memo}s. Until its key is logged
+ * it makes none.
+ *
+ * <p>A via and a memo are masked with AES of their lock. A seal is {@code a + b * code}, where a
+ * and b are the halves of a CBC-MAC of four blocks. So eight bytes both prove a message and hide
+ * the code of the lock's other holder, and a forgery passes once in 2^32 tries.
+ */
+public final class Seals {
+  /** In place of a link position, in the seal of a LOCKED. */
+  public static final long OF_LOCKED = 0;
+
+  private static final int BLOCK = 16;
+
+  // What a mask is for.
+  private static final int VIA = 0;
+  private static final int MEMO = 1;
+
+  /** What a memo says. */
+  public record Match(Leg leg, int payer, int receiver) {}
+
+  /** What a seal vouches for: this lock, at this position on the link to this child. */
+  public record Subject(
+      int child, long position, Attempt attempt, Kind kind, Direction direction, Leg leg) {}
+
+  private final ByteBuffer in = ByteBuffer.allocate(4 * BLOCK);
+  private final ByteBuffer out = ByteBuffer.allocate(4 * BLOCK);
+  private @Nullable Secret key;
+  private @Nullable Cipher masks;
+  private @Nullable Cipher macs;
+
+  public boolean hasKey() {
+    return key != null;
+  }
+
+  /** Only the first counts. */
+  @SuppressWarnings("InsecureCryptoUsage") // Single blocks are used as a pseudorandom function.
+  public void setKey(Secret drawn) {
+    if (key != null) {
+      return;
+    }
+    key = drawn;
+    try {
+      masks = Cipher.getInstance("AES/ECB/NoPadding");
+      masks.init(Cipher.ENCRYPT_MODE, aesKey(drawn.word0(), drawn.word1()));
+      macs = Cipher.getInstance("AES/CBC/NoPadding");
+      macs.init(
+          Cipher.ENCRYPT_MODE,
+          aesKey(drawn.word2(), drawn.word3()),
+          new IvParameterSpec(new byte[BLOCK]));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no AES", e);
+    }
+  }
+
+  private static SecretKeySpec aesKey(long high, long low) {
+    return new SecretKeySpec(ByteBuffer.allocate(BLOCK).putLong(high).putLong(low).array(), "AES");
+  }
+
+  /** {@code cutoffMillis} is 0 for an EXPECT. */
+  public Via via(int holder, HashLock hash, long cutoffMillis) {
+    return hasKey() ? new Via(holder ^ viaMask(hash, cutoffMillis)) : Via.NONE;
+  }
+
+  /** The code of the holder of a lock that has settled. */
+  public int holderOf(Via via, Attempt attempt, Direction direction) {
+    long cutoffMillis = direction == Direction.OUT ? attempt.cutoff().epochMillis() : 0;
+    return hasKey() && via.isPresent()
+        ? via.bits() ^ viaMask(attempt.hash(), cutoffMillis)
+        : HolderCode.UNKNOWN;
+  }
+
+  private int viaMask(HashLock hash, long cutoffMillis) {
+    putMaskBlock(0, hash, cutoffMillis, VIA);
+    return encrypt(masks, BLOCK).getInt(0);
+  }
+
+  public Memo memo(Attempt attempt, Leg leg, int payer, int receiver) {
+    if (!hasKey()) {
+      return Memo.NONE;
+    }
+    long holders = (long) payer << Integer.SIZE | Integer.toUnsignedLong(receiver);
+    return masked(attempt, leg.asset().packed(), leg.amount().units(), holders);
+  }
+
+  /** Null unless it is one of this ledger's. */
+  public @Nullable Match read(Memo memo, Attempt attempt) {
+    if (!hasKey() || !memo.isPresent()) {
+      return null;
+    }
+    Memo plain = masked(attempt, memo.word0(), memo.word1(), memo.word2());
+    try {
+      return new Match(
+          new Leg(new Asset(plain.word0()), new Amount(plain.word1())),
+          (int) (plain.word2() >>> Integer.SIZE),
+          (int) plain.word2());
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private Memo masked(Attempt attempt, long word0, long word1, long word2) {
+    putMaskBlock(0, attempt.hash(), attempt.cutoff().epochMillis(), MEMO);
+    putMaskBlock(BLOCK, attempt.hash(), attempt.cutoff().epochMillis(), MEMO + 1);
+    ByteBuffer mask = encrypt(masks, 2 * BLOCK);
+    return new Memo(word0 ^ mask.getLong(0), word1 ^ mask.getLong(8), word2 ^ mask.getLong(16));
+  }
+
+  private void putMaskBlock(int at, HashLock hash, long cutoffMillis, int use) {
+    in.putLong(at, hash.word0()).putLong(at + 8, hash.word1() ^ (cutoffMillis << 2 | use));
+  }
+
+  /** {@code other} is the code of whoever is on the lock's other side. */
+  public Seal seal(Subject subject, int other) {
+    if (!hasKey()) {
+      return Seal.NONE;
+    }
+    ByteBuffer mac = mac(subject);
+    return new Seal(mac.getLong(48) + (mac.getLong(56) | 1) * Integer.toUnsignedLong(other));
+  }
+
+  /** The code that it was made with, unless it is forged. */
+  public OptionalInt open(Seal seal, Subject subject) {
+    if (!hasKey() || !seal.isPresent()) {
+      return OptionalInt.empty();
+    }
+    ByteBuffer mac = mac(subject);
+    long code = (seal.bits() - mac.getLong(48)) * inverse(mac.getLong(56) | 1);
+    return code >>> Integer.SIZE == 0 ? OptionalInt.of((int) code) : OptionalInt.empty();
+  }
+
+  /**
+   * Modulo 2^64. An odd number is its own in three bits, and each of Newton's steps doubles that.
+   */
+  private static long inverse(long odd) {
+    long inverse = odd;
+    for (int bits = 3; bits < Long.SIZE; bits *= 2) {
+      inverse *= 2 - odd * inverse;
+    }
+    return inverse;
+  }
+
+  private ByteBuffer mac(Subject subject) {
+    HashLock hash = subject.attempt().hash();
+    long units = subject.leg().amount().units();
+    in.putLong(0, hash.word0()).putLong(8, hash.word1()).putLong(16, hash.word2());
+    in.putInt(24, (int) hash.word3()).putInt(28, subject.child());
+    in.putLong(32, subject.position());
+    in.putLong(
+        40, subject.attempt().cutoff().epochMillis() << 1 | (subject.kind() == Kind.TRADE ? 1 : 0));
+    in.putLong(48, subject.leg().asset().packed());
+    in.putLong(56, subject.direction() == Direction.OUT ? -units : units);
+    return encrypt(macs, 4 * BLOCK);
+  }
+
+  private ByteBuffer encrypt(@Nullable Cipher cipher, int bytes) {
+    try {
+      requireNonNull(cipher).doFinal(in.array(), 0, bytes, out.array(), 0);
+      return out;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("whole blocks always encrypt", e);
+    }
+  }
+
+  public Section section() {
+    return Section.flat(
+        "seals",
+        to -> to.writeNullable(key, Secret::write),
+        from -> Optional.ofNullable(from.readNullable(Secret::read)).ifPresent(this::setKey));
+  }
+}
