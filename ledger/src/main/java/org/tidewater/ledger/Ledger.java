@@ -277,7 +277,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public List<Allegement> allegements(long after, int limit) {
-    return List.of();
+    return parts.parties.naming().matching().allegements(after, limit);
   }
 
   @Override
@@ -303,7 +303,7 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
     Instruction found = parts.reception.lookUp(client, reference, Abridgement.NONE);
-    return found == null ? null : shortfalls().explain(found);
+    return found == null ? null : explain(client, found);
   }
 
   @Override
@@ -314,12 +314,21 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable Instruction inFull(ClientId client, Instruction brief) {
     if (brief.order().weight() == 1) {
-      return shortfalls().explain(brief);
+      return explain(client, brief);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
-    return whole != null && Objects.equals(whole.hash(), brief.hash())
-        ? shortfalls().explain(brief.withOrder(whole.order()))
+    if (whole != null && Objects.equals(whole.hash(), brief.hash())) {
+      return explain(client, brief.withOrder(whole.order()));
+    }
+    // One by name changes its hash as it is matched or amended.
+    return whole != null && brief.match() != null && !brief.status().isFinal()
+        ? explain(client, whole)
         : null;
+  }
+
+  private Instruction explain(ClientId client, Instruction whole) {
+    return shortfalls()
+        .explain(parts.parties.views().withNearMiss(client, whole, credentials()::subtreeOf));
   }
 
   private Shortfalls shortfalls() {

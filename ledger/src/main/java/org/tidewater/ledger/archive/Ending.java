@@ -1,6 +1,7 @@
 package org.tidewater.ledger.archive;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -14,6 +15,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param stored its reference and order, from {@link StoredOrder}
  * @param hash absent for moves, issuance and redemption, as is {@code timeline}
  * @param deadlineMillis 0 if it had none
+ * @param match present exactly if it went by name
  */
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 public record Ending(
@@ -25,12 +27,13 @@ public record Ending(
     long deadlineMillis,
     Status status,
     boolean cancelRequested,
-    @Nullable Milestones timeline) {
+    @Nullable Milestones timeline,
+    @Nullable Match match) {
 
   /** Of a move, an issue or a redemption, which is done at once. */
   public static Ending local(Reference reference, Order order) {
     byte[] stored = StoredOrder.encode(reference, order, new ByteWriter());
-    return new Ending(reference, stored, 1, null, false, 0, Status.SETTLED, false, null);
+    return new Ending(reference, stored, 1, null, false, 0, Status.SETTLED, false, null, null);
   }
 
   @Nullable HashLock usedHash() {

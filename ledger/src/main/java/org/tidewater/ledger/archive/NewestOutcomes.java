@@ -30,7 +30,8 @@ final class NewestOutcomes {
         size -= notices.size();
         notices.clear();
       }
-      notices.add(new Notice(event, ending.reference(), ending.status(), nowMillis, null));
+      notices.add(
+          new Notice(event, ending.reference(), ending.status(), nowMillis, ending.match()));
       size++;
     }
   }

@@ -32,7 +32,7 @@ public final class StoredOrder {
     ByteReader in = new ByteReader(stored);
     var _ = Compact.readText(in);
     Order.Settle order = (Order.Settle) OrderCodec.read(in, abridgement);
-    return order.holdsSecret() || order.ticket() != null
+    return order.needsSecret() || order.ticket() != null
         ? order
         : order.withTicket(order.ticketFor(hash));
   }

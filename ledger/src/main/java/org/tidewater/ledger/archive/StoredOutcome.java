@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
@@ -66,6 +67,9 @@ record StoredOutcome(int client, Instruction instruction) {
       ending.hash().write(out);
       write(requireNonNull(ending.timeline()), finishedMillis, ending.deadlineMillis(), out);
     }
+    if (ending.match() != null) {
+      ending.match().write(ending.deadlineMillis(), out);
+    }
   }
 
   @SuppressWarnings("EnumOrdinal") // Statuses are only ever appended.
@@ -95,7 +99,11 @@ record StoredOutcome(int client, Instruction instruction) {
     String reference = Compact.readText(in);
     Order order = OrderCodec.read(in, abridgement);
     End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
-    if (order instanceof Order.Settle settle && !settle.holdsSecret() && settle.ticket() == null) {
+    Match match =
+        order instanceof Order.Settle named && named.byName() != null
+            ? Match.read(named.deadline().epochMillis(), in)
+            : null;
+    if (order instanceof Order.Settle settle && !settle.needsSecret() && settle.ticket() == null) {
       order = settle.withTicket(settle.ticketFor(requireNonNull(end.hash())));
     }
     return new StoredOutcome(
@@ -110,7 +118,8 @@ record StoredOutcome(int client, Instruction instruction) {
             event,
             end.finishedMillis(),
             end.timeline(),
-            null));
+            null,
+            match));
   }
 
   private static End readEnd(Order order, ByteReader in) {

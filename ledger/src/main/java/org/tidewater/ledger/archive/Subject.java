@@ -2,6 +2,7 @@ package org.tidewater.ledger.archive;
 
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
@@ -15,6 +16,15 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record Subject(int kind, String owner, String text) {
   public static Subject reference(ClientId client, Reference reference) {
     return new Subject(1, client.value(), reference.composed());
+  }
+
+  /** Each amendment is answered apart from its instruction, whose reference is in use anyway. */
+  public static Subject of(Command.Instruct request) {
+    int amendment = request.order().amendment();
+    return amendment == 0
+        ? reference(request.client(), request.reference())
+        : new Subject(
+            9, request.client().value(), amendment + "\n" + request.reference().composed());
   }
 
   /** One client's controls of another's instruction. */

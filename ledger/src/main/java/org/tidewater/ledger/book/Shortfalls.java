@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Shortfall;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
@@ -18,8 +17,8 @@ import org.tidewater.ledger.view.OpenInstructions.Row;
 public record Shortfalls(FreeBalances free) {
   /** Its order must be whole. */
   public Instruction explain(Instruction instruction) {
-    return instruction.status() == Status.SHORT && instruction.order() instanceof Order.Settle order
-        ? instruction.withShortfall(of(requireNonNull(order.gives())))
+    return instruction.status() == Status.SHORT
+        ? instruction.withShortfall(of(requireNonNull(instruction.gives())))
         : instruction;
   }
 

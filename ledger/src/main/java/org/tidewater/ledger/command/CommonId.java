@@ -26,7 +26,7 @@ public record CommonId(String value) {
     }
   }
 
-  /** Never {@link #NONE}. */
+  /** It is odd, and so never {@link #NONE}. */
   public long digest() {
     return new ByteReader(Sha256.newDigest().digest(value.getBytes(StandardCharsets.US_ASCII)))
             .readLong()

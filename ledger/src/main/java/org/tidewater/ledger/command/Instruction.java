@@ -1,5 +1,7 @@
 package org.tidewater.ledger.command;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +70,29 @@ public record Instruction(
   }
 
   public Instruction withOrder(Order whole) {
-    return with(whole, standing);
+    return with(whole, standing, match);
   }
 
   public Instruction withShortfall(@Nullable Shortfall found) {
-    return with(order, standing == null ? null : standing.with(found));
+    return with(order, standing == null ? null : standing.with(found), match);
   }
 
-  private Instruction with(Order whole, @Nullable Standing stands) {
+  public Instruction withNearest(Match.@Nullable NearMiss found) {
+    Match own = requireNonNull(match);
+    return with(
+        order, standing, new Match(own.agreed(), own.counterpartyCancels(), own.original(), found));
+  }
+
+  /** What it pays. Once a purchase is matched, that is its seller's amount. */
+  public @Nullable Split gives() {
+    Split instructed = order instanceof Order.Settle settle ? settle.gives() : null;
+    Match.Agreed agreed = match == null ? null : match.agreed();
+    return instructed != null && agreed != null && instructed.asset().tree() == Tree.CASH
+        ? instructed.totalling(agreed.cashUnits())
+        : instructed;
+  }
+
+  private Instruction with(Order whole, @Nullable Standing stands, @Nullable Match matches) {
     return new Instruction(
         reference,
         whole,
@@ -87,7 +104,11 @@ public record Instruction(
         finishedMillis,
         timeline,
         stands,
-        match);
+        matches);
+  }
+
+  public boolean isUnmatched() {
+    return match != null && !match.isMatched();
   }
 
   public boolean isOverdue(long nowMillis) {

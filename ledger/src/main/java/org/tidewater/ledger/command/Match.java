@@ -2,8 +2,11 @@ package org.tidewater.ledger.command;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * How far an instruction by name has come with its counterparty.
@@ -25,12 +28,37 @@ public record Match(
    * @param deadline the earlier of the two
    * @param date the later of the two
    */
-  public record Agreed(long cashUnits, Deadline deadline, SettlementDate date) {}
+  public record Agreed(long cashUnits, Deadline deadline, SettlementDate date) {
+    /** {@code nearMillis} is the deadline that it most likely has. */
+    public void write(long nearMillis, ByteWriter out) {
+      Compact.writeNear(deadline.epochMillis(), nearMillis, out.writeVarint(cashUnits));
+      date.write(out);
+    }
+
+    public static Agreed read(long nearMillis, ByteReader in) {
+      return new Agreed(
+          in.readVarint(), new Deadline(Compact.readNear(in, nearMillis)), SettlementDate.read(in));
+    }
+  }
 
   /** The allegement that is most like an instruction, and the terms that keep the two apart. */
   public record NearMiss(Allegement allegement, List<Field> differences) {}
 
   public boolean isMatched() {
     return agreed != null;
+  }
+
+  /** Leaves out {@link #nearest}. */
+  public void write(long deadlineMillis, ByteWriter out) {
+    out.writeNullable(agreed, (terms, to) -> terms.write(deadlineMillis, to));
+    out.writeBoolean(counterpartyCancels).writeVarint(Integer.toUnsignedLong(original));
+  }
+
+  public static Match read(long deadlineMillis, ByteReader in) {
+    return new Match(
+        in.readNullable(from -> Agreed.read(deadlineMillis, from)),
+        in.readBoolean(),
+        (int) in.readVarint(),
+        null);
   }
 }

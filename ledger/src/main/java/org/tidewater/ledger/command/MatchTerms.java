@@ -1,10 +1,14 @@
 package org.tidewater.ledger.command;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * All that a counterparty is told of an instruction by name.
@@ -28,6 +32,72 @@ public record MatchTerms(
         || (cash != null && cash.tree() != Tree.CASH)) {
       throw new IllegalArgumentException("terms have a securities leg, a cash leg or both");
     }
+    if (tradeDay < 0
+        || tradeDay > ByName.LAST_TRADE_DAY
+        || (commonId != CommonId.NONE && commonId % 2 == 0)) {
+      throw new IllegalArgumentException("no instruction has that trade date or common id");
+    }
+  }
+
+  /** Of an order by name. */
+  public static MatchTerms of(Order.Settle order) {
+    ByName byName = requireNonNull(order.byName());
+    return new MatchTerms(
+        order.side(),
+        order.securities() == null ? null : order.securities().leg(),
+        order.cash() == null ? null : order.cash().leg(),
+        order.deadline(),
+        order.date(),
+        byName.tradeDay(),
+        byName.commonId() == null ? CommonId.NONE : byName.commonId().digest());
+  }
+
+  /** 0 if no cash moves. */
+  public long cashUnits() {
+    return cash == null ? 0 : cash.amount().units();
+  }
+
+  /** This amount, within both sides' times. */
+  public Match.Agreed agreedWith(Deadline otherDeadline, SettlementDate otherDate) {
+    Deadline earlier =
+        otherDeadline.epochMillis() < deadline.epochMillis() ? otherDeadline : deadline;
+    return new Match.Agreed(cashUnits(), earlier, date.orLater(otherDate));
+  }
+
+  public MatchTerms at(Match.Agreed times) {
+    return new MatchTerms(
+        side, securities, cash, times.deadline(), times.date(), tradeDay, commonId);
+  }
+
+  /** At most 63 bytes. */
+  public void write(ByteWriter out) {
+    writeShared(out.writeEnum(side));
+  }
+
+  /** All but the side, so both sides of a trade that agree exactly write the same. */
+  public void writeShared(ByteWriter out) {
+    out.writeByte((securities == null ? 0 : 1) | (cash == null ? 0 : 2));
+    if (securities != null) {
+      securities.write(out);
+    }
+    if (cash != null) {
+      cash.write(out);
+    }
+    date.write(out.writeVarint(deadline.epochMillis()));
+    out.writeVarint(tradeDay).writeLong(commonId);
+  }
+
+  public static MatchTerms read(ByteReader in) {
+    Side side = in.readEnum(Side.values());
+    int legs = in.readByte();
+    return new MatchTerms(
+        side,
+        (legs & 1) == 0 ? null : Leg.read(in),
+        (legs & 2) == 0 ? null : Leg.read(in),
+        new Deadline(in.readVarint()),
+        SettlementDate.read(in),
+        (int) in.readVarint(),
+        in.readLong());
   }
 
   public boolean isTrade() {

@@ -20,6 +20,11 @@ public sealed interface Order {
     return 1;
   }
 
+  /** As in {@link ByName}, and 0 for any other. */
+  default int amendment() {
+    return 0;
+  }
+
   /** Whether a later order under the same reference asks for what this one did. */
   default boolean isRepeatedBy(Order later) {
     return equals(later);
@@ -168,6 +173,12 @@ public sealed interface Order {
      */
     public boolean needsSecret() {
       return holdsSecret() || byName() != null;
+    }
+
+    @Override
+    public int amendment() {
+      ByName byName = byName();
+      return byName == null ? 0 : byName.amendment();
     }
 
     public Kind kind() {

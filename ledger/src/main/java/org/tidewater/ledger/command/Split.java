@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Amount;
@@ -32,6 +33,31 @@ public record Split(Asset asset, List<Allocation> allocations) {
 
   public Leg leg() {
     return new Leg(asset, sum(allocations));
+  }
+
+  /** The least sum that {@link #totalling} can reach. */
+  public long leastTotal() {
+    return sum(allocations).units() - largest().amount().units() + 1;
+  }
+
+  /** With another sum. The first of its largest allocations absorbs the difference. */
+  public Split totalling(long units) {
+    long change = units - sum(allocations).units();
+    if (change == 0) {
+      return this;
+    }
+    Allocation largest = largest();
+    List<Allocation> changed = new ArrayList<>(allocations);
+    changed.set(
+        changed.indexOf(largest),
+        new Allocation(largest.account(), new Amount(largest.amount().units() + change)));
+    return new Split(asset, changed);
+  }
+
+  private Allocation largest() {
+    return allocations.stream()
+        .reduce((first, next) -> next.amount().units() > first.amount().units() ? next : first)
+        .orElseThrow();
   }
 
   private static Amount sum(List<Allocation> allocations) {

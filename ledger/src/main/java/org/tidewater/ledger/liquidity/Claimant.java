@@ -49,6 +49,9 @@ public abstract class Claimant extends Row {
 
   public abstract Approach approach();
 
+  /** Whether it tries a counterparty that it names before the two are matched. */
+  public abstract boolean isGuessing();
+
   /** False for a transfer's receiver, which has neither of the next two. */
   public abstract boolean pays();
 

@@ -50,7 +50,7 @@ record Turns(Context context, Book book, Claimants claimants, Lines lines) {
     // What flowed past was also credited, so it tells how long the gap would take to fill.
     long timesPassed = Math.max(1, passed / gap);
     long expectedMillis = waitedMillis / timesPassed;
-    if (expectedMillis > ladder.hopMillis() && timesPassed < LONG_PATIENCE) {
+    if (one.isGuessing() || (expectedMillis > ladder.hopMillis() && timesPassed < LONG_PATIENCE)) {
       lines.refile(one, one.stake(book), () -> one.setDueFlow(dueFlow(row.flow(), senior.need)));
       return;
     }

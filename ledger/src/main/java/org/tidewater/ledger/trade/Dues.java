@@ -59,6 +59,15 @@ final class Dues {
     }
   }
 
+  /** Around a change to what it pays. */
+  void recount(PartyRow row, Runnable change) {
+    booked(row, OUT);
+    change.run();
+    if (row.isCounted()) {
+      change(row, OUT, 1);
+    }
+  }
+
   void countAll() {
     while (uncountedCount > 0) {
       countNext();

@@ -12,11 +12,12 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.matching.NearMisses;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Cursor;
@@ -57,7 +58,7 @@ public final class OpenWorkLister {
           }
           Stage stage = count(row, views.waitOf(row), query, wallMillis, counts);
           if (stage != null) {
-            picker.offer(stage, place(row), () -> views.of(row, Abridgement.NONE));
+            picker.offer(stage, place(row), () -> views.inFull(row, query.viewer()));
           }
           return row.weight();
         },
@@ -69,6 +70,7 @@ public final class OpenWorkLister {
     PartyTable table = parties.table();
     long nowMillis = views.nowMillis();
     Rows<PartyDetails> frozen = table.rows().freeze();
+    NearMisses nearMisses = parties.naming().matching().frozenNearMisses();
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
@@ -81,7 +83,7 @@ public final class OpenWorkLister {
         }
       }
       listed.sort(Comparator.comparing(Listed::stage).thenComparing(Listed::place));
-      return new OpenInstructions(rowsOf(listed, frozen), counts, null);
+      return new OpenInstructions(rowsOf(listed, frozen, nearMisses, query.viewer()), counts, null);
     };
   }
 
@@ -89,14 +91,15 @@ public final class OpenWorkLister {
       Stage stage, OpenInstructions.Place place, int slot, PartyViews.Wait waits) {}
 
   /** All the rows at once would take as much heap again as the parties, so each is made in turn. */
-  private List<OpenInstructions.Row> rowsOf(List<Listed> listed, Rows<PartyDetails> frozen) {
+  private List<OpenInstructions.Row> rowsOf(
+      List<Listed> listed, Rows<PartyDetails> frozen, NearMisses nearMisses, Subtree viewer) {
     return new AbstractList<>() {
       @Override
       public OpenInstructions.Row get(int index) {
         Listed one = listed.get(index);
         PartyRow row = new PartyRow(frozen, one.slot());
         return new OpenInstructions.Row(
-            one.stage(), one.place(), views.of(row, row.reference(), row.order(), one.waits()));
+            one.stage(), one.place(), views.inFull(row, one.waits(), nearMisses, viewer));
       }
 
       @Override
@@ -122,7 +125,8 @@ public final class OpenWorkLister {
   }
 
   private static OpenInstructions.Place place(PartyRow row) {
-    return new OpenInstructions.Place(row.deadline().epochMillis(), row.client(), row.reference());
+    return new OpenInstructions.Place(
+        row.instructedDeadlineMillis(), row.client(), row.reference());
   }
 
   /** {@code visit} returns the weight of the item that it was given. */
@@ -150,6 +154,7 @@ public final class OpenWorkLister {
     Order.Settle order = row.order();
     return query.viewer().covers(order)
         && (query.client() == null || query.client().equals(row.client()))
+        && (query.matched() == null || (row.isByName() && query.matched() == row.isMatched()))
         && (query.side() == null || query.side() == order.side())
         && ((query.account() == null && query.asset() == null)
             || matches(query, order.securities())

@@ -34,7 +34,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** The part of a {@link PartyRow} that its instruction gave it. */
-abstract sealed class OrderRow extends Claimant permits PartyRow {
+abstract sealed class OrderRow extends Claimant permits NamedRow {
   /** One leg. A transfer's missing one has no units, and a block's accounts are in its details. */
   private record LegFields(Field asset, Field units, Field account, Field block) {
     static LegFields next() {
@@ -67,19 +67,10 @@ abstract sealed class OrderRow extends Claimant permits PartyRow {
     this.rows = rows;
   }
 
-  void fill(
-      long number,
-      ClientId client,
-      Command.Instruct request,
-      HashLock hash,
-      Book book,
-      ByteWriter scratch) {
+  void fill(long number, ClientId client, Command.Instruct request, Book book, ByteWriter scratch) {
     Order.Settle order = (Order.Settle) request.order();
     set(NUMBER, number);
-    set(HASH, hash);
-
-    set(NOT_BEFORE, order.notBeforeMillis());
-    set(DEADLINE, order.deadline().epochMillis());
+    setTimes(order.notBeforeMillis(), order.deadline());
     set(STEPS_UP, order.scope().stepsUp() + 1);
 
     set(WEIGHT, order.weight());
@@ -97,6 +88,26 @@ abstract sealed class OrderRow extends Claimant permits PartyRow {
             StoredOrder.encode(request.reference(), order, scratch),
             fill(GIVES, order.gives(), book),
             fill(GETS, order.gets(), book)));
+  }
+
+  /** Only {@link PartyTable} calls it, which finds a party by its hash. */
+  void setHash(HashLock hash) {
+    set(HASH, hash);
+  }
+
+  void setSecret(Secret secret) {
+    if (holdsSecret()) {
+      set(SECRET, secret);
+    }
+  }
+
+  void setTimes(long notBeforeMillis, Deadline deadline) {
+    set(NOT_BEFORE, notBeforeMillis);
+    set(DEADLINE, deadline.epochMillis());
+  }
+
+  void setGives(Split split, Book book) {
+    replace(details().giving(fill(GIVES, split, book)));
   }
 
   /** Returns the stake if it is too large for the row. */
@@ -213,7 +224,7 @@ abstract sealed class OrderRow extends Claimant permits PartyRow {
     return direction == Direction.OUT ? get(given) : get(got);
   }
 
-  private long units(Direction direction) {
+  long units(Direction direction) {
     return get(direction, GIVES.units(), GETS.units());
   }
 

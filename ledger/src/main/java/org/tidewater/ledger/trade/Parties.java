@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.pair.Counterparties;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -11,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -21,6 +23,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
@@ -60,6 +63,7 @@ public final class Parties {
   private final Readiness readiness;
   private final StartGate gate;
   private final Pacer pacer;
+  private final Naming naming;
 
   private final PartyTimers timers;
 
@@ -77,6 +81,7 @@ public final class Parties {
       Archive archive,
       Function<Tree, Relay> relays,
       Lag lag,
+      Counterparties counterparties,
       BooleanSupplier hasDesks) {
     this.context = context;
     this.book = book;
@@ -97,13 +102,26 @@ public final class Parties {
             row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
     this.pacer = new Pacer(context, () -> lag.millis(Route.TRADE));
+    this.naming = new Naming(context, this, archive, lag, counterparties);
   }
 
   PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {
     PartyRow row = make(++lastNumber, request, hash);
     row.noteInstructed(context.nowMillis());
     row.setShadowed(shadowed);
-    add(row, request.reference());
+    return start(row, request.reference(), hold);
+  }
+
+  /** {@code original} is as in {@link Match}. */
+  PartyRow startByName(Command.Instruct request, HoldState hold, int original) {
+    PartyRow row = make(++lastNumber, request);
+    row.noteInstructed(context.nowMillis());
+    row.setHash(naming.begin(row, request, original));
+    return start(row, request.reference(), hold);
+  }
+
+  private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
+    add(row, reference);
     timers.paceStart(row);
     party(row).setHold(hold);
     pacer.accepted(row);
@@ -111,9 +129,15 @@ public final class Parties {
   }
 
   private PartyRow make(long number, Command.Instruct request, HashLock hash) {
+    PartyRow row = make(number, request);
+    row.setHash(hash);
+    return row;
+  }
+
+  private PartyRow make(long number, Command.Instruct request) {
     PartyRow row = table.blank();
     ClientId client = clients.computeIfAbsent(request.client(), Function.identity());
-    row.fill(number, client, request, hash, book, scratch);
+    row.fill(number, client, request, book, scratch);
     row.begin(((Order.Settle) request.order()).priority());
     return row;
   }
@@ -135,13 +159,23 @@ public final class Parties {
   }
 
   void finish(PartyRow row, Ending ending) {
-    table.finish(row, ending.reference());
+    retire(row, ending.status() == Status.SETTLED);
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
-    pacer.ended(row, ending.status() == Status.SETTLED);
-    gate.ended(row, ending.status() == Status.SETTLED);
     archive.add(row.client(), ending);
+  }
+
+  /** Its reference no longer finds it, though its last record may be open still. */
+  void retire(PartyRow row, boolean settled) {
+    dues.finished(row);
+    row.become(PartyRow.Course.FINISHED);
+    table.finish(row, row.reference());
+    pacer.ended(row, settled);
+    gate.ended(row, settled);
+    if (row.hasListing()) {
+      naming.matching().close(row.number());
+    }
   }
 
   /**
@@ -214,14 +248,21 @@ public final class Parties {
     return new Party(this, context, row);
   }
 
-  /** Oldest first, letting each one's errands run before the next. */
-  void forEachUnfinished(Consumer<Party> action) {
+  /** No desk may release these holds. The oldest is first, and its errands run before the next. */
+  void holdAll(Predicate<PartyRow> wanted) {
     long[] numbers =
-        table.rows().slots().mapToLong(slot -> table.enrol(table.at(slot))).sorted().toArray();
+        table
+            .rows()
+            .slots()
+            .mapToObj(table::at)
+            .filter(wanted)
+            .mapToLong(table::enrol)
+            .sorted()
+            .toArray();
     for (long number : numbers) {
       PartyRow row = table.find(number);
       if (row != null && !row.isFinished()) {
-        action.accept(party(row));
+        party(row).setHold(row.hold().heldBy(Subtree.WHOLE));
         context.runErrands();
       }
     }
@@ -273,6 +314,10 @@ public final class Parties {
     }
   }
 
+  public Naming naming() {
+    return naming;
+  }
+
   Pacer pacer() {
     return pacer;
   }
@@ -314,7 +359,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return heapBytes;
+    return heapBytes + naming.matching().heapBytes();
   }
 
   long lastNumber() {
@@ -341,11 +386,14 @@ public final class Parties {
     readiness.runTimers();
     allocator.runTimers();
     gate.runTimers();
+    naming.matching().runTimers();
   }
 
   public long nextTimerMillis() {
     return Math.min(
-        Math.min(timers.nextMillis(), gate.nextTimerMillis()),
+        Math.min(
+            Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
+            gate.nextTimerMillis()),
         Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
   }
 
@@ -358,6 +406,7 @@ public final class Parties {
     sections.add(Section.flat("pacer", pacer::write, pacer::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
+    sections.add(naming.matching().section());
     return sections;
   }
 
@@ -385,7 +434,7 @@ public final class Parties {
   private void restore(ByteReader in) {
     lastNumber = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
-      PartyRow row = PartyCodec.read(in, this::make);
+      PartyRow row = PartyCodec.read(in, this::make, book);
       add(row, row.reference());
       table.enrol(row);
       timers.file(row);

@@ -86,7 +86,7 @@ final class Party implements Holder.Owner {
   public void tell(Message.Down message) {
     switch (message) {
       case Message.Ready ready -> onReady(ready.attempt().cutoff());
-      case Message.Locked locked -> onLocked(locked.attempt());
+      case Message.Locked locked -> onLocked(locked);
       case Message.Settled posting -> onSettled(posting.direction());
       case Message.Refunded refund -> onRefunded(refund.direction());
       case Message.Gone _ -> {
@@ -110,17 +110,30 @@ final class Party implements Holder.Owner {
     }
   }
 
-  private void onLocked(Attempt attempt) {
+  private void onLocked(Message.Locked locked) {
+    Attempt attempt = locked.attempt();
     row.lock(IN, attempt.cutoff());
     gate().answered(row);
-    if (!row.has(OUT)) {
+    if (!row.holdsSecret() && row.giving() != Giving.OPEN) {
+      // Rule 16: a buyer whose bid is out, or paid, has nothing to say.
+      return;
+    }
+    if (!parties.naming().isFromCounterparty(row, locked)) {
+      turnAway(attempt);
+    } else if (!row.has(OUT)) {
       noteAttempt(attempt.cutoff());
       claimOrDecline(attempt, row.isWilling());
     } else if (row.holdsSecret()) {
       sell(attempt);
-    } else if (row.giving() == Giving.OPEN) {
-      // Rule 16: a buyer whose bid is out, or paid, has nothing to say.
+    } else {
       buy(attempt);
+    }
+  }
+
+  /** Rule 8: a seller that has locked for a stranger declines only once its own lock is back. */
+  private void turnAway(Attempt attempt) {
+    if (row.giving() == Giving.OPEN) {
+      claimOrDecline(attempt, false);
     }
   }
 
@@ -191,7 +204,7 @@ final class Party implements Holder.Owner {
 
   /** One that is short takes its place in line. */
   private boolean canLock(Cutoff cutoff) {
-    if (!row.isWilling() || !row.has(OUT)) {
+    if (!row.isWilling() || !row.has(OUT) || parties.naming().isRevoked(row)) {
       return false;
     }
     readiness().restart(row);
@@ -211,7 +224,8 @@ final class Party implements Holder.Owner {
     row.lock(OUT, cutoff);
     noteAttempt(cutoff);
     allocator().locked(row);
-    send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT), tag));
+    Attempt attempt = new Attempt(row.hash(), cutoff);
+    send(new Message.Lock(attempt, row.terms(OUT), tag, parties.naming().prove(row, attempt)));
   }
 
   private void noteAttempt(Cutoff cutoff) {
@@ -245,9 +259,7 @@ final class Party implements Holder.Owner {
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!row.isFinished() && !(paid && expecting)) {
-      parties.dues().finished(row);
       Ending ending = row.ending(expiryMillis());
-      row.become(Course.FINISHED);
       if (ending.status() == Status.IRREGULAR) {
         context.raise(Alarm.LEGS_DIFFER);
       }
@@ -258,8 +270,17 @@ final class Party implements Holder.Owner {
     }
   }
 
-  /** No control ends an attempt: only the parent's outcome does. */
   void cancel() {
+    if (row.hasListing()) {
+      row.askToCancel();
+      parties.naming().matching().cancel(row.number());
+    } else {
+      cancelAlone();
+    }
+  }
+
+  /** No control ends an attempt: only the parent's outcome does. */
+  void cancelAlone() {
     row.become(Course.CANCELLING);
     advance();
   }

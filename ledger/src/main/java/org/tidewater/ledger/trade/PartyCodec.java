@@ -1,6 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
+import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Milestones;
@@ -55,13 +56,16 @@ final class PartyCodec {
     out.writeVarint(row.stalledMillis()).writeVarint(row.askedMillis());
     out.writeVarint(row.lookMillis()).writeVarint(row.decidedMillis());
     row.writeClaim(out);
+    if (row.isByName()) {
+      row.writeNaming(out);
+    }
   }
 
-  static PartyRow read(ByteReader in, Maker maker) {
+  static PartyRow read(ByteReader in, Maker maker, Book book) {
     long number = in.readLong();
     ClientId client = ClientId.read(in);
     Reference reference = Reference.read(in);
-    Order order = OrderCodec.read(in);
+    Order.Settle order = (Order.Settle) OrderCodec.read(in);
     HashLock hash = HashLock.read(in);
     Secret secret = in.readNullable(Secret::read);
     Tag tag = Tag.read(in);
@@ -93,6 +97,9 @@ final class PartyCodec {
     row.setLook(in.readVarint());
     row.noteLegBooked(in.readVarint());
     row.readClaim(in);
+    if (order.byName() != null) {
+      row.readNaming(in, order, book);
+    }
     return row;
   }
 }

@@ -7,7 +7,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.table.Damage;
 
 /**
- * The part of a party that is not numbers. Only a hold replaces it.
+ * The part of a party that is not numbers. Only a hold or a match replaces it.
  *
  * @param stored its reference and order, from {@link StoredOrder}
  * @param checksum of {@code stored}
@@ -41,6 +41,10 @@ record PartyDetails(
   long touch() {
     String reference = origin.reference().value();
     return (long) stored[stored.length - 1] + reference.charAt(reference.length() - 1);
+  }
+
+  PartyDetails giving(@Nullable ResolvedLeg other) {
+    return new PartyDetails(origin, stored, checksum, other, gets, hold);
   }
 
   PartyDetails with(HoldState next) {

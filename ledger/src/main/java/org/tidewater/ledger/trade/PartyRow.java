@@ -14,7 +14,7 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 
 /** One open instruction, and how far it has come. {@link Party} is what it does. */
-final class PartyRow extends OrderRow {
+final class PartyRow extends NamedRow {
   /** The leg that it pays. */
   enum Giving {
     OPEN,
@@ -44,7 +44,7 @@ final class PartyRow extends OrderRow {
   private static final Phase[] PHASES = Phase.values();
   private static final Course[] COURSES = Course.values();
 
-  private static final RowLayout LAYOUT = new RowLayout(OrderRow.WORDS);
+  private static final RowLayout LAYOUT = new RowLayout(NAMED_WORDS);
   private static final Field GIVING_CUTOFF = LAYOUT.moment();
   private static final Field GIVING = LAYOUT.bits(2);
   private static final Field GETTING = LAYOUT.bits(2);
@@ -150,7 +150,16 @@ final class PartyRow extends OrderRow {
   }
 
   boolean isWilling() {
-    return isOpen() && !isHeld();
+    return isOpen() && !isHeld() && !awaitsMatch();
+  }
+
+  @Override
+  boolean isMatched() {
+    return pairing() == Pairing.MATCHED || isBooked(Direction.OUT) || isBooked(Direction.IN);
+  }
+
+  boolean isCancelRequested() {
+    return course() == Course.CANCELLING || asksToCancel();
   }
 
   boolean isFinished() {
@@ -379,9 +388,10 @@ final class PartyRow extends OrderRow {
         weight(),
         hash(),
         holdsSecret(),
-        deadline().epochMillis(),
+        instructedDeadlineMillis(),
         status,
-        cancelling,
-        timeline(expiryMillis));
+        isCancelRequested(),
+        timeline(expiryMillis),
+        match());
   }
 }

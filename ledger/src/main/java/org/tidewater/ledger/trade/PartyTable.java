@@ -53,6 +53,13 @@ final class PartyTable {
     return row.number();
   }
 
+  /** It must have no EXPECT or lock. */
+  void rehash(PartyRow row, HashLock hash) {
+    byHash.remove(digestOf(row.hash()), row.slot());
+    row.setHash(hash);
+    byHash.add(digestOf(hash), row.slot());
+  }
+
   void finish(PartyRow row, Reference reference) {
     byReference.remove(digestOf(row.client(), reference), row.slot());
     byHash.remove(digestOf(row.hash()), row.slot());

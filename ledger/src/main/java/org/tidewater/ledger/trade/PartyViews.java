@@ -3,15 +3,20 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Claim;
+import org.tidewater.ledger.matching.NearMisses;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
@@ -52,14 +57,20 @@ final class PartyViews {
     }
     return switch (row.phase()) {
       case LOCKED -> LOCKED;
-      case HELD -> HELD;
-      case SCHEDULED -> nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
+      case HELD, SCHEDULED, UNMATCHED -> standingBy(row, nowMillis);
       case SHORT -> shortOf(row);
       case RESTING -> isKeptOut(row) ? shortOf(row) : READY;
       case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis());
       case STALLED, NO_ROOM, IN_CROWD, IN_PAYER_LINE -> STRANDED;
       case DUE, SHADOWED, ASKING, ENDING -> READY;
     };
+  }
+
+  private static Wait standingBy(PartyRow row, long nowMillis) {
+    if (row.isHeld()) {
+      return HELD;
+    }
+    return nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
   }
 
   /**
@@ -97,12 +108,40 @@ final class PartyViews {
         order,
         row.hash(),
         wait.status(),
-        row.course() == PartyRow.Course.CANCELLING,
+        row.isCancelRequested(),
         dueMillis(row),
         0,
         0,
         row.timeline(context.headroom().expiryMillis(row.scope(), row.deadline())),
-        standing);
+        standing,
+        row.match());
+  }
+
+  /** With its whole order, and the allegement that it nearly matches. */
+  Instruction inFull(PartyRow row, Wait wait, NearMisses nearMisses, Subtree viewer) {
+    return withNearMiss(of(row, row.reference(), row.order(), wait), row, nearMisses, viewer);
+  }
+
+  Instruction inFull(PartyRow row, Subtree viewer) {
+    return inFull(row, waitOf(row), nearMisses(), viewer);
+  }
+
+  Instruction withNearMiss(
+      ClientId client, Instruction view, Function<ClientId, Subtree> subtrees) {
+    PartyRow row = view.isUnmatched() ? parties.table().find(client, view.reference()) : null;
+    return row == null ? view : withNearMiss(view, row, nearMisses(), subtrees.apply(client));
+  }
+
+  private static Instruction withNearMiss(
+      Instruction view, PartyRow row, NearMisses nearMisses, Subtree viewer) {
+    return view.isUnmatched()
+        ? view.withNearest(
+            nearMisses.nearest(row.pair(), MatchTerms.of((Order.Settle) view.order()), viewer))
+        : view;
+  }
+
+  private NearMisses nearMisses() {
+    return parties.naming().matching().nearMisses();
   }
 
   long dueMillis(PartyRow row) {

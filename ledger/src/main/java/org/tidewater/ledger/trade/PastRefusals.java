@@ -36,8 +36,7 @@ final class PastRefusals {
 
   /** The answer that an earlier refusal of its reference dictates, if any does. */
   Result.@Nullable Refused binding(Command.Instruct request) {
-    StoredRefusal latest =
-        archive.latestRefusal(Subject.reference(request.client(), request.reference()));
+    StoredRefusal latest = archive.latestRefusal(Subject.of(request));
     if (latest == null || isNewTry(request, latest)) {
       return null;
     }
@@ -60,7 +59,7 @@ final class PastRefusals {
     if (!refused.reason().usesUpReferenceOf(request.order())) {
       return;
     }
-    Subject subject = Subject.reference(request.client(), request.reference());
+    Subject subject = Subject.of(request);
     StoredRefusal latest = archive.latestRefusal(subject);
     if (isForGood(latest)) {
       return;
@@ -139,7 +138,7 @@ final class PastRefusals {
     return latest == null ? 0 : latest.count() + 1;
   }
 
-  private static int contentOf(Order order) {
+  static int contentOf(Order order) {
     ByteWriter out = new ByteWriter();
     OrderCodec.write(order, out);
     return Damage.checksum(out.toArray(), 0, out.size());

@@ -27,5 +27,7 @@ enum Phase {
   ASKING,
   LOCKED,
   /** It will start no more attempts, and waits for its last record to end. */
-  ENDING
+  ENDING,
+  /** It goes by name, and has no hash to try until matching finds its other side. */
+  UNMATCHED
 }

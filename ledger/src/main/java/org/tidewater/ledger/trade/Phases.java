@@ -13,6 +13,9 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING || row.phase() == Phase.SHADOWED);
+    if (row.isGuessing() && row.isOpen() && !row.hasLock()) {
+      parties.naming().reviewGuess(row);
+    }
     Phase next = imposed();
     do {
       enter(next);
@@ -34,6 +37,8 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
       return Phase.LOCKED;
     } else if (!row.isOpen() || context.nowMillis() >= expiryMillis()) {
       return Phase.ENDING;
+    } else if (row.awaitsMatch()) {
+      return Phase.UNMATCHED;
     } else if (row.isHeld()) {
       return Phase.HELD;
     }
@@ -56,6 +61,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   private Phase step() {
     return switch (row.phase()) {
       case DUE -> due();
+      case UNMATCHED -> row.awaitsMatch() ? unmatched() : Phase.DUE;
       case HELD -> row.isHeld() ? standBy(Timers.NEVER) : Phase.DUE;
       case SCHEDULED -> isEarly() ? standBy(row.notBeforeMillis()) : Phase.DUE;
       case SHORT -> waitWhile(row.claim() == Claim.WAITING);
@@ -76,7 +82,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
       return becomeShort();
     } else if (row.claim() == Claim.PAUSED) {
       row.noteFunded(context.nowMillis());
-      return Phase.PAUSED;
+      return row.isGuessing() ? pauseAsAGuess() : Phase.PAUSED;
     } else if (row.getting() == Getting.EXPECTING) {
       return Phase.ASKING;
     }
@@ -98,6 +104,24 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     }
     Phase queue = parties.gate().queue(row);
     return queue != null ? waitAtGate(queue) : party.begin();
+  }
+
+  /** It may have no counterparty, so it sits out a long pause with no claim. */
+  private Phase pauseAsAGuess() {
+    if (row.pauseEndMillis() <= context.nowMillis() + parties.allocator().answerMillis()) {
+      return Phase.PAUSED;
+    }
+    parties.allocator().leave(row);
+    row.setBackoff(row.failures(), row.pauseEndMillis());
+    return Phase.RESTING;
+  }
+
+  private Phase unmatched() {
+    standBy(Timers.NEVER);
+    if (!row.hasListing() && row.getting() == Getting.OPEN) {
+      parties.naming().list(row);
+    }
+    return Phase.UNMATCHED;
   }
 
   private Phase becomeShort() {
@@ -128,9 +152,9 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     return row.claim() == Claim.WAITING || row.claim() == Claim.PAUSED;
   }
 
-  /** On hold or before its date, it has no claim and no EXPECT. */
+  /** Unmatched, on hold or before its date, it has no claim and no EXPECT. */
   private Phase standBy(long untilMillis) {
-    parties.setTimer(row, untilMillis == Timers.NEVER ? expiryMillis() : untilMillis);
+    parties.setTimer(row, Math.min(untilMillis, expiryMillis()));
     party.withdraw();
     parties.allocator().leave(row);
     parties.readiness().forget(row);
@@ -141,7 +165,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     if (!waits) {
       return Phase.DUE;
     }
-    parties.setTimer(row, Math.min(reviewClaim(), expiryMillis()));
+    parties.setTimer(row, Math.min(reviewClaim(), lastMillis()));
     return row.phase();
   }
 
@@ -150,7 +174,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     if (context.nowMillis() >= row.restsUntilMillis()) {
       return Phase.DUE;
     }
-    parties.setTimer(row, Math.min(Math.min(claimMillis, row.restsUntilMillis()), expiryMillis()));
+    parties.setTimer(row, Math.min(Math.min(claimMillis, row.restsUntilMillis()), lastMillis()));
     return Phase.RESTING;
   }
 
@@ -171,6 +195,11 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Returns when its claim on funds next changes by the clock. */
   private long reviewClaim() {
     return Math.min(parties.readiness().review(row), parties.allocator().nextTimerMillis(row));
+  }
+
+  /** When any wait of its ends. */
+  private long lastMillis() {
+    return Math.min(row.guessEndMillis(), expiryMillis());
   }
 
   private long expiryMillis() {

@@ -127,7 +127,9 @@ final class Readiness {
 
   /** Until when its counterparty counts as ready. One that has its funds is always asked once. */
   private long untilMillis(PartyRow row) {
-    if (row.askedMillis() == 0) {
+    if (row.isGuessing()) {
+      return row.askedMillis() + allocator.answerMillis();
+    } else if (row.askedMillis() == 0) {
       return Timers.NEVER;
     }
     long sinceMillis = Math.min(row.askedMillis(), allocator.doubtMillis(row));

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Match;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -57,6 +58,7 @@ public final class Reception {
   private final Counterparties counterparties;
   private final PastRefusals refusals;
   private final AccessChanges access;
+  private final Amendments amendments;
 
   /** How many items of a {@link Command.InOrder} list are still to come in this entry. */
   private int listed;
@@ -79,6 +81,7 @@ public final class Reception {
     this.book = book;
     this.parties = parties;
     this.archive = archive;
+    this.amendments = new Amendments(parties);
     this.refusals = new PastRefusals(archive);
     this.credentials = new Credentials(context, this::hasInstructed);
     this.access = new AccessChanges(credentials, refusals);
@@ -240,7 +243,7 @@ public final class Reception {
   /** The answer that does not depend on the order's terms being sound, or null. */
   private @Nullable Result answerUnvetted(Command.Instruct request) {
     PartyRow open = parties.table().find(request.client(), request.reference());
-    if (open != null && open.weight() != request.order().weight()) {
+    if (open != null && !open.isByName() && open.weight() != request.order().weight()) {
       return CONFLICT;
     }
     Abridgement enough = Abridgement.toCompareWith(request.order());
@@ -248,6 +251,10 @@ public final class Reception {
         open != null
             ? parties.views().of(open, enough)
             : archive.find(request.client(), request.reference(), enough);
+    if (Amendments.concern(earlier, request.order())) {
+      Result answer = amendments.answer(earlier, open, request.order());
+      return answer != null ? answer : whyBarred(request);
+    }
     if (earlier != null) {
       return earlier.order().isRepeatedBy(request.order())
           ? new Result.Accepted(earlier, false)
@@ -260,6 +267,10 @@ public final class Reception {
         || archive.holdsAnySpelling(request.client(), request.reference())) {
       return new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
     }
+    return whyBarred(request);
+  }
+
+  private @Nullable Result whyBarred(Command.Instruct request) {
     Result.Refused bound = refusals.binding(request);
     Refusal stop = whyStopped();
     return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
@@ -299,6 +310,7 @@ public final class Reception {
 
   private Result instruct(Command.Instruct request) {
     archive.seed(request.entropy());
+    counterparties.seed(request.entropy());
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
       refusals.note(request, refused);
@@ -315,6 +327,11 @@ public final class Reception {
     if (full != null || outOfTurn) {
       return new Result.Refused(full != null ? full : Refusal.OUT_OF_TURN, Field.NONE);
     }
+    if (request.secret() == null
+        && request.order() instanceof Order.Settle order
+        && order.byName() != null) {
+      return new Result.Refused(Refusal.BAD_SECRET, Field.NONE);
+    }
     HashLock drawn = hashOfSecret(request);
     Optional<Result.Refused> refused =
         vetting.check(request.client(), request.order(), drawn, context.nowMillis());
@@ -328,26 +345,39 @@ public final class Reception {
 
   private @Nullable HashLock hashOfSecret(Command.Instruct request) {
     Secret secret = request.secret();
-    return secret != null && request.order() instanceof Order.Settle settle && settle.holdsSecret()
+    return secret != null
+            && request.order() instanceof Order.Settle settle
+            && settle.holdsSecret()
+            && settle.byName() == null
         ? context.hasher().hash(secret)
         : null;
   }
 
   private Instruction start(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
-    HashLock hash = drawn != null ? drawn : requireNonNull(order.ticket()).hash();
-    boolean shadowed = drawn == null && vetting.isShadowed(request.client(), hash);
-    HoldState hold =
-        order.held()
-            ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
-            : HoldState.NEVER_HELD;
     parties.allocator().pauses().stir(request.entropy());
-    counterparties.seed(request.entropy());
-    PartyRow row = parties.start(request, hash, shadowed, hold);
+    PartyRow row = startParty(request, order, drawn);
     context.runErrands();
     return row.isFinished()
         ? requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE))
         : parties.views().of(row, request.reference(), order, parties.views().waitOf(row));
+  }
+
+  private PartyRow startParty(
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+    if (order.amendment() > 0) {
+      return amendments.replace(request, credentials.subtreeOf(request.client()));
+    }
+    HoldState hold =
+        order.held()
+            ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
+            : HoldState.NEVER_HELD;
+    if (order.byName() != null) {
+      return parties.startByName(request, hold, 0);
+    }
+    HashLock hash = drawn != null ? drawn : requireNonNull(order.ticket()).hash();
+    return parties.start(
+        request, hash, drawn == null && vetting.isShadowed(request.client(), hash), hold);
   }
 
   private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
@@ -416,7 +446,7 @@ public final class Reception {
    */
   public void distrustPast() {
     // The hold that was lost may have been anyone's, so no desk may release this one.
-    parties.forEachUnfinished(party -> party.setHold(party.row().hold().heldBy(Subtree.WHOLE)));
+    parties.holdAll(_ -> true);
     parties.allocator().pauses().policies().forgetAll();
     credentials.revokeAllAfterRestore();
     archive.resumeFromBackup();

@@ -1,8 +1,12 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.pair.Counterparty;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
@@ -12,17 +16,22 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
 
 /** Checks a new order in full before anything changes. Each check gives a refusal or nothing. */
 final class Vetting {
@@ -53,8 +62,7 @@ final class Vetting {
                       context.config().permits(settle.scope()),
                       Refusal.NOT_INTERNAL,
                       Field.INTERNAL))
-              .or(() ->
-                  settle.holdsSecret() ? checkSecret(settle, drawn) : checkTicket(client, settle))
+              .or(() -> checkOtherSide(client, settle, drawn))
               .or(() -> checkRoutes(settle))
               .or(() -> checkDeadline(settle, nowMillis))
               .or(() ->
@@ -143,6 +151,62 @@ final class Vetting {
         Field.NONE);
   }
 
+  private Optional<Refused> checkOtherSide(
+      ClientId client, Order.Settle order, @Nullable HashLock drawn) {
+    if (order.byName() != null) {
+      return unless(order.ticket() == null, Refusal.TICKET_BY_NAME, Field.TICKET)
+          .or(() -> unless(!order.scope().isInternal(), Refusal.INTERNAL_BY_NAME, Field.INTERNAL))
+          .or(() -> checkCounterparty(client, order));
+    }
+    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(client, order);
+  }
+
+  private Optional<Refused> checkCounterparty(ClientId client, Order.Settle order) {
+    Counterparty other = parties.naming().counterpartyOf(order);
+    if (other == null) {
+      String name = requireNonNull(order.names().counterparty()).value();
+      return refuse(
+          isInThisInstitution(name) ? Refusal.INTERNAL_BY_NAME : Refusal.NO_CARD,
+          Field.COUNTERPARTY);
+    }
+    Refusal reason =
+        other.isLive()
+            ? context.levels().whyNot(order.kind(), other.level())
+            : Refusal.COUNTERPARTY_REVOKED;
+    return reason != null
+        ? refuse(reason, Field.COUNTERPARTY)
+        : checkAllegement(client, order, other);
+  }
+
+  private boolean isInThisInstitution(String name) {
+    LedgerConfig config = context.config();
+    Branch branch = config.branch(Tree.SECURITIES);
+    Stream<LedgerName> funds = branch == null ? Stream.empty() : branch.children().stream();
+    return Stream.concat(
+            Stream.of(config.name()), config.isFund() ? config.neighbours().stream() : funds)
+        .anyMatch(ledger -> PartyName.areSame(ledger.value(), name));
+  }
+
+  /** A desk is not told which term differs, or it could probe for other desks' trades. */
+  private Optional<Refused> checkAllegement(
+      ClientId client, Order.Settle order, Counterparty other) {
+    long allegement = requireNonNull(order.byName()).allegement();
+    List<Field> differences =
+        allegement == 0
+            ? List.of()
+            : parties
+                .naming()
+                .matching()
+                .differences(other.number(), allegement, MatchTerms.of(order));
+    if (differences == null
+        || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
+      return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);
+    }
+    return differences.isEmpty()
+        ? PASSED
+        : refuse(Refusal.ALLEGEMENT_DIFFERS, differences.getFirst());
+  }
+
   private Optional<Refused> checkSecret(Order.Settle order, @Nullable HashLock drawn) {
     return unless(order.ticket() == null, Refusal.TICKET_UNEXPECTED, Field.TICKET)
         .or(() -> unless(drawn != null && !wasDrawnHere(drawn), Refusal.BAD_SECRET, Field.NONE));
@@ -203,8 +267,7 @@ final class Vetting {
   }
 
   private boolean wasDrawnHere(HashLock hash) {
-    return parties.table().firstPlayer(hash, true, _ -> true) != null
-        || archive.hasPlayed(hash, true);
+    return parties.naming().hasPlayed(hash, true);
   }
 
   /** A desk is told only of its own use of a ticket. */
@@ -221,8 +284,7 @@ final class Vetting {
   }
 
   private boolean isTaken(HashLock hash) {
-    return parties.table().firstPlayer(hash, false, _ -> true) != null
-        || archive.hasPlayed(hash, false);
+    return parties.naming().hasPlayed(hash, false);
   }
 
   private static Optional<Refused> unless(boolean holds, Refusal reason, Field field) {

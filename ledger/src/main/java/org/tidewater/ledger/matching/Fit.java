@@ -1,0 +1,73 @@
+package org.tidewater.ledger.matching;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tolerance;
+
+/** Whether two instructions are the two sides of one trade. */
+record Fit(Ladder ladder) {
+  /** The terms that keep them apart. One that either side leaves out does not. */
+  List<Field> differences(MatchTerms one, MatchTerms other) {
+    List<Field> found = new ArrayList<>();
+    if (one.side() == other.side()) {
+      found.add(Field.SIDE);
+    }
+    compare(one.securities(), other.securities(), false, Field.ISIN, Field.QUANTITY, found);
+    compare(one.cash(), other.cash(), one.isTrade(), Field.CURRENCY, Field.AMOUNT, found);
+    if (!one.date().agreesWith(other.date())) {
+      found.add(Field.SETTLEMENT_DATE);
+    } else if (!leavesTime(one.agreedWith(other.deadline(), other.date()), 0)) {
+      found.add(Field.DEADLINE);
+    }
+    if (differ(one.tradeDay(), other.tradeDay())) {
+      found.add(Field.TRADE_DATE);
+    }
+    if (differ(one.commonId(), other.commonId())) {
+      found.add(Field.COMMON_ID);
+    }
+    return found;
+  }
+
+  boolean matches(MatchTerms one, MatchTerms other, long nowMillis) {
+    return leavesTime(one.agreedWith(other.deadline(), other.date()), nowMillis)
+        && differences(one, other).isEmpty();
+  }
+
+  boolean leavesTime(Match.Agreed agreed, long nowMillis) {
+    return Math.max(nowMillis, agreed.date().notBeforeMillis())
+        < ladder.expiryMillis(agreed.deadline());
+  }
+
+  static boolean differ(long stated, long other) {
+    return stated != 0 && other != 0 && stated != other;
+  }
+
+  private static void compare(
+      @Nullable Leg one,
+      @Nullable Leg other,
+      boolean tolerates,
+      Field asset,
+      Field units,
+      List<Field> found) {
+    if (one == null || other == null) {
+      if (one != null || other != null) {
+        found.addAll(List.of(asset, units));
+      }
+      return;
+    }
+    if (!one.asset().equals(other.asset())) {
+      found.add(asset);
+    }
+    long own = one.amount().units();
+    long theirs = other.amount().units();
+    if (own != theirs && !(tolerates && Tolerance.allows(one.asset(), own, theirs))) {
+      found.add(units);
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package org.tidewater.ledger.matching;
+
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.pair.Counterparties;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.matching.Listing.Owed;
+import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** What a counterparty's notes do. It may cheat, so a note that is out of place changes nothing. */
+final class Incoming implements Counterparties.Listener {
+  /** An honest ledger's offers, with as many answers that wait to be sent. */
+  private static final int MOST_OF_THEIRS = 2 * Matching.MOST_ALLEGEMENTS;
+
+  private final Context context;
+  private final Matching matching;
+  private final Listings listings;
+  private final Outgoing outgoing;
+  private final Principals principals;
+
+  Incoming(Context context, Matching matching, Principals principals) {
+    this.context = context;
+    this.matching = matching;
+    this.listings = matching.listings;
+    this.outgoing = matching.outgoing;
+    this.principals = principals;
+  }
+
+  @Override
+  public void received(Counterparty from, ByteReader body) {
+    Note note = Note.read(body);
+    Listing known = listings.find(from.number(), note.hash());
+    if (known == null) {
+      onUnknown(from, note);
+    } else {
+      switch (known.state()) {
+        case ALLEGED -> whileAlleged(known, note);
+        case OPEN -> whileOpen(known, note);
+        case TAKING -> whileTaking(known, note);
+        case MATCHED -> whileMatched(known, note);
+        case CLOSED -> {}
+      }
+    }
+    if (note instanceof Note.Take take) {
+      Listing ended = listings.find(from.number(), take.ownOffer());
+      if (ended != null && ended.state() == State.ALLEGED) {
+        listings.remove(ended);
+      }
+    }
+    outgoing.send(from.number());
+  }
+
+  /** A taker waits for an answer, and the first may have been lost in a restart. */
+  private void onUnknown(Counterparty from, Note note) {
+    boolean hasRoom = listings.countOfTheirs(from.number()) < MOST_OF_THEIRS;
+    if (note instanceof Note.Offer offer) {
+      if (hasRoom) {
+        allege(from, offer);
+      } else {
+        context.raise(Alarm.ALLEGEMENT_FLOOD);
+      }
+    } else if (note instanceof Note.Take && hasRoom) {
+      Listing answer = listings.blank(from.number(), note.hash());
+      listings.add(answer, State.CLOSED);
+      outgoing.owe(answer, Owed.WITHDRAW);
+    }
+  }
+
+  private void allege(Counterparty from, Note.Offer offer) {
+    int pair = from.number();
+    Listing theirs = listings.blank(pair, offer.hash());
+    theirs.setTerms(offer.terms());
+    listings.add(theirs, State.ALLEGED);
+    Listing taker = theirs.isIssuer() ? takerOf(theirs, offer.answers()) : null;
+    if (taker != null) {
+      matching.take(taker, theirs);
+    } else if (!matching.hasFit(listings.open(), pair, offer.terms())) {
+      principals.endGuessAgainst(from, offer.terms());
+    }
+  }
+
+  private @Nullable Listing takerOf(Listing ticket, long answers) {
+    Listing meant = listings.findOpenTaker(ticket.pair(), answers);
+    return meant != null && matching.mayTake(meant, ticket)
+        ? meant
+        : listings.open().best(ticket.pair(), ticket.terms(), one -> matching.mayTake(one, ticket));
+  }
+
+  /** Only an issuer that thinks itself matched cancels, and this ledger has no such trade now. */
+  private void whileAlleged(Listing theirs, Note note) {
+    if (note instanceof Note.Withdraw) {
+      listings.remove(theirs);
+    } else if (note instanceof Note.Cancel) {
+      listings.change(theirs, State.CLOSED, theirs.hash());
+      outgoing.owe(theirs, Owed.CANCEL);
+    }
+  }
+
+  private void whileOpen(Listing issuer, Note note) {
+    if (note instanceof Note.Take take) {
+      Match.Agreed agreed = issuer.terms().agreedWith(take.deadline(), take.date());
+      if (!issuer.terms().date().agreesWith(take.date()) || !matching.fit.leavesTime(agreed, 0)) {
+        throw new MalformedException("no instruction with those dates matches this ticket");
+      }
+      outgoing.drop(issuer, Owed.OFFER);
+      outgoing.setOffered(issuer, false);
+      issuer.setAgreed(agreed);
+      listings.change(issuer, State.MATCHED, issuer.hash());
+      outgoing.owe(issuer, Owed.CONFIRM);
+      principals.matched(issuer.party(), issuer.hash(), agreed);
+    }
+  }
+
+  private void whileTaking(Listing taker, Note note) {
+    if (note instanceof Note.Confirm && !principals.hasUsed(taker.hash())) {
+      listings.change(taker, State.MATCHED, taker.hash());
+      repeatCancel(taker);
+      principals.matched(taker.party(), taker.hash(), taker.agreed());
+    } else if (note instanceof Note.Confirm || note instanceof Note.Withdraw) {
+      matching.release(taker);
+    }
+  }
+
+  /** All but a cancel come from a ledger that has restarted, and may have forgotten the match. */
+  private void whileMatched(Listing own, Note note) {
+    switch (note) {
+      case Note.Cancel _ -> counterpartyCancels(own);
+      case Note.Withdraw _ when own.cancels() -> counterpartyCancels(own);
+      case Note.Offer _ when !own.isIssuer() -> repeat(own, Owed.TAKE);
+      case Note.Take take when own.isIssuer() ->
+          repeat(
+              own, take.deadline().equals(own.agreed().deadline()) ? Owed.CONFIRM : Owed.WITHDRAW);
+      default -> {}
+    }
+  }
+
+  private void counterpartyCancels(Listing own) {
+    own.noteCounterpartysCancel();
+    principals.counterpartyCancels(own.party());
+    if (own.cancels()) {
+      principals.cancelled(own.party());
+    }
+  }
+
+  private void repeat(Listing own, Owed note) {
+    outgoing.owe(own, note);
+    repeatCancel(own);
+  }
+
+  private void repeatCancel(Listing own) {
+    if (own.cancels()) {
+      outgoing.owe(own, Owed.CANCEL);
+    }
+  }
+
+  @Override
+  public void hasRoom(Counterparty to) {
+    outgoing.send(to.number());
+  }
+
+  @Override
+  public void restarted(Counterparty with) {
+    for (Listing listing : listings.allOf(with.number())) {
+      outgoing.setOffered(listing, false);
+      switch (listing.state()) {
+        case ALLEGED -> listings.remove(listing);
+        case OPEN -> outgoing.owe(listing, Owed.OFFER);
+        case TAKING -> outgoing.owe(listing, Owed.TAKE);
+        case MATCHED -> repeat(listing, listing.isIssuer() ? Owed.OFFER : Owed.TAKE);
+        case CLOSED -> {}
+      }
+    }
+    outgoing.send(with.number());
+  }
+
+  @Override
+  public void revoked(Counterparty whose) {
+    principals.holdAllWith(whose);
+  }
+}

@@ -1,0 +1,279 @@
+package org.tidewater.ledger.matching;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.RowLayout.Field;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** One instruction as matching knows it: this ledger's own, or a counterparty's offer. */
+final class Listing extends Row {
+  /** Snapshots store a state by its place here. */
+  enum State {
+    /** A counterparty's, and unmatched. */
+    ALLEGED,
+    /** This ledger's, and unmatched. */
+    OPEN,
+    /** It has taken a ticket, and waits for the issuer's word. */
+    TAKING,
+    MATCHED,
+    /** It is over, and stays only until its last note has gone. */
+    CLOSED
+  }
+
+  /** The notes that it may have yet to send, in the order in which they go. */
+  enum Owed {
+    OFFER,
+    TAKE,
+    CONFIRM,
+    CANCEL,
+    WITHDRAW;
+
+    @SuppressWarnings("EnumOrdinal")
+    private long bit() {
+      return 1L << ordinal();
+    }
+  }
+
+  private static final State[] STATES = State.values();
+  private static final Owed[] NOTES = Owed.values();
+  private static final Side[] SIDES = Side.values();
+
+  private static final RowLayout LAYOUT = new RowLayout();
+  private static final RowLayout.Wide HASH = LAYOUT.wide();
+  private static final RowLayout.Wide OFFER = LAYOUT.wide();
+  private static final Field NUMBER = LAYOUT.word();
+  private static final Field PARTY = LAYOUT.word();
+  private static final Field ISIN = LAYOUT.word();
+  private static final Field QUANTITY = LAYOUT.word();
+  private static final Field AMOUNT = LAYOUT.word();
+  private static final Field LEAST_AMOUNT = LAYOUT.word();
+  private static final Field COMMON_ID = LAYOUT.word();
+  private static final Field ANSWERS = LAYOUT.word();
+  private static final Field NOT_BEFORE = LAYOUT.word();
+  private static final Field DEADLINE = LAYOUT.moment();
+  private static final Field OFFSET = LAYOUT.bits(16);
+  private static final Field LISTED = LAYOUT.moment();
+  private static final Field TRADE_DAY = LAYOUT.bits(16);
+  private static final Field AGREED_AMOUNT = LAYOUT.word();
+  private static final Field AGREED_NOT_BEFORE = LAYOUT.word();
+  private static final Field AGREED_DEADLINE = LAYOUT.moment();
+  private static final Field AGREED_OFFSET = LAYOUT.bits(16);
+  private static final Field CURRENCY = LAYOUT.bits(16);
+  private static final Field PAIR = LAYOUT.bits(16);
+  private static final Field SIDE = LAYOUT.flag();
+  private static final Field STATE = LAYOUT.bits(3);
+  private static final Field OWED = LAYOUT.bits(8);
+  private static final Field OFFERED = LAYOUT.flag();
+  private static final Field CANCELS = LAYOUT.flag();
+  private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
+
+  static final int WIDTH = LAYOUT.words();
+
+  Listing(Rows<?> rows, int slot) {
+    super(rows, slot);
+  }
+
+  void fill(long number, int pair, HashLock offer, long nowMillis) {
+    set(NUMBER, number);
+    set(PAIR, pair);
+    set(OFFER, offer);
+    set(HASH, offer);
+    set(LISTED, nowMillis);
+  }
+
+  /** Greater for a younger one. It never leaves the ledger. */
+  long number() {
+    return get(NUMBER);
+  }
+
+  /** Its {@link Counterparty#number}. */
+  int pair() {
+    return (int) get(PAIR);
+  }
+
+  /** The hash of its own offer. */
+  HashLock offer() {
+    return getHash(OFFER);
+  }
+
+  /** The same, or of the ticket that it has taken. */
+  HashLock hash() {
+    return getHash(HASH);
+  }
+
+  boolean has(HashLock hash) {
+    return holds(HASH, hash);
+  }
+
+  long listedMillis() {
+    return get(LISTED);
+  }
+
+  /** The number of its instruction here, or 0 if it is the counterparty's. */
+  long party() {
+    return get(PARTY);
+  }
+
+  /** Below this, a block's largest allocation could not absorb the difference. */
+  long leastAmount() {
+    return get(LEAST_AMOUNT);
+  }
+
+  void setParty(long party, long leastAmount) {
+    set(PARTY, party);
+    set(LEAST_AMOUNT, leastAmount);
+  }
+
+  State state() {
+    return get(STATE, STATES);
+  }
+
+  /** Only {@link Listings} calls it, since its indexes follow from these. */
+  void setState(State state, HashLock hash) {
+    set(STATE, state);
+    set(HASH, hash);
+  }
+
+  /** One that only answers a stray note has none. */
+  private boolean hasTerms() {
+    return is(QUANTITY) || is(AMOUNT);
+  }
+
+  MatchTerms terms() {
+    return new MatchTerms(
+        get(SIDE, SIDES),
+        leg(ISIN, QUANTITY),
+        leg(CURRENCY, AMOUNT),
+        new Deadline(get(DEADLINE)),
+        new SettlementDate(get(NOT_BEFORE), (short) get(OFFSET)),
+        (int) get(TRADE_DAY),
+        get(COMMON_ID));
+  }
+
+  void setTerms(MatchTerms terms) {
+    set(SIDE, terms.side());
+    setLeg(ISIN, QUANTITY, terms.securities());
+    setLeg(CURRENCY, AMOUNT, terms.cash());
+    set(DEADLINE, terms.deadline().epochMillis());
+    set(NOT_BEFORE, terms.date().notBeforeMillis());
+    set(OFFSET, terms.date().offsetMinutes());
+    set(TRADE_DAY, terms.tradeDay());
+    set(COMMON_ID, terms.commonId());
+  }
+
+  private @Nullable Leg leg(Field asset, Field units) {
+    return is(units) ? new Leg(new Asset(get(asset)), new Amount(get(units))) : null;
+  }
+
+  private void setLeg(Field asset, Field units, @Nullable Leg leg) {
+    if (leg != null) {
+      set(asset, leg.asset().packed());
+      set(units, leg.amount().units());
+    }
+  }
+
+  boolean isIssuer() {
+    return terms().holdsSecret();
+  }
+
+  void setAnswers(long firstWord) {
+    set(ANSWERS, firstWord);
+  }
+
+  /** From {@link State#TAKING} on. */
+  Match.Agreed agreed() {
+    return new Match.Agreed(
+        get(AGREED_AMOUNT),
+        new Deadline(get(AGREED_DEADLINE)),
+        new SettlementDate(get(AGREED_NOT_BEFORE), (short) get(AGREED_OFFSET)));
+  }
+
+  void setAgreed(Match.Agreed agreed) {
+    set(AGREED_AMOUNT, agreed.cashUnits());
+    set(AGREED_DEADLINE, agreed.deadline().epochMillis());
+    set(AGREED_NOT_BEFORE, agreed.date().notBeforeMillis());
+    set(AGREED_OFFSET, agreed.date().offsetMinutes());
+  }
+
+  /** Whether the counterparty may hold it as an allegement. */
+  boolean isOffered() {
+    return is(OFFERED);
+  }
+
+  void setOffered(boolean offered) {
+    set(OFFERED, offered);
+  }
+
+  boolean cancels() {
+    return is(CANCELS);
+  }
+
+  void noteCancel() {
+    set(CANCELS, true);
+  }
+
+  boolean counterpartyCancels() {
+    return is(COUNTERPARTY_CANCELS);
+  }
+
+  void noteCounterpartysCancel() {
+    set(COUNTERPARTY_CANCELS, true);
+  }
+
+  @Nullable Owed firstOwed() {
+    return is(OWED) ? NOTES[Long.numberOfTrailingZeros(get(OWED))] : null;
+  }
+
+  void setOwes(Owed note, boolean owes) {
+    set(OWED, owes ? get(OWED) | note.bit() : get(OWED) & ~note.bit());
+  }
+
+  Note note(Owed owed) {
+    return switch (owed) {
+      case OFFER ->
+          new Note.Offer(
+              offer(), state() == State.MATCHED ? terms().at(agreed()) : terms(), get(ANSWERS));
+      case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date());
+      case CONFIRM -> new Note.Confirm(hash());
+      case CANCEL -> new Note.Cancel(hash());
+      case WITHDRAW -> new Note.Withdraw(offer());
+    };
+  }
+
+  void write(ByteWriter out) {
+    offer().write(out.writeVarint(number()).writeVarint(pair()));
+    out.writeVarint(listedMillis()).writeVarint(party()).writeVarint(leastAmount());
+    hash().write(out.writeEnum(state()));
+    out.writeNullable(hasTerms() ? terms() : null, MatchTerms::write);
+    agreed().write(0, out);
+    out.writeVarint(get(ANSWERS)).writeVarint(get(OWED));
+    out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
+  }
+
+  void read(ByteReader in) {
+    fill(in.readVarint(), (int) in.readVarint(), HashLock.read(in), in.readVarint());
+    setParty(in.readVarint(), in.readVarint());
+    setState(in.readEnum(STATES), HashLock.read(in));
+    if (in.readBoolean()) {
+      setTerms(MatchTerms.read(in));
+    }
+    setAgreed(Match.Agreed.read(0, in));
+    set(ANSWERS, in.readVarint());
+    set(OWED, in.readVarint());
+    set(OFFERED, in.readBoolean());
+    set(CANCELS, in.readBoolean());
+    set(COUNTERPARTY_CANCELS, in.readBoolean());
+  }
+}

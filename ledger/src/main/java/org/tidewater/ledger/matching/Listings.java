@@ -1,0 +1,231 @@
+package org.tidewater.ledger.matching;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.wire.ByteReader;
+
+/** The listings' rows. Every index follows from them, and is built again on a restore. */
+final class Listings {
+  /** A row, and its place in each index. */
+  private static final int LISTING_BYTES = 720;
+
+  private final Context context;
+  private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
+  private final Index byHash = new Index();
+  private final Index byParty = new Index();
+  private final TermsIndex open = new TermsIndex(rows);
+  private final TermsIndex alleged = new TermsIndex(rows);
+  private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
+  private final Timers lapses = new Timers();
+
+  /** Of the listings that are each counterparty's doing. */
+  private final Counts theirs = new Counts();
+
+  private long lastNumber;
+
+  Listings(Context context) {
+    this.context = context;
+  }
+
+  Listing at(int slot) {
+    return new Listing(rows, slot);
+  }
+
+  /** It is found by nothing until it has been {@link #add}ed. */
+  Listing blank(int pair, HashLock offer) {
+    Listing listing = at(rows.add());
+    listing.fill(++lastNumber, pair, offer, context.nowMillis());
+    return listing;
+  }
+
+  void add(Listing listing, State state) {
+    listing.setState(state, listing.hash());
+    file(listing);
+  }
+
+  void change(Listing listing, State state, HashLock hash) {
+    unfile(listing);
+    listing.setState(state, hash);
+    file(listing);
+  }
+
+  void remove(Listing listing) {
+    unfile(listing);
+    rows.remove(listing.slot());
+  }
+
+  private void file(Listing listing) {
+    byHash.add(digestOf(listing), listing.slot());
+    if (listing.party() == 0) {
+      theirs.add(listing.pair(), 1);
+    } else {
+      byParty.add(digestOfParty(listing.party()), listing.slot());
+    }
+    if (listing.state() == State.OPEN) {
+      open.add(listing);
+    } else if (listing.state() == State.ALLEGED) {
+      alleged.add(listing);
+      allegedByNumber.put(listing.number(), listing.slot());
+      lapses.set(
+          listing.slot(),
+          context.ladder().expiryMillis(listing.terms().deadline()),
+          listing.number());
+    }
+  }
+
+  private void unfile(Listing listing) {
+    byHash.remove(digestOf(listing), listing.slot());
+    if (listing.party() == 0) {
+      theirs.add(listing.pair(), -1);
+    } else {
+      byParty.remove(digestOfParty(listing.party()), listing.slot());
+    }
+    if (listing.state() == State.OPEN) {
+      open.remove(listing);
+    } else if (listing.state() == State.ALLEGED) {
+      alleged.remove(listing);
+      allegedByNumber.remove(listing.number());
+      lapses.clear(listing.slot());
+    }
+  }
+
+  /** No note names an open taker, except by the first word of its hash. */
+  private static boolean isOpenTaker(Listing listing) {
+    return listing.state() == State.OPEN && !listing.isIssuer();
+  }
+
+  private long digestOf(Listing listing) {
+    return isOpenTaker(listing)
+        ? context.salt().of(listing.hash().word0(), listing.pair())
+        : context.salt().of(listing.hash(), listing.pair());
+  }
+
+  private long digestOfParty(long party) {
+    return context.salt().of(party, 0);
+  }
+
+  /** The one that a note with this hash is about. */
+  @Nullable Listing find(int pair, HashLock hash) {
+    return youngest(
+        byHash,
+        context.salt().of(hash, pair),
+        one -> one.pair() == pair && one.has(hash) && !isOpenTaker(one));
+  }
+
+  @Nullable Listing findOpenTaker(int pair, long firstWord) {
+    return youngest(
+        byHash,
+        context.salt().of(firstWord, pair),
+        one -> one.pair() == pair && one.hash().word0() == firstWord && isOpenTaker(one));
+  }
+
+  Listing ofParty(long party) {
+    return requireNonNull(
+        youngest(byParty, digestOfParty(party), one -> one.party() == party), "not listed");
+  }
+
+  /** An index's order differs between replicas, and a counterparty may reuse a hash. */
+  private @Nullable Listing youngest(Index index, long digest, Predicate<Listing> wanted) {
+    Listing found = null;
+    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
+      Listing one = at(index.slot(place));
+      found = wanted.test(one) && (found == null || one.number() > found.number()) ? one : found;
+    }
+    return found;
+  }
+
+  TermsIndex open() {
+    return open;
+  }
+
+  TermsIndex alleged() {
+    return alleged;
+  }
+
+  @Nullable Listing allegement(int pair, long number) {
+    Integer slot = allegedByNumber.get(number);
+    return slot == null || at(slot).pair() != pair ? null : at(slot);
+  }
+
+  Stream<Listing> allegementsAfter(long number) {
+    return Stream.iterate(
+            allegedByNumber.higherEntry(number),
+            Objects::nonNull,
+            last -> allegedByNumber.higherEntry(last.getKey()))
+        .map(entry -> at(entry.getValue()));
+  }
+
+  int countOfTheirs(int pair) {
+    return theirs.of(pair);
+  }
+
+  /** Oldest first. It looks at every row. */
+  List<Listing> allOf(int pair) {
+    return rows.slots()
+        .mapToObj(this::at)
+        .filter(one -> one.pair() == pair)
+        .sorted(Comparator.comparingLong(Listing::number))
+        .toList();
+  }
+
+  /** When each allegement has no time left to settle. */
+  Timers lapses() {
+    return lapses;
+  }
+
+  long heapBytes() {
+    return (long) LISTING_BYTES * rows.size();
+  }
+
+  /** The allegements as they are now, for any one thread to index later. */
+  Supplier<TermsIndex> freezeAlleged() {
+    Rows<Void> frozen = rows.freeze();
+    return () -> {
+      TermsIndex index = new TermsIndex(frozen);
+      frozen
+          .slots()
+          .mapToObj(slot -> new Listing(frozen, slot))
+          .filter(one -> one.state() == State.ALLEGED)
+          .forEach(index::add);
+      return index;
+    };
+  }
+
+  Frozen freeze() {
+    Rows<Void> frozen = rows.freeze();
+    long last = lastNumber;
+    return out -> {
+      out.writeLong(last).writeInt(frozen.size());
+      for (int slot : frozen.sortedBy(one -> new Listing(frozen, one).number())) {
+        new Listing(frozen, slot).write(out);
+      }
+    };
+  }
+
+  void restore(ByteReader in, Consumer<Listing> restored) {
+    lastNumber = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      Listing listing = at(rows.add());
+      listing.read(in);
+      file(listing);
+      restored.accept(listing);
+    }
+  }
+}

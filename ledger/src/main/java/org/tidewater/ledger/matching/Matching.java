@@ -1,0 +1,203 @@
+package org.tidewater.ledger.matching;
+
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.view.Directory;
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Allegement;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.matching.Listing.Owed;
+import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.protocol.value.HashLock;
+
+/**
+ * Matching, as this ledger's own instructions use it. Each side offers its terms. Only the taker's
+ * ledger chooses a ticket, and the issuer's has the last word. So either can end an unmatched
+ * instruction at once, even if the other is down. {@link Incoming} has the counterparty's half.
+ */
+public final class Matching {
+  /**
+   * From one counterparty. Its further offers wait at its own ledger. Every release has the same.
+   */
+  public static final int MOST_ALLEGEMENTS = 20_000;
+
+  final Listings listings;
+  final Outgoing outgoing;
+  final Fit fit;
+
+  private final Context context;
+  private final Counterparties counterparties;
+  private final Principals principals;
+  private final NearMisses nearMisses;
+  private final TidyingPace lapsing = new TidyingPace();
+
+  public Matching(Context context, Counterparties counterparties, Principals principals) {
+    this.context = context;
+    this.counterparties = counterparties;
+    this.principals = principals;
+    listings = new Listings(context);
+    outgoing = new Outgoing(counterparties, listings);
+    fit = new Fit(context.ladder());
+    nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
+    counterparties.listen(new Incoming(context, this, principals));
+  }
+
+  /**
+   * Looks for the other side of an instruction, which must have no EXPECT or lock until it is
+   * matched.
+   *
+   * @param hash of its own secret
+   */
+  public void list(long party, int pair, HashLock hash, Order.Settle order) {
+    MatchTerms terms = MatchTerms.of(order);
+    Listing own = listings.blank(pair, hash);
+    own.setParty(party, order.cash() == null ? 0 : order.cash().leastTotal());
+    own.setTerms(terms);
+    listings.add(own, State.OPEN);
+    Listing accepted = listings.allegement(pair, requireNonNull(order.byName()).allegement());
+    if (accepted != null && !terms.holdsSecret() && mayTake(own, accepted)) {
+      take(own, accepted);
+    } else {
+      own.setAnswers(accepted == null ? 0 : accepted.hash().word0());
+      takeOrOffer(own);
+    }
+    outgoing.send(pair);
+  }
+
+  private void takeOrOffer(Listing own) {
+    Listing ticket =
+        own.isIssuer()
+            ? null
+            : listings.alleged().best(own.pair(), own.terms(), one -> mayTake(own, one));
+    if (ticket != null) {
+      take(own, ticket);
+    } else if (!own.isOffered()) {
+      outgoing.owe(own, Owed.OFFER);
+    }
+  }
+
+  boolean mayTake(Listing taker, Listing ticket) {
+    MatchTerms theirs = ticket.terms();
+    return fit.matches(theirs, taker.terms(), context.nowMillis())
+        && theirs.cashUnits() >= taker.leastAmount()
+        && !principals.hasUsed(ticket.hash());
+  }
+
+  void take(Listing taker, Listing ticket) {
+    MatchTerms own = taker.terms();
+    taker.setAgreed(ticket.terms().agreedWith(own.deadline(), own.date()));
+    outgoing.drop(taker, Owed.OFFER);
+    listings.change(taker, State.TAKING, ticket.hash());
+    listings.remove(ticket);
+    outgoing.owe(taker, Owed.TAKE);
+  }
+
+  /** The ticket that it took will not be confirmed. */
+  void release(Listing taker) {
+    outgoing.drop(taker, Owed.TAKE);
+    listings.change(taker, State.OPEN, taker.offer());
+    if (taker.cancels()) {
+      principals.cancelled(taker.party());
+    } else {
+      takeOrOffer(taker);
+    }
+  }
+
+  /** Whether a listed instruction is matched, or its counterparty may already think so. */
+  public boolean isBound(long party) {
+    return listings.ofParty(party).state() != State.OPEN;
+  }
+
+  /** One that has taken a ticket first hears whether it is matched. */
+  public void cancel(long party) {
+    Listing own = listings.ofParty(party);
+    if (own.state() == State.MATCHED && !own.cancels()) {
+      outgoing.owe(own, Owed.CANCEL);
+      outgoing.send(own.pair());
+    }
+    own.noteCancel();
+    if (own.state() == State.OPEN
+        || own.counterpartyCancels()
+        || !counterparties.get(own.pair()).isLive()) {
+      principals.cancelled(party);
+    }
+  }
+
+  /** A listed instruction has its outcome, or has been amended. */
+  public void close(long party) {
+    Listing own = listings.ofParty(party);
+    int pair = own.pair();
+    boolean withdraws = own.state() == State.OPEN && own.isOffered();
+    outgoing.drop(own, Owed.OFFER);
+    listings.change(own, State.CLOSED, own.hash());
+    if (withdraws) {
+      outgoing.owe(own, Owed.WITHDRAW);
+    }
+    outgoing.removeIfDone(own);
+    outgoing.send(pair);
+  }
+
+  /** Whether that counterparty has offered what looks like the other side of these terms. */
+  public boolean isAlleged(int pair, MatchTerms terms) {
+    TermsIndex alleged = listings.alleged();
+    return listings.countOfTheirs(pair) > 0
+        && (!alleged.namesakes(pair, terms).isEmpty() || hasFit(alleged, pair, terms));
+  }
+
+  boolean hasFit(TermsIndex index, int pair, MatchTerms terms) {
+    return index.best(pair, terms, one -> fit.matches(one.terms(), terms, context.nowMillis()))
+        != null;
+  }
+
+  /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
+  public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
+    Listing theirs = listings.allegement(pair, allegement);
+    return theirs == null ? null : fit.differences(terms, theirs.terms());
+  }
+
+  public List<Allegement> allegements(long after, int limit) {
+    return listings.allegementsAfter(after).limit(limit).map(nearMisses::allegementOf).toList();
+  }
+
+  public NearMisses nearMisses() {
+    return nearMisses;
+  }
+
+  /** As things are now, for any one thread to ask later. */
+  public NearMisses frozenNearMisses() {
+    List<Directory.Entry> entries = counterparties.directory().entries();
+    return new NearMisses(fit, listings.freezeAlleged(), pair -> entries.get(pair - 1).name());
+  }
+
+  /** An allegement lapses by itself, since its ledger may be gone. */
+  public void runTimers() {
+    while (listings.lapses().isDue(context.nowMillis()) && lapsing.step(context.nowMillis())) {
+      listings.remove(listings.at(listings.lapses().poll()));
+    }
+  }
+
+  public long nextTimerMillis() {
+    return lapsing.nextMillis(listings.lapses().nextMillis(), context.nowMillis());
+  }
+
+  public long heapBytes() {
+    return listings.heapBytes();
+  }
+
+  public Section section() {
+    return new Section(
+        "matching",
+        () -> Frozen.inOrder(Frozen.copyOf(lapsing::write), listings.freeze()),
+        in -> {
+          lapsing.restore(in);
+          listings.restore(in, outgoing::restored);
+        });
+  }
+}

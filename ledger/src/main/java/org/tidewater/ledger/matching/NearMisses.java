@@ -1,0 +1,57 @@
+package org.tidewater.ledger.matching;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Allegement;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.PartyName;
+
+/** Finds the allegement that an unmatched instruction was probably meant to match. */
+public final class NearMisses {
+  /** A wrong quantity or currency usually brings a wrong amount. */
+  private static final int MOST_DIFFERENCES = 2;
+
+  private final Fit fit;
+  private final Supplier<TermsIndex> source;
+  private final IntFunction<PartyName> names;
+  private @Nullable TermsIndex alleged;
+
+  NearMisses(Fit fit, Supplier<TermsIndex> source, IntFunction<PartyName> names) {
+    this.fit = fit;
+    this.source = source;
+    this.names = names;
+  }
+
+  /** A desk is shown only what has its own common id, or it could probe for other desks' trades. */
+  public Match.@Nullable NearMiss nearest(int pair, MatchTerms own, Subtree viewer) {
+    alleged = alleged != null ? alleged : source.get();
+    List<Listing> candidates = alleged.namesakes(pair, own);
+    if (candidates.isEmpty() && viewer.isWhole()) {
+      candidates = alleged.neighbours(pair, own);
+      candidates.removeIf(one -> !isNear(fit.differences(own, one.terms())));
+    }
+    return candidates.stream()
+        .sorted(TermsIndex.closestTo(own))
+        .map(one -> new Match.NearMiss(allegementOf(one), fit.differences(own, one.terms())))
+        .filter(miss -> !miss.differences().isEmpty())
+        .min(Comparator.comparingInt(miss -> miss.differences().size()))
+        .orElse(null);
+  }
+
+  /** Another ISIN or id means another trade, unless all else agrees. */
+  private static boolean isNear(List<Field> differences) {
+    boolean isOther = differences.contains(Field.ISIN) || differences.contains(Field.COMMON_ID);
+    return differences.size() <= (isOther ? 1 : MOST_DIFFERENCES);
+  }
+
+  Allegement allegementOf(Listing listing) {
+    return new Allegement(
+        listing.number(), names.apply(listing.pair()), listing.terms(), listing.listedMillis());
+  }
+}

@@ -1,0 +1,75 @@
+package org.tidewater.ledger.matching;
+
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/**
+ * What two ledgers tell each other of a trade. The side with the secret is the issuer, whose offer
+ * is a ticket, and the other is the taker. Hearing a note again changes nothing.
+ */
+sealed interface Note {
+  /** An offer's own hash, and from {@link Take} on the ticket's. */
+  HashLock hash();
+
+  /**
+   * An instruction that is not matched yet, which its receiver shows as an allegement.
+   *
+   * @param answers the first word of the hash of the offer that it accepts, or 0
+   */
+  record Offer(HashLock hash, MatchTerms terms, long answers) implements Note {}
+
+  /** The offer has ended unmatched. */
+  record Withdraw(HashLock hash) implements Note {}
+
+  /** The taker binds itself to a ticket, for these times, and ends its own offer. */
+  record Take(HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date)
+      implements Note {}
+
+  /** The issuer is bound too, so the trade is matched. */
+  record Confirm(HashLock hash) implements Note {}
+
+  /** Its sender wants the matched trade ended, and cannot take that back. */
+  record Cancel(HashLock hash) implements Note {}
+
+  default byte[] toBytes() {
+    ByteWriter out = new ByteWriter(Counterparty.BODY_BYTES);
+    hash().write(out);
+    switch (this) {
+      case Offer offer -> offer.terms().write(out.writeByte(1).writeLong(offer.answers()));
+      case Withdraw _ -> out.writeByte(2);
+      case Take take -> {
+        take.ownOffer().write(out.writeByte(3));
+        take.deadline().write(out);
+        take.date().write(out);
+      }
+      case Confirm _ -> out.writeByte(4);
+      case Cancel _ -> out.writeByte(5);
+    }
+    return out.toArray();
+  }
+
+  /** Throws {@link MalformedException} for anything but a note. */
+  static Note read(ByteReader body) {
+    return body.read(in -> decode(HashLock.read(in), in));
+  }
+
+  private static Note decode(HashLock hash, ByteReader in) {
+    return switch (in.readByte()) {
+      case 1 -> {
+        long answers = in.readLong();
+        yield new Offer(hash, MatchTerms.read(in), answers);
+      }
+      case 2 -> new Withdraw(hash);
+      case 3 -> new Take(hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in));
+      case 4 -> new Confirm(hash);
+      case 5 -> new Cancel(hash);
+      default -> throw new MalformedException("no such note");
+    };
+  }
+}

@@ -1,0 +1,93 @@
+package org.tidewater.ledger.matching;
+
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.pair.Counterparties;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.tidewater.ledger.matching.Listing.Owed;
+import org.tidewater.ledger.matching.Listing.State;
+
+/**
+ * Sends the notes that listings owe, as each pair's channel has room. A note that waits is only a
+ * bit of its row, so a counterparty that reads nothing makes no queue grow.
+ */
+final class Outgoing {
+  /** A new offer goes after all other notes, so that the limit on offers holds up no answer. */
+  private record Place(int pair, boolean isNewOffer, long number) {}
+
+  private final Counterparties counterparties;
+  private final Listings listings;
+  private final Counts offered = new Counts();
+  private final NavigableMap<Place, Integer> owing =
+      new TreeMap<>(
+          Comparator.comparingInt(Place::pair)
+              .thenComparing(Place::isNewOffer)
+              .thenComparingLong(Place::number));
+
+  Outgoing(Counterparties counterparties, Listings listings) {
+    this.counterparties = counterparties;
+    this.listings = listings;
+  }
+
+  void owe(Listing listing, Owed note) {
+    set(listing, note, true);
+  }
+
+  /** Call it before the listing's state changes. */
+  void drop(Listing listing, Owed note) {
+    set(listing, note, false);
+  }
+
+  private void set(Listing listing, Owed note, boolean owes) {
+    listing.setOwes(note, owes);
+    file(listing);
+  }
+
+  private void file(Listing listing) {
+    Place place = new Place(listing.pair(), listing.state() == State.OPEN, listing.number());
+    if (listing.firstOwed() == null) {
+      owing.remove(place);
+    } else {
+      owing.put(place, listing.slot());
+    }
+  }
+
+  void setOffered(Listing listing, boolean isOffered) {
+    offered.add(listing.pair(), Boolean.compare(isOffered, listing.isOffered()));
+    listing.setOffered(isOffered);
+  }
+
+  /** A listing that is closed goes with its last note. */
+  void send(int pair) {
+    Counterparty to = counterparties.get(pair);
+    Place start = new Place(pair, false, 0);
+    for (var next = owing.ceilingEntry(start);
+        next != null && next.getKey().pair() == pair;
+        next = owing.ceilingEntry(start)) {
+      Listing listing = listings.at(next.getValue());
+      Owed note = requireNonNull(listing.firstOwed());
+      boolean isNewOffer = next.getKey().isNewOffer();
+      if ((isNewOffer && offered.of(pair) >= Matching.MOST_ALLEGEMENTS)
+          || !to.send(listing.note(note).toBytes())) {
+        return;
+      }
+      drop(listing, note);
+      setOffered(listing, isNewOffer);
+      removeIfDone(listing);
+    }
+  }
+
+  void removeIfDone(Listing listing) {
+    if (listing.state() == State.CLOSED && listing.firstOwed() == null) {
+      listings.remove(listing);
+    }
+  }
+
+  void restored(Listing listing) {
+    offered.add(listing.pair(), listing.isOffered() ? 1 : 0);
+    file(listing);
+  }
+}

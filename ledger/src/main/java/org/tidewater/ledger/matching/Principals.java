@@ -1,0 +1,25 @@
+package org.tidewater.ledger.matching;
+
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.protocol.value.HashLock;
+
+/** This ledger's own instructions, each by its number, as matching deals with them. */
+public interface Principals {
+  /** It is to settle under this hash. */
+  void matched(long party, HashLock ticket, Match.Agreed agreed);
+
+  void counterpartyCancels(long party);
+
+  /** Nobody else has a say in its cancel any more. */
+  void cancelled(long party);
+
+  /** Whether an instruction here has used this hash, so that it is no ticket to take. */
+  boolean hasUsed(HashLock hash);
+
+  /** A counterparty has offered these terms, so it has no guess for them that could be met. */
+  void endGuessAgainst(Counterparty from, MatchTerms theirs);
+
+  void holdAllWith(Counterparty counterparty);
+}

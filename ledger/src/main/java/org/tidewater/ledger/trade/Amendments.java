@@ -1,0 +1,65 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
+
+/**
+ * An amendment is a whole instruction under the reference of an unmatched one. Its number orders it
+ * among the copies that may still be on their way, so none of those undoes it.
+ */
+record Amendments(Parties parties) {
+  /** Whether a request is for another version of an instruction than the one that is here. */
+  static boolean concern(@Nullable Instruction current, Order order) {
+    return order.amendment() != (current == null ? 0 : current.order().amendment());
+  }
+
+  /** The answer to such a request, or null if it may go on to replace the open row. */
+  @Nullable Result answer(@Nullable Instruction current, @Nullable PartyRow open, Order order) {
+    Match match = current == null ? null : current.match();
+    if (current == null || match == null) {
+      return refuse(Refusal.NOTHING_TO_AMEND);
+    } else if (order.amendment() < current.order().amendment()) {
+      return order.amendment() > 0 || PastRefusals.contentOf(order) == match.original()
+          ? new Result.Accepted(current, false)
+          : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+    } else if (match.isMatched() || (open != null && isBound(open))) {
+      return refuse(Refusal.ALREADY_MATCHED);
+    } else if (open == null) {
+      return refuse(Refusal.NOTHING_TO_AMEND);
+    }
+    return open.hasLock() ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
+  }
+
+  private boolean isBound(PartyRow row) {
+    return row.hasListing() && parties.naming().matching().isBound(row.number());
+  }
+
+  private static Result refuse(Refusal reason) {
+    return new Result.Refused(reason, Field.AMENDMENT);
+  }
+
+  /** The old party ends with no outcome. Its hold stays, and so do its controls' revisions. */
+  PartyRow replace(Command.Instruct request, Subtree sender) {
+    Order.Settle order = (Order.Settle) request.order();
+    PartyRow old = requireNonNull(parties.table().find(request.client(), request.reference()));
+    Order.Settle before = old.order();
+    int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
+    HoldState hold = order.held() && !before.held() ? old.hold().heldBy(sender) : old.hold();
+    Revision priorityRevision = old.priorityRevision().next();
+    parties.retire(old, false);
+    parties.party(old).advance();
+    PartyRow row = parties.startByName(request, hold, original);
+    row.setPriorityRevision(priorityRevision);
+    return row;
+  }
+}

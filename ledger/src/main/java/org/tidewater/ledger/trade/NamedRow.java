@@ -1,0 +1,185 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.RowLayout.Field;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** The part of a {@link PartyRow} that only an instruction by name uses. */
+abstract sealed class NamedRow extends OrderRow permits PartyRow {
+  /** How it finds its counterparty. Snapshots store one by its place here. */
+  enum Pairing {
+    BY_TICKET,
+    /** It tries the hash that an equal instruction at its counterparty would, and sends no note. */
+    GUESSING,
+    /** It will be listed once it has no EXPECT or lock. */
+    UNLISTED,
+    /** {@link Matching} is looking for its other side. */
+    LISTED,
+    MATCHED
+  }
+
+  private static final Pairing[] PAIRINGS = Pairing.values();
+
+  private static final RowLayout LAYOUT = new RowLayout(OrderRow.WORDS);
+  private static final Field GUESS_END = LAYOUT.moment();
+  private static final Field PAIR = LAYOUT.bits(16);
+  private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
+  private static final Field OFFSET = LAYOUT.bits(16);
+  private static final Field ORIGINAL = LAYOUT.bits(32);
+  private static final Field PAIRING = LAYOUT.bits(3);
+  private static final Field ASKS_TO_CANCEL = LAYOUT.flag();
+  private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
+  private static final RowLayout.Wide OWN_SECRET = LAYOUT.wide();
+
+  static final int NAMED_WORDS = LAYOUT.words();
+
+  NamedRow(Rows<PartyDetails> rows, int slot) {
+    super(rows, slot);
+  }
+
+  void name(int pair, Secret own, Order.Settle order, int original) {
+    set(PAIR, pair);
+    set(OWN_SECRET, own);
+    set(INSTRUCTED_DEADLINE, order.deadline().epochMillis());
+    set(OFFSET, order.date().offsetMinutes());
+    set(ORIGINAL, original);
+    become(Pairing.UNLISTED);
+  }
+
+  Pairing pairing() {
+    return get(PAIRING, PAIRINGS);
+  }
+
+  void become(Pairing next) {
+    set(PAIRING, next);
+  }
+
+  boolean isByName() {
+    return is(PAIRING);
+  }
+
+  @Override
+  public boolean isGuessing() {
+    return is(PAIRING, Pairing.GUESSING);
+  }
+
+  /** Whether it has no hash to try. */
+  boolean awaitsMatch() {
+    return is(PAIRING, Pairing.UNLISTED) || is(PAIRING, Pairing.LISTED);
+  }
+
+  boolean hasListing() {
+    return is(PAIRING, Pairing.LISTED) || is(PAIRING, Pairing.MATCHED);
+  }
+
+  /** Its {@link Counterparty#number}, or 0 if it goes by ticket. */
+  int pair() {
+    return (int) get(PAIR);
+  }
+
+  /** From this ledger's key, so unlike a guess's it is not known to the counterparty. */
+  Secret ownSecret() {
+    return getSecret(OWN_SECRET);
+  }
+
+  long guessEndMillis() {
+    return isGuessing() ? get(GUESS_END) : Timers.NEVER;
+  }
+
+  void guessUntil(long millis) {
+    become(Pairing.GUESSING);
+    set(GUESS_END, millis);
+  }
+
+  /** A match may bring {@link #deadline} forward, but never this. */
+  long instructedDeadlineMillis() {
+    return isByName() ? get(INSTRUCTED_DEADLINE) : deadline().epochMillis();
+  }
+
+  void agreeOn(Deadline deadline, SettlementDate date) {
+    setTimes(date.notBeforeMillis(), deadline);
+    set(OFFSET, date.offsetMinutes());
+  }
+
+  /** Whether its counterparty's amount is not the one that it has. */
+  boolean paysOtherThan(long cashUnits) {
+    return cashUnits != cashUnits();
+  }
+
+  void pay(long cashUnits, Book book) {
+    setGives(requireNonNull(order().cash()).totalling(cashUnits), book);
+  }
+
+  private long cashUnits() {
+    if (has(Direction.OUT) && tree(Direction.OUT) == Tree.CASH) {
+      return units(Direction.OUT);
+    }
+    return has(Direction.IN) && tree(Direction.IN) == Tree.CASH ? units(Direction.IN) : 0;
+  }
+
+  private Match.Agreed agreed() {
+    return new Match.Agreed(
+        cashUnits(), deadline(), new SettlementDate(notBeforeMillis(), (short) get(OFFSET)));
+  }
+
+  /** Its client has cancelled, and its counterparty has a say. */
+  boolean asksToCancel() {
+    return is(ASKS_TO_CANCEL);
+  }
+
+  void askToCancel() {
+    set(ASKS_TO_CANCEL, true);
+  }
+
+  void noteCounterpartysCancel() {
+    set(COUNTERPARTY_CANCELS, true);
+  }
+
+  /** As {@link Match#original}. */
+  int original() {
+    return (int) get(ORIGINAL);
+  }
+
+  /** A guess is matched by settling. */
+  abstract boolean isMatched();
+
+  @Nullable Match match() {
+    return isByName()
+        ? new Match(isMatched() ? agreed() : null, is(COUNTERPARTY_CANCELS), original(), null)
+        : null;
+  }
+
+  void writeNaming(ByteWriter out) {
+    ownSecret().write(out.writeVarint(pair()));
+    out.writeInt(original()).writeEnum(pairing()).writeVarint(get(GUESS_END));
+    out.writeBoolean(asksToCancel()).writeBoolean(is(COUNTERPARTY_CANCELS));
+    agreed().write(instructedDeadlineMillis(), out);
+  }
+
+  void readNaming(ByteReader in, Order.Settle order, Book book) {
+    name((int) in.readVarint(), Secret.read(in), order, in.readInt());
+    become(in.readEnum(PAIRINGS));
+    set(GUESS_END, in.readVarint());
+    set(ASKS_TO_CANCEL, in.readBoolean());
+    set(COUNTERPARTY_CANCELS, in.readBoolean());
+    Match.Agreed agreed = Match.Agreed.read(instructedDeadlineMillis(), in);
+    agreeOn(agreed.deadline(), agreed.date());
+    if (paysOtherThan(agreed.cashUnits())) {
+      pay(agreed.cashUnits(), book);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package org.tidewater.ledger.trade;
+
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.link.Route;
+import org.tidewater.ledger.matching.Matching;
+import org.tidewater.ledger.matching.Principals;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.trade.NamedRow.Pairing;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Takes an instruction by name from its guess, through {@link Matching}, to a hash that it can
+ * settle under. A guess and a match never share a hash, so each settles or fails by itself.
+ */
+public final class Naming implements Principals {
+  /** Two sides of one execution seldom instruct further apart. */
+  private static final long MARGINS_OF_A_GUESS = 20;
+
+  /** Notes would only lengthen the queue that has kept a guess from settling. */
+  private static final long LAGS_OF_A_GUESS = 8;
+
+  private final Context context;
+  private final Parties parties;
+  private final PartyTable table;
+  private final Archive archive;
+  private final Lag lag;
+  private final Counterparties counterparties;
+  private final Matching matching;
+  private final ByteWriter scratch = new ByteWriter();
+
+  Naming(
+      Context context, Parties parties, Archive archive, Lag lag, Counterparties counterparties) {
+    this.context = context;
+    this.parties = parties;
+    this.table = parties.table();
+    this.archive = archive;
+    this.lag = lag;
+    this.counterparties = counterparties;
+    this.matching = new Matching(context, counterparties, this);
+  }
+
+  public Matching matching() {
+    return matching;
+  }
+
+  @Nullable Counterparty counterpartyOf(Order.Settle order) {
+    PartyName name = order.names().counterparty();
+    return name == null ? null : counterparties.find(name);
+  }
+
+  /** For a new row. Returns the hash that it starts with. */
+  HashLock begin(PartyRow row, Command.Instruct request, int original) {
+    Order.Settle order = (Order.Settle) request.order();
+    Counterparty other = requireNonNull(counterpartyOf(order));
+    row.name(other.number(), requireNonNull(request.secret()), order, original);
+    if (isGuessable(order) && !order.held() && order.notBeforeMillis() <= context.nowMillis()) {
+      MatchTerms terms = MatchTerms.of(order);
+      Secret guess = guess(other, order.holdsSecret(), terms);
+      HashLock hash = context.hasher().hash(guess);
+      if (!matching.isAlleged(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
+        row.setSecret(guess);
+        row.guessUntil(guessEndMillis(row));
+        return hash;
+      }
+    }
+    return context.hasher().hash(row.ownSecret());
+  }
+
+  /** A transfer pays whoever knows its secret, so the payer must not be able to work that out. */
+  private static boolean isGuessable(Order.Settle order) {
+    ByName byName = requireNonNull(order.byName());
+    return order.kind() == Kind.TRADE
+        && byName.commonId() != null
+        && byName.amendment() == 0
+        && byName.allegement() == 0;
+  }
+
+  private Secret guess(Counterparty other, boolean sells, MatchTerms terms) {
+    scratch.clear();
+    terms.writeShared(scratch);
+    return other.guess(sells, scratch.toArray());
+  }
+
+  /** Half of its time is left for notes. */
+  private long guessEndMillis(PartyRow row) {
+    long leftMillis =
+        context.headroom().expiryMillis(row.scope(), row.deadline()) - row.instructedMillis();
+    long wantedMillis =
+        MARGINS_OF_A_GUESS * context.ladder().hopMillis()
+            + LAGS_OF_A_GUESS * lag.millis(Route.TRADE);
+    return row.instructedMillis() + Math.min(wantedMillis, leftMillis / 2);
+  }
+
+  /**
+   * For one that has no lock. Funds never end a guess, or its first note would point to a credit.
+   */
+  void reviewGuess(PartyRow row) {
+    if (context.nowMillis() >= row.guessEndMillis()) {
+      row.guessUntil(row.guessEndMillis() == 0 ? 0 : guessEndMillis(row));
+    }
+    if (context.nowMillis() >= row.guessEndMillis() || row.isHeld()) {
+      row.become(Pairing.UNLISTED);
+    }
+  }
+
+  /** For one that has no EXPECT or lock. */
+  void list(PartyRow row) {
+    row.setSecret(row.ownSecret());
+    table.rehash(row, context.hasher().hash(row.ownSecret()));
+    row.become(Pairing.LISTED);
+    matching.list(table.enrol(row), row.pair(), row.hash(), row.order());
+  }
+
+  /** By ticket it is noise, so that no ledger on the way can tell the two apart. */
+  Proof prove(PartyRow row, Attempt attempt) {
+    return row.isByName()
+        ? counterparties.get(row.pair()).prove(attempt)
+        : counterparties.noise(attempt);
+  }
+
+  boolean isFromCounterparty(PartyRow row, Message.Locked locked) {
+    return !row.isByName()
+        || counterparties.get(row.pair()).hasProved(locked.attempt(), locked.proof());
+  }
+
+  boolean isRevoked(PartyRow row) {
+    return row.isByName() && !counterparties.get(row.pair()).isLive();
+  }
+
+  @Override
+  public void matched(long party, HashLock ticket, Match.Agreed agreed) {
+    PartyRow row = table.get(party);
+    parties.setTimer(row, Timers.NEVER);
+    table.rehash(row, ticket);
+    row.agreeOn(agreed.deadline(), agreed.date());
+    if (row.paysOtherThan(agreed.cashUnits())) {
+      parties.dues().recount(row, () -> row.pay(agreed.cashUnits(), parties.book()));
+    }
+    row.setBackoff(0, 0);
+    row.setAnswered(false);
+    row.become(Pairing.MATCHED);
+    parties.party(row).advance();
+  }
+
+  @Override
+  public void counterpartyCancels(long party) {
+    table.get(party).noteCounterpartysCancel();
+  }
+
+  @Override
+  public void cancelled(long party) {
+    parties.party(table.get(party)).cancelAlone();
+  }
+
+  @Override
+  public boolean hasUsed(HashLock hash) {
+    return hasPlayed(hash, false) || hasPlayed(hash, true);
+  }
+
+  /** Rule 10: whether an instruction, open or finished, has this hash in this part. */
+  boolean hasPlayed(HashLock hash, boolean holdsSecret) {
+    return table.firstPlayer(hash, holdsSecret, _ -> true) != null
+        || archive.hasPlayed(hash, holdsSecret);
+  }
+
+  @Override
+  public void endGuessAgainst(Counterparty from, MatchTerms theirs) {
+    if (theirs.commonId() == CommonId.NONE || !from.isLive()) {
+      return;
+    }
+    boolean sells = !theirs.holdsSecret();
+    PartyRow row =
+        table.firstPlayer(
+            context.hasher().hash(guess(from, sells, theirs)), sells, PartyRow::isGuessing);
+    if (row != null) {
+      row.guessUntil(0);
+      parties.party(row).advance();
+    }
+  }
+
+  @Override
+  public void holdAllWith(Counterparty counterparty) {
+    parties.holdAll(row -> row.pair() == counterparty.number());
+  }
+}
