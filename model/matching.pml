@@ -1,6 +1,7 @@
 /*
  * Matching by name: up to two sales at one ledger against two purchases at another, with a
- * tolerance, guesses, cancels, slices and reissues. Notes are FIFO with any delay.
+ * tolerance, guesses, cancels, slices and reissues. Notes are FIFO with any delay. A buyer's own
+ * offer is only advice, and is left out. The ledger has no slices or reissues yet.
  *
  * settlement.pml is taken as given: C settles two open locks with one hash and equal legs, or refunds
  * either, and each leg is then booked after any delay. A hold, a shortage, a crash and a timer are
@@ -14,11 +15,11 @@
 #define SWITCH_WHEN_IDLE   3  /* and so does a purchase */
 #define SLICE_FITS         4  /* the buyer refuses a slice above what remains */
 #define GUESS_ENDS_IDLE    5  /* a guess ends only with no lock open */
-#define GUESSED_WAITS      6  /* a ticket that is being guessed is matched to nothing */
-#define GUESSED_IS_DROPPED 7  /* and is dropped once that guess has settled */
-#define GUESS_ONLY_UNKNOWN 8  /* a ticket that has arrived is never guessed */
+#define OWN_HASH           6  /* a ticket never has the hash of a guess */
+#define SELLER_CONFIRMS    7  /* a purchase that took a ticket is matched only by the seller's word */
+#define TAKER_WAITS        8  /* and until that comes it cannot cancel alone */
 #define TICKET_USED_ONCE   9
-#define SELLER_ASKS       10  /* a seller that has sent its ticket cancels only with the buyer's answer */
+#define SELLER_ASKS       10  /* a matched seller cancels only with the buyer */
 #define BUYER_ASKS        11  /* a matched buyer likewise */
 #define END_WHEN_IDLE     12  /* a cancel ends an instruction only with no lock open */
 #define END_AFTER_BOTH    13  /* a settlement is open until both its legs are booked */
@@ -66,14 +67,15 @@
 #define id(k) (terms(k) / 100)
 #define amount(k) (terms(k) % 100)
 #define honest(k) (terms(k) && CHEAT != (sells(k) -> SELLER : BUYER))
-/* With a common id the first hash follows from the terms, which is what lets a buyer guess it. */
-#define firstHash(k) (id(k) -> terms(k) : 1 + (k))
+/* With a common id a hash follows from the terms, which is what lets both sides guess it. */
+#define guessHash(k) terms(k)
+#define firstHash(k) (id(k) && !with(OWN_HASH) -> guessHash(k) : 1 + (k))
 #define fits(i, j) (amount(i) - amount(j) <= TOLERANCE && amount(j) - amount(i) <= TOLERANCE && \
                     (!id(i) || !id(j) || id(i) == id(j)))
 #define due(cash, shares) ((cash) * (shares) / SHARES)
 
-mtype = { QUIET, UNMATCHED, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED, DECIDED,
-          TICKET, REISSUE, MATCH, CANCEL };
+mtype = { GUESSING, UNMATCHED, TAKING, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED,
+          DECIDED, OFFER, WITHDRAW, TAKE, CONFIRM, REISSUE, CANCEL };
 
 mtype phase[4];                      /* 0 until it is instructed */
 byte hash[4], slice[4], price[4];    /* the ticket that a side would lock for */
@@ -82,7 +84,6 @@ byte trueShares[4], trueCash[4];     /* decided by C */
 byte partners[4];                    /* a bit for each side that C has settled it with */
 bool myCancel[4], theirCancel[4];
 byte sale[4] = NOBODY;               /* whose ticket a purchase took */
-bool told[4];                        /* that its MATCH has gone */
 
 /* Side k has locks 2k and 2k + 1. It uses the second only when a rule is removed. */
 mtype lock[8];
@@ -93,34 +94,26 @@ mtype inbox[2];                      /* at the buyer's ledger, for each sale */
 byte latestHash[2], latestSlice[2];
 byte reissues;
 
-chan toBuyer = [8] of { mtype, byte, byte, byte };  /* the sale, a hash and a slice */
+chan toBuyer = [10] of { mtype, byte, byte, byte };  /* the sale, a hash and a slice */
 chan toSeller = [4] of { mtype, byte };
 
 hidden byte k, n, h, q, note;
 
 #define idle(k) (!lock[2 * (k)] && !lock[2 * (k) + 1])
-#define open(k) (phase[k] == QUIET || phase[k] == UNMATCHED || phase[k] == MATCHED)
+#define open(k) (phase[k] && !over(k))
 #define over(k) (phase[k] == SETTLED || phase[k] == CANCELLED || phase[k] == EXPIRED)
-#define guesses(j, i, how) (phase[j] == how && sale[j] == NOBODY && id(j) && terms(j) == firstHash(i))
-#define guessed(i, how) (guesses(2, i, how) || guesses(3, i, how))
-#define known(j) (inbox[0] && firstHash(0) == terms(j) || inbox[1] && firstHash(1) == terms(j))
 #define halfBooked(l) (lock[l] == DECIDED && (gotShares[l] || gotCash[l]))
 
 /* The steps that a ledger is bound to take. When none is left, the two ledgers must agree. */
-#define mustSendTicket(i) (sells(i) && phase[i] == QUIET && !myCancel[i])
-#define mustEndGuess(j) (!sells(j) && phase[j] == QUIET && shares[j] < SHARES && \
-                         (idle(j) || !with(GUESS_ENDS_IDLE)))
-#define mustMatch(j, i) (!sells(j) && phase[j] == UNMATCHED && !myCancel[j] && inbox[i] == WAITING && \
-                         fits(i, j) && !(guessed(i, QUIET) && with(GUESSED_WAITS)) && !mustDrop(i))
-#define mustDrop(i) (inbox[i] == WAITING && guessed(i, SETTLED) && with(GUESSED_IS_DROPPED))
-#define mustTell(j) (!sells(j) && phase[j] == MATCHED && !told[j])
+#define mustEndGuess(k) (phase[k] == GUESSING && !myCancel[k] && shares[k] < SHARES && \
+                         (idle(k) || !with(GUESS_ENDS_IDLE)))
+#define mustTake(j, i) (!sells(j) && phase[j] == UNMATCHED && !myCancel[j] && inbox[i] == WAITING && fits(i, j))
 #define mustSwitch(j) (!sells(j) && phase[j] == MATCHED && latestSlice[sale[j]] && \
                        latestHash[sale[j]] != hash[j] && (idle(j) || !with(SWITCH_WHEN_IDLE)) && \
                        (shares[j] + latestSlice[sale[j]] <= SHARES || !with(SLICE_FITS)))
 #define mustEnd(k) (open(k) && myCancel[k] && theirCancel[k] && (idle(k) || !with(END_WHEN_IDLE) || \
                     !with(END_AFTER_BOTH) && halfBooked(2 * (k))))
-#define busy(k) (!idle(k) || mustSendTicket(k) || mustEndGuess(k) || mustMatch(k, 0) || mustMatch(k, 1) || \
-                 mustTell(k) || mustSwitch(k) || mustEnd(k))
+#define busy(k) (!idle(k) || mustEndGuess(k) || mustTake(k, 0) || mustTake(k, 1) || mustSwitch(k) || mustEnd(k))
 
 inline takeTicket(side, ticketHash, ticketSlice, whose) {
   hash[side] = ticketHash;
@@ -135,11 +128,10 @@ inline endLock(l) {
 }
 
 #define me _pid
-#define mayLock (open(me) && slice[me] && !(myCancel[me] && (theirCancel[me] || phase[me] != MATCHED)) && \
+#define mayLock ((phase[me] == GUESSING || phase[me] == MATCHED) && slice[me] && !(myCancel[me] && theirCancel[me]) && \
                  lockHash[2 * me] != hash[me] && lockHash[2 * me + 1] != hash[me])
 #define mayReissue(size) (sells(me) && reissues < REISSUES && shares[me] + size <= SHARES && \
-                          (phase[me] == MATCHED || phase[me] == UNMATCHED && size == SHARES) && \
-                          (idle(me) || !with(REISSUE_WHEN_IDLE)))
+                          phase[me] == MATCHED && (idle(me) || !with(REISSUE_WHEN_IDLE)))
 
 inline reissue(size) {
   printf("> sends REISSUE for %d\n", size);
@@ -148,23 +140,35 @@ inline reissue(size) {
   toBuyer ! REISSUE, me, hash[me], size
 }
 
-inline match(i) {
-  printf("> takes the ticket of sale %d\n", i);
-  phase[me] = MATCHED;
-  sale[me] = i;
-  inbox[i] = (with(TICKET_USED_ONCE) -> TAKEN : WAITING)
+inline list() {
+  phase[me] = UNMATCHED;
+  if
+  :: sells(me) -> h = firstHash(me); takeTicket(me, h, SHARES, me); toBuyer ! OFFER, me, h, SHARES
+  :: else -> hash[me] = 0; slice[me] = 0; price[me] = 0
+  fi
 }
 
+inline take(i) {
+  printf("> takes the ticket of sale %d\n", i);
+  phase[me] = (with(SELLER_CONFIRMS) -> TAKING : MATCHED);
+  sale[me] = i;
+  inbox[i] = (with(TICKET_USED_ONCE) -> TAKEN : WAITING);
+  toSeller ! TAKE, i
+}
+
+/* An amendment is such a cancel, and a new instruction. */
 inline cancel() {
   printf("> cancels\n");
   myCancel[me] = true;
   if
-  :: sells(me) && phase[me] != QUIET ->
+  :: sells(me) && phase[me] == MATCHED ->
        toBuyer ! CANCEL, me, 0, 0;
-       theirCancel[me] = theirCancel[me] || phase[me] == UNMATCHED && !with(SELLER_ASKS)
+       theirCancel[me] = theirCancel[me] || !with(SELLER_ASKS)
   :: !sells(me) && phase[me] == MATCHED ->
        toSeller ! CANCEL, sale[me];
        theirCancel[me] = theirCancel[me] || !with(BUYER_ASKS)
+  :: sells(me) && phase[me] == UNMATCHED -> toBuyer ! WITHDRAW, me, 0, 0; phase[me] = CANCELLED
+  :: phase[me] == TAKING && with(TAKER_WAITS)
   :: else -> theirCancel[me] = true
   fi
 }
@@ -194,27 +198,22 @@ inline booked(l) {
 active [4] proctype Side() {
   honest(me);
   if
-  :: d_step { sells(me) || id(me) && !(known(me) && with(GUESS_ONLY_UNKNOWN)) ->
-       printf("> is instructed, and sends no note yet\n");
-       phase[me] = QUIET; h = firstHash(me); takeTicket(me, h, SHARES, me) }
-  :: d_step { !sells(me) -> printf("> is instructed, and does not guess\n"); phase[me] = UNMATCHED }
+  :: d_step { id(me) ->
+       printf("> is instructed, and guesses\n"); phase[me] = GUESSING; h = guessHash(me); takeTicket(me, h, SHARES, me) }
+  :: d_step { printf("> is instructed, and does not guess\n"); list() }
   fi;
   do
-  :: d_step { mustSendTicket(me) ->
-       printf("> sends TICKET\n"); phase[me] = UNMATCHED; toBuyer ! TICKET, me, hash[me], SHARES }
   :: d_step { mayReissue(1) -> reissue(1) }
   :: d_step { mayReissue(2) -> reissue(2) }
   :: d_step { mayReissue(3) -> reissue(3) }
-  :: d_step { mustEndGuess(me) ->
-       printf("> ends its guess\n"); phase[me] = UNMATCHED; hash[me] = 0; slice[me] = 0; price[me] = 0 }
-  :: d_step { mustMatch(me, 0) -> match(0) }
-  :: d_step { mustMatch(me, 1) -> match(1) }
-  :: d_step { mustTell(me) -> printf("> sends MATCH\n"); told[me] = true; toSeller ! MATCH, sale[me] }
+  :: d_step { mustEndGuess(me) -> printf("> ends its guess\n"); list() }
+  :: d_step { mustTake(me, 0) -> take(0) }
+  :: d_step { mustTake(me, 1) -> take(1) }
   :: d_step { mustSwitch(me) ->
        printf("> takes the latest ticket\n");
        n = (with(SELLERS_AMOUNT) -> sale[me] : me);
        takeTicket(me, latestHash[sale[me]], latestSlice[sale[me]], n) }
-  :: d_step { open(me) && !myCancel[me] && !mustTell(me) -> cancel() }
+  :: d_step { open(me) && !myCancel[me] -> cancel() }
   :: d_step { mustEnd(me) -> printf("> ends cancelled\n"); phase[me] = CANCELLED }
   :: d_step { EXPIRY && open(me) && idle(me) -> printf("> expires\n"); phase[me] = EXPIRED }
   lockSteps(2 * me)
@@ -222,29 +221,39 @@ active [4] proctype Side() {
   od
 }
 
-#define drop(i) :: d_step { mustDrop(i) -> printf("> drops a ticket that has settled\n"); inbox[i] = TAKEN }
+inline tellPurchase() {
+  if
+  :: sale[k] == n && phase[k] == TAKING && note == WITHDRAW ->
+       phase[k] = UNMATCHED; sale[k] = NOBODY; theirCancel[k] = myCancel[k]
+  :: sale[k] == n && phase[k] == TAKING && note == CONFIRM ->
+       phase[k] = MATCHED;
+       if :: myCancel[k] -> toSeller ! CANCEL, n :: else fi
+  :: sale[k] == n && phase[k] == MATCHED && note == CANCEL -> theirCancel[k] = true
+  :: else
+  fi
+}
 
 active proctype Mail() {
   do
   :: d_step { CHEAT != SELLER && nempty(toSeller) ->
        toSeller ? note, n;
        printf("> gives sale %d its %e\n", n, note);
-       phase[n] = (note == MATCH && phase[n] == UNMATCHED -> MATCHED : phase[n]);
-       theirCancel[n] = theirCancel[n] || note == CANCEL && open(n) }
+       if
+       :: note == TAKE && phase[n] == UNMATCHED -> phase[n] = MATCHED; toBuyer ! CONFIRM, n, 0, 0
+       :: note == CANCEL && phase[n] == MATCHED -> theirCancel[n] = true
+       :: else
+       fi }
   :: d_step { CHEAT != BUYER && nempty(toBuyer) ->
        toBuyer ? note, n, h, q;
        printf("> gives the buyer %e of sale %d\n", note, n);
        if
-       :: note == TICKET -> inbox[n] = WAITING; latestHash[n] = h; latestSlice[n] = q
+       :: note == OFFER -> inbox[n] = WAITING; latestHash[n] = h; latestSlice[n] = q
        :: note == REISSUE && inbox[n] -> latestHash[n] = h; latestSlice[n] = q
-       :: note == CANCEL && inbox[n] == WAITING ->
-            inbox[n] = 0; latestHash[n] = 0; latestSlice[n] = 0; toSeller ! CANCEL, n
-       :: note == CANCEL && inbox[n] != WAITING ->
-            for (k : 2 .. 3) { theirCancel[k] = theirCancel[k] || sale[k] == n && open(k) }
+       :: note == WITHDRAW -> inbox[n] = 0
        :: else
        fi;
+       for (k : 2 .. 3) { tellPurchase() }
        skip }
-  drop(0) drop(1)
   od
 }
 
@@ -277,15 +286,16 @@ active proctype CashRoot() {
   :: d_step { CHEAT == BUYER && empty(toSeller) -> printf("> takes %e\n", what); \
        do :: nempty(toBuyer) -> toBuyer ? _, _, _, _ :: empty(toBuyer) -> break od; toSeller ! what, 0 }
 #define forgeToBuyer(what, forged, size) \
-  :: d_step { CHEAT == SELLER && (what != TICKET || !inbox[0]) && empty(toBuyer) -> printf("> takes %e\n", what); \
+  :: d_step { CHEAT == SELLER && (what != OFFER || !inbox[0]) && empty(toBuyer) -> printf("> takes %e\n", what); \
        do :: nempty(toSeller) -> toSeller ? _, _ :: empty(toSeller) -> break od; toBuyer ! what, 0, forged, size }
 #define forgeReissues(forged) \
   forgeToBuyer(REISSUE, forged, 1) forgeToBuyer(REISSUE, forged, 2) forgeToBuyer(REISSUE, forged, 3)
 
 active proctype Cheater() {
   do
-  forgeToSeller(MATCH) forgeToSeller(CANCEL)
-  forgeToBuyer(CANCEL, 0, 0) forgeToBuyer(TICKET, firstHash(0), SHARES)
+  forgeToSeller(TAKE) forgeToSeller(CANCEL)
+  forgeToBuyer(CANCEL, 0, 0) forgeToBuyer(WITHDRAW, 0, 0) forgeToBuyer(CONFIRM, 0, 0)
+  forgeToBuyer(OFFER, firstHash(0), SHARES)
   forgeReissues(firstHash(0)) forgeReissues(11) forgeReissues(12)
   od
 }
@@ -303,7 +313,8 @@ inline judgeSide() {
   fi;
   if
   :: n != k && !CHEAT ->
-       require((phase[n] != CANCELLED || myCancel[k]) && (phase[k] != CANCELLED || myCancel[n]), cancelled_alone);
+       require(phase[n] != CANCELLED || phase[k] != MATCHED || myCancel[k], cancelled_alone);
+       require(phase[k] != CANCELLED || phase[n] != MATCHED || myCancel[n], cancelled_alone);
        require(!(partners[n] & ~(1 << k)), false_match)
   :: else
   fi
@@ -328,7 +339,7 @@ hidden byte atRest;
 active proctype Judge() {
   do
   :: d_step {
-       atRest = !CHEAT && !EXPIRY && !len(toBuyer) && !len(toSeller) && !mustDrop(0) && !mustDrop(1);
+       atRest = !CHEAT && !EXPIRY && !len(toBuyer) && !len(toSeller);
        for (k : 0 .. 3) { judgeSide(); atRest = atRest && !busy(k) }
        for (k : 0 .. 1) { if :: atRest -> judgeAtRest() :: else fi }
        skip }
