@@ -327,8 +327,7 @@ public final class Ledger implements StateMachine {
   }
 
   private Instruction explain(ClientId client, Instruction whole) {
-    return shortfalls()
-        .explain(parts.parties.views().withNearMiss(client, whole, credentials()::subtreeOf));
+    return shortfalls().explain(parts.reception.withNearMiss(client, whole));
   }
 
   private Shortfalls shortfalls() {

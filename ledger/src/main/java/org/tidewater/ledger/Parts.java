@@ -55,7 +55,8 @@ final class Parts {
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, lag, counterparties.mailbox(), book, this::owner);
     archive = new Archive(context, shelf);
-    parties = new Parties(context, book, archive, trees::relay, lag, this::hasDesks);
+    parties =
+        new Parties(context, book, archive, trees::relay, lag, counterparties, this::hasDesks);
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     recovery = new Recovery(context, links, trees, roster, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);

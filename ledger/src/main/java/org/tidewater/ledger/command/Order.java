@@ -126,7 +126,7 @@ public sealed interface Order {
       if (!(later instanceof Settle again) || again.notBeforeMillis() != notBeforeMillis()) {
         return false;
       }
-      Settle respelt = again.deferred(date, again.held);
+      Settle respelt = again.deferred(date, again.held).named(again.names.between(names.ledgers()));
       return level > 0
           ? again.level > 0 && equals(respelt.atLevel(level))
           : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).equals(atLevel(Ticket.LEVEL));

@@ -12,9 +12,16 @@ import org.tidewater.protocol.wire.ByteWriter;
  * What an instruction calls its own party and the other, as far as it names them.
  *
  * @param byName null if it goes by ticket
+ * @param ledgers set by the ledger, if it has a card that gives the counterparty another name
  */
 public record PartyNames(
-    @Nullable PartyName party, @Nullable PartyName counterparty, @Nullable ByName byName) {
+    @Nullable PartyName party,
+    @Nullable PartyName counterparty,
+    @Nullable ByName byName,
+    @Nullable Ledgers ledgers) {
+  /** A ledger does not know its own BIC, so a ticket calls both sides by their ledgers' names. */
+  public record Ledgers(PartyName own, PartyName other) {}
+
   public static final PartyNames NONE = new PartyNames(null, null);
 
   public PartyNames {
@@ -27,22 +34,41 @@ public record PartyNames(
     this(party, counterparty, null);
   }
 
+  public PartyNames(
+      @Nullable PartyName party, @Nullable PartyName counterparty, @Nullable ByName byName) {
+    this(party, counterparty, byName, null);
+  }
+
+  public PartyNames between(@Nullable Ledgers found) {
+    return new PartyNames(party, counterparty, byName, found);
+  }
+
   int partyDigest(HashLock salt) {
-    return party == null ? Ticket.UNNAMED : party.digest(salt);
+    PartyName name = party == null && ledgers != null ? ledgers.own() : party;
+    return name == null ? Ticket.UNNAMED : name.digest(salt);
   }
 
   int counterpartyDigest(HashLock salt) {
-    return counterparty == null ? Ticket.UNNAMED : counterparty.digest(salt);
+    PartyName name = ledgers != null ? ledgers.other() : counterparty;
+    return name == null ? Ticket.UNNAMED : name.digest(salt);
   }
 
   void write(ByteWriter out) {
     Compact.writeText(party == null ? "" : party.value(), out);
     Compact.writeText(counterparty == null ? "" : counterparty.value(), out);
-    out.writeNullable(byName, ByName::write);
+    out.writeNullable(byName, ByName::write).writeBoolean(ledgers != null);
+    if (ledgers != null) {
+      ledgers.own().write(out);
+      ledgers.other().write(out);
+    }
   }
 
   static PartyNames read(ByteReader in) {
-    return new PartyNames(readName(in), readName(in), in.readNullable(ByName::read));
+    return new PartyNames(
+        readName(in),
+        readName(in),
+        in.readNullable(ByName::read),
+        in.readNullable(from -> new Ledgers(PartyName.read(from), PartyName.read(from))));
   }
 
   private static @Nullable PartyName readName(ByteReader in) {

@@ -7,6 +7,8 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.MalformedException;

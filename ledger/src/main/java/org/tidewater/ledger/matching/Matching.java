@@ -7,14 +7,17 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.HashLock;
 
 /**

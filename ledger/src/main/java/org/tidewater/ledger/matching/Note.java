@@ -2,6 +2,7 @@ package org.tidewater.ledger.matching;
 
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.SettlementDate;

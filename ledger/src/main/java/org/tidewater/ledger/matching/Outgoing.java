@@ -9,6 +9,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
 
 /**
  * Sends the notes that listings owe, as each pair's channel has room. A note that waits is only a

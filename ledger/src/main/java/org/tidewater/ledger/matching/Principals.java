@@ -3,6 +3,7 @@ package org.tidewater.ledger.matching;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.protocol.value.HashLock;
 
 /** This ledger's own instructions, each by its number, as matching deals with them. */

@@ -37,6 +37,11 @@ public final class Counterparty {
     return name;
   }
 
+  /** Its name, and the BICs and LEI on its newest card that is trusted. */
+  public List<PartyName> names() {
+    return isLive() ? keys.cards().getLast().names() : List.of(name);
+  }
+
   /** Whether it has a card that is not revoked. */
   public boolean isLive() {
     return !keys.isEmpty();

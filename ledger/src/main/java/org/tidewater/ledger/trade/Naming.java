@@ -17,6 +17,8 @@ import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.matching.Principals;
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.trade.NamedRow.Pairing;
 import org.tidewater.protocol.message.Message;

@@ -30,6 +30,7 @@ import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.liquidity.Claimant;
 import org.tidewater.ledger.liquidity.Claimants;
+import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;

@@ -3,10 +3,8 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
@@ -126,10 +124,8 @@ final class PartyViews {
     return inFull(row, waitOf(row), nearMisses(), viewer);
   }
 
-  Instruction withNearMiss(
-      ClientId client, Instruction view, Function<ClientId, Subtree> subtrees) {
-    PartyRow row = view.isUnmatched() ? parties.table().find(client, view.reference()) : null;
-    return row == null ? view : withNearMiss(view, row, nearMisses(), subtrees.apply(client));
+  Instruction withNearMiss(Instruction view, PartyRow row, Subtree viewer) {
+    return withNearMiss(view, row, nearMisses(), viewer);
   }
 
   private static Instruction withNearMiss(

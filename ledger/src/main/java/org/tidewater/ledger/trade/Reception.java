@@ -202,6 +202,13 @@ public final class Reception {
         : archive.find(client, reference, abridgement);
   }
 
+  public Instruction withNearMiss(ClientId client, Instruction view) {
+    PartyRow row = view.isUnmatched() ? parties.table().find(client, view.reference()) : null;
+    return row == null
+        ? view
+        : parties.views().withNearMiss(view, row, credentials.subtreeOf(client));
+  }
+
   private @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
     return lookUp(client, reference, Abridgement.BRIEF);
   }
@@ -383,8 +390,8 @@ public final class Reception {
   private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
     switch (request.order()) {
       case Order.Settle settle -> {
-        Order.Settle taken = settle.onRoute(context.levels().route());
-        return start(taken.level() == settle.level() ? request : request.with(taken), taken, drawn);
+        Order.Settle taken = vetting.asTaken(settle);
+        return start(request.with(taken), taken, drawn);
       }
       case Order.Move move -> {
         Cause cause = Cause.local(Cause.Kind.MOVE, request);

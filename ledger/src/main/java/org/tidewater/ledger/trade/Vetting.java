@@ -25,6 +25,7 @@ import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -42,6 +43,7 @@ final class Vetting {
   private final Parties parties;
   private final Archive archive;
   private final Credentials credentials;
+  private final TicketNames names;
 
   Vetting(Context context, Book book, Parties parties, Archive archive, Credentials credentials) {
     this.context = context;
@@ -49,6 +51,12 @@ final class Vetting {
     this.parties = parties;
     this.archive = archive;
     this.credentials = credentials;
+    this.names = new TicketNames(new PartyName(context.config().name().value()), parties.naming());
+  }
+
+  /** An order that has passed, as the ledger keeps it. */
+  Order.Settle asTaken(Order.Settle order) {
+    return names.resolve(order.onRoute(context.levels().route()));
   }
 
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
@@ -226,14 +234,9 @@ final class Vetting {
                 theirs.date().agreesWith(order.date()), Refusal.OTHER_DAY, Field.SETTLEMENT_DATE))
         .or(() ->
             unless(
-                Ticket.mayBeSame(ours.issuer(), theirs.issuer()),
-                Refusal.OTHER_ISSUER,
-                Field.COUNTERPARTY))
+                names.isFromCounterparty(order, theirs), Refusal.OTHER_ISSUER, Field.COUNTERPARTY))
         .or(() ->
-            unless(
-                Ticket.mayBeSame(ours.taker(), theirs.taker()),
-                Refusal.OTHER_TAKER,
-                ownNameField(order)))
+            unless(names.isForThisSide(order, theirs), Refusal.OTHER_TAKER, ownNameField(order)))
         .or(() ->
             unless(
                 ours.deadline().equals(theirs.deadline()), Refusal.TICKET_MISMATCH, Field.DEADLINE))

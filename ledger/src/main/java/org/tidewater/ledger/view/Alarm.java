@@ -29,7 +29,11 @@ public enum Alarm {
   /** A child sent more than its share of boxes or notes, and the excess was turned away. */
   MAIL_FLOOD,
   /** There was no room, here or above, for some of this ledger's own boxes. It tries again. */
-  BOXES_REFUSED;
+  BOXES_REFUSED,
+  /**
+   * A counterparty offered more trades at once than any honest ledger does. The rest were dropped.
+   */
+  ALLEGEMENT_FLOOD;
 
   public boolean freezes() {
     return this == OMNIBUS_MISMATCH

@@ -1,0 +1,45 @@
+package org.tidewater.ledger.trade;
+
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Ticket;
+
+/** Whom a ticket names. With a card, a BIC, an LEI and a ledger's name all mean one party. */
+record TicketNames(PartyName ledger, Naming naming) {
+  /** A sale or a receipt as its ticket is to name the two sides. */
+  Order.Settle resolve(Order.Settle order) {
+    Counterparty other =
+        order.holdsSecret() && order.byName() == null ? naming.counterpartyOf(order) : null;
+    return other == null || other.name().equals(order.names().counterparty())
+        ? order
+        : order.named(order.names().between(new PartyNames.Ledgers(ledger, other.name())));
+  }
+
+  boolean isFromCounterparty(Order.Settle order, Ticket ticket) {
+    PartyName given = order.names().counterparty();
+    if (given == null || mayName(ticket.issuer(), given, ticket)) {
+      return true;
+    }
+    Counterparty other = naming.counterpartyOf(order);
+    return other != null
+        && other.names().stream().anyMatch(name -> mayName(ticket.issuer(), name, ticket));
+  }
+
+  /**
+   * A side goes by its ledger's name too. One with no name of its own, and no card to go by, is not
+   * checked.
+   */
+  boolean isForThisSide(Order.Settle order, Ticket ticket) {
+    PartyName given = order.names().party();
+    return (given == null
+            ? naming.counterpartyOf(order) == null
+            : mayName(ticket.taker(), given, ticket))
+        || mayName(ticket.taker(), ledger, ticket);
+  }
+
+  private static boolean mayName(int digest, PartyName name, Ticket ticket) {
+    return Ticket.mayBeSame(digest, name.digest(ticket.hash()));
+  }
+}

@@ -1,0 +1,191 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.PartyName;
+
+class MatchedControlsTest extends NamedDesks {
+  @AfterEach
+  void everythingEnds() {
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void anUnmatchedOneIsCancelledAtOnceThoughItsCounterpartyIsDown() {
+    Handle sale = sale().send();
+    Handle purchase = new Draft("alpha", Side.RECEIVE, "beta").send();
+    talk();
+    net.hold(hop -> hop.to().equals("beta"));
+    sale.cancel();
+    purchase.cancel();
+
+    assertAll(Status.CANCELLED, sale, purchase);
+    net.release();
+    talk();
+    assertThat(allegements("beta")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMatchedOneIsCancelledOnlyByBoth(boolean sellerFirst) {
+    Handle first = (sellerFirst ? sale() : purchase()).send();
+    Handle second = (sellerFirst ? purchase() : sale()).held().send();
+    talk();
+    first.cancel();
+    talk();
+    assertThat(first.status()).isEqualTo(Status.PENDING);
+    assertThat(first.now().cancelRequested()).isTrue();
+    assertThat(second.now().match().counterpartyCancels()).isTrue();
+
+    second.cancel();
+    talk();
+
+    assertAll(Status.CANCELLED, first, second);
+  }
+
+  @Test
+  void aLoneCancelStopsNoMatchedTrade() {
+    Handle sale = sale().send();
+    Handle purchase = purchase().held().send();
+    talk();
+    sale.cancel();
+    talk();
+    hold(purchase, false);
+    talk();
+
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @Test
+  void aPurchaseWhoseTicketIsWithdrawnAsItTakesItTakesTheNext() {
+    Handle withdrawn = sale().send();
+    Handle next = sale().send();
+    talk();
+    Handle purchase = purchase().send();
+    withdrawn.cancel();
+    assertThat(isMatched(purchase)).isFalse();
+    talk();
+
+    assertAll(Status.CANCELLED, withdrawn);
+    assertAll(Status.SETTLED, next, purchase);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCancelThatCrossesTheSellersWordFollowsThatWord(boolean sellerCancels) {
+    Handle sale = sale().held().send();
+    talk();
+    Handle purchase = purchase().send();
+    purchase.cancel();
+    if (sellerCancels) {
+      sale.cancel();
+    }
+    talk();
+
+    assertThat(purchase.status()).isEqualTo(sellerCancels ? Status.CANCELLED : Status.PENDING);
+    assertThat(sale.now().match().counterpartyCancels()).isEqualTo(!sellerCancels);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,0", "false,500", "true,7000", "false,7000"})
+  void anAmendmentReplacesAnUnmatchedOneAndNoLateCopyUndoesIt(boolean bySeller, long afterMillis) {
+    Supplier<Draft> own = () -> (bySeller ? sale() : purchase()).id("X");
+    Handle amended = own.get().shares(11).send();
+    Handle other = (bySeller ? purchase() : sale()).id("X").send();
+    net.pass(afterMillis);
+
+    assertThat(own.get().amend(amended, 2))
+        .isEqualTo(new Result.Accepted(amended.now().withNearest(null), true));
+    Result repeat = new Result.Accepted(amended.now().withNearest(null), false);
+    assertThat(
+            List.of(
+                own.get().amend(amended, 2),
+                own.get().shares(12).amend(amended, 1),
+                own.get().shares(11).amend(amended, 0)))
+        .containsOnly(repeat);
+    assertThat(
+            List.of(own.get().shares(12).amend(amended, 2), own.get().shares(12).amend(amended, 0)))
+        .containsOnly(new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE));
+    talk();
+
+    assertAll(Status.SETTLED, amended, other);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(10);
+    assertThat(allegements(other.ledger)).isEmpty();
+    assertThat(own.get().shares(11).amend(amended, 0))
+        .isEqualTo(new Result.Accepted(amended.now(), false));
+  }
+
+  @Test
+  void anAmendmentReleasesNoHoldAndIsRefusedOnceItIsTooLate() {
+    Handle sale = sale().shares(11).held().send();
+    sale().amend(sale, 1);
+    talk();
+    Handle purchase = purchase().send();
+    Result tooLate = new Result.Refused(Refusal.ALREADY_MATCHED, Field.AMENDMENT);
+    assertThat(purchase().shares(9).amend(purchase, 1)).isEqualTo(tooLate);
+    talk();
+
+    assertAll(Status.HELD, sale);
+    assertThat(sale().shares(9).amend(sale, 2)).isEqualTo(tooLate);
+    Handle bidding = purchase().id("X").send();
+    assertThat(purchase().amend(bidding, 1))
+        .isEqualTo(new Result.Refused(Refusal.ATTEMPT_UNDER_WAY, Field.AMENDMENT));
+    bidding.cancel();
+    talk();
+    assertThat(purchase().amend(bidding, 1))
+        .isEqualTo(new Result.Refused(Refusal.NOTHING_TO_AMEND, Field.AMENDMENT));
+  }
+
+  @Test
+  void revokingACardHoldsItsTradesDropsItsAllegementsAndLetsThemBeCancelledAlone() {
+    Handle sale = sale().send();
+    Handle purchase = purchase().held().send();
+    purchase().shares(3).send();
+    Handle payment = sale().cents(0).held().send();
+    purchase().cents(0).send();
+    talk();
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+    assertAll(Status.HELD, sale);
+    assertThat(allegements("alpha")).isEmpty();
+    assertThat(net.submit("alpha", sale().order()))
+        .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY));
+
+    List.of(sale, purchase, payment).forEach(one -> hold(one, false));
+    talk();
+    sale.cancel();
+
+    assertAll(Status.CANCELLED, sale);
+    assertThat(net.balance("beta", SHARE)).isZero();
+  }
+
+  @Test
+  void tradesGoOnOnceARevokedCardIsReplaced() {
+    Handle sale = sale().held().send();
+    Handle purchase = purchase().send();
+    Handle unmatched = purchase().shares(3).send();
+    talk();
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+    Cards.rotate(net, "beta");
+    Cards.add(net, "alpha", Cards.newest(net, "beta"));
+    hold(sale, false);
+    sale().shares(3).send();
+    net.pass(20_000);
+
+    assertAll(Status.SETTLED, sale, purchase, unmatched);
+  }
+}

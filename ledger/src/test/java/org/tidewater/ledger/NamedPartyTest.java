@@ -1,0 +1,126 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
+
+/**
+ * A trade settles only with the party that it names, and one that never comes costs nobody funds.
+ */
+class NamedPartyTest extends NamedDesks {
+  @AfterEach
+  void everythingEnds() {
+    assertNothingIsLeft();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,10000", "false,10000", "true,0"})
+  void aStrangerWhoKnowsTheHashAndTheTermsCannotSettle(boolean bids, long cents) {
+    net.bids = bids;
+    net.fund("gamma", SHARE, 10);
+    Draft issuing = (cents == 0 ? purchase() : sale()).cents(cents);
+    Handle issuer = issuing.send();
+    Handle taker = (cents == 0 ? sale() : purchase()).cents(cents).held().send();
+    talk();
+    Ticket stolen = issuing.order().named(PartyNames.NONE).ticketFor(issuer.now().hash());
+    Handle stranger = net.instruct("gamma", TestNetwork.answer(stolen, Scope.NETWORK, 0));
+    talk();
+    stranger.cancel();
+    net.pass(12_000);
+    assertAll(Status.CANCELLED, stranger);
+
+    hold(taker, false);
+    net.pass(10_000);
+    assertAll(Status.SETTLED, issuer, taker);
+  }
+
+  @Test
+  void theSameIdAndTermsFromAnotherCounterpartyMatchNothing() {
+    Handle sale = sale().id("X").send();
+    Handle other = new Draft("gamma", Side.RECEIVE, "alpha").id("X").send();
+    net.pass(60_000);
+
+    assertAll(Status.EXPIRED, sale, other);
+    assertThat(List.of(sale, other)).noneMatch(NamedDesks::isMatched);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ",BETAGB2L,beta,,ALPHGB2L,",
+    "alpha,beta,beta,,ALPHGB2L,",
+    ",BETAGB2L,beta,beta,alpha,",
+    "ALPHGB2L,BETAGB2L,beta,BETAGB2L,alpha,",
+    ",BETAGB2L,gamma,,ALPHGB2L,OTHER_TAKER",
+    "OTHRGB2L,BETAGB2L,beta,,ALPHGB2L,OTHER_ISSUER"
+  })
+  void aTicketsBicsAreReadFromTheCards(
+      String seller,
+      String sellersOther,
+      String ledger,
+      String buyer,
+      String buyersOther,
+      Refusal refusal) {
+    Order.Settle order = sale().order().named(names(seller, sellersOther));
+    Handle sale = net.instruct("alpha", order);
+    Result result =
+        net.submit(
+            ledger,
+            TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0).named(names(buyer, buyersOther)));
+    talk();
+
+    assertThat(result instanceof Result.Refused refused ? refused.reason() : null)
+        .isEqualTo(refusal);
+    assertThat(sale.now().ticket()).isEqualTo(sale.ticket());
+    assertThat(
+            net.apply("alpha", new Command.Instruct(CLIENT, sale.first.reference(), order, null)))
+        .isEqualTo(new Result.Accepted(sale.now(), false));
+  }
+
+  private static PartyNames names(String party, String counterparty) {
+    return new PartyNames(party == null ? null : new PartyName(party), new PartyName(counterparty));
+  }
+
+  @ParameterizedTest
+  @CsvSource({",1", "X,300"})
+  void anUnmatchedOneKeepsNoFundsBeyondItsGuesssOneTry(String id, long millis) {
+    sale().id(id).shares(1_000).with(draft -> draft.priority = 9).send();
+    Handle lower = net.buy("gamma", net.sell("alpha", 1_000, 1));
+    net.pass(millis);
+
+    assertAll(Status.SETTLED, lower);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "X")
+  void anUnmatchedOneThatWasShortKeepsNoFundsThroughAPause(String id) {
+    Orders.giveADesk(net, "alpha");
+    Handle absent =
+        sale().id(id).shares(1_001).with(draft -> draft.until = net.in(3_600_000)).send();
+    net.pass(1_000);
+    net.fund("alpha", SHARE, 1);
+    Handle covered = net.buy("gamma", net.sell("alpha", 1_001, 1));
+    net.pass(1);
+
+    assertAll(Status.SETTLED, covered);
+    absent.cancel();
+  }
+}
