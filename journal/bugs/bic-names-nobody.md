@@ -14,8 +14,10 @@ A ledger knows only its own name, and no BIC. A side that gives only the other's
 
 ## Fix
 
-None yet. Matching by name gives each ledger a card with its names and BICs. Until then, give `party` on both sides.
+A card lists a ledger's BICs and LEI. An issuer that has the card puts both ledgers' own names in the ticket, and a taker compares the issuer with every name on the card. By name, a BIC with no card is refused, and the lock bears a proof.
+
+Between two ledgers with no cards, a BIC on a ticket still names nobody, and the manual says so. To refuse those would stop every right pair of 0.3.0's messages too.
 
 ## Test
 
-`NamedPartiesTest.aSideThatGivesOnlyTheOthersBicCanBeCheckedToo` is expected to fail.
+`NamedPartyTest.aTicketsBicsAreReadFromTheCards`. It replaces a test that only asked the server to fill in `party`, which the ledger now does.

@@ -1,6 +1,7 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -165,7 +167,9 @@ class MatchedControlsTest extends NamedDesks {
     assertThat(net.submit("alpha", sale().order()))
         .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY));
 
-    List.of(sale, purchase, payment).forEach(one -> hold(one, false));
+    assertThat(net.apply("alpha", new Control.Hold(CLIENT, payment.first.reference(), false)))
+        .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE));
+    hold(purchase, false);
     talk();
     sale.cancel();
 

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.pair.Counterparty;
-import org.tidewater.ledger.pair.Counterparties;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.context.Context;

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.pair.Counterparties;
-import org.tidewater.ledger.view.Directory;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;

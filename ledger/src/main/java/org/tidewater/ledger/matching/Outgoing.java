@@ -1,7 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.pair.Counterparty;
-import org.tidewater.ledger.pair.Counterparties;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;

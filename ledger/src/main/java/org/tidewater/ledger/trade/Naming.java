@@ -1,7 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.pair.Counterparties;
-import org.tidewater.ledger.pair.Counterparty;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -135,7 +133,7 @@ public final class Naming implements Principals {
 
   /** By ticket it is noise, so that no ledger on the way can tell the two apart. */
   Proof prove(PartyRow row, Attempt attempt) {
-    return row.isByName()
+    return row.isByName() && !isRevoked(row)
         ? counterparties.get(row.pair()).prove(attempt)
         : counterparties.noise(attempt);
   }

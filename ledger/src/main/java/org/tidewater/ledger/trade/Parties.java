@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.pair.Counterparties;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 

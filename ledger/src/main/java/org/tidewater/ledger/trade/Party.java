@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.relay.Holder;
@@ -204,7 +205,7 @@ final class Party implements Holder.Owner {
 
   /** One that is short takes its place in line. */
   private boolean canLock(Cutoff cutoff) {
-    if (!row.isWilling() || !row.has(OUT) || parties.naming().isRevoked(row)) {
+    if (!row.isWilling() || !row.has(OUT)) {
       return false;
     }
     readiness().restart(row);
@@ -311,6 +312,12 @@ final class Party implements Holder.Owner {
       }
     }
     advance();
+  }
+
+  Result changeHold(Control.Hold change, Subtree sender) {
+    return !change.held() && parties.naming().isRevoked(row)
+        ? new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE)
+        : row.hold().change(change, sender, this::setHold);
   }
 
   void setHold(HoldState next) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Match;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -288,6 +287,7 @@ public final class Reception {
     if (earlier instanceof Order.Settle first
         && later instanceof Order.Settle again
         && Objects.equals(first.byName(), again.byName())
+        && Objects.equals(first.byName(), again.byName())
         && first.isRepeatedBy(again.named(first.names()))) {
       boolean same = Objects.equals(first.names().counterparty(), again.names().counterparty());
       return new Result.Refused(Refusal.NAMES_DIFFER, same ? Field.PARTY : Field.COUNTERPARTY);
@@ -425,7 +425,7 @@ public final class Reception {
               yield Result.DONE;
             }
             case Control.Prioritise change -> party.prioritise(change);
-            case Control.Hold change -> row.hold().change(change, sender, party::setHold);
+            case Control.Hold change -> party.changeHold(change, sender);
           };
       if (result instanceof Result.Refused) {
         refusals.note(request);

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.pair.Counterparty;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;

@@ -6,7 +6,6 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.ledger.command.PartyNames;
@@ -38,9 +37,8 @@ class NamedPartiesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "bic-names-nobody", withExceptions = AssertionError.class)
-  void aSideThatGivesOnlyTheOthersBicCanBeCheckedToo() {
-    assertThat(names(SALE, "BIRCGB2L").party()).isNotNull();
+  void aSideThatGivesOnlyTheOthersBicIsLeftToTheLedgersCards() {
+    assertThat(names(SALE, "BIRCGB2L")).isEqualTo(new PartyNames(null, new PartyName("BIRCGB2L")));
   }
 
   private static PartyNames names(InstructionRequest request, String counterparty) {
