@@ -317,7 +317,6 @@ public final class Reception {
 
   private Result instruct(Command.Instruct request) {
     archive.seed(request.entropy());
-    counterparties.seed(request.entropy());
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
       refusals.note(request, refused);
