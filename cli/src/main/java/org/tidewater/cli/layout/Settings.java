@@ -1,5 +1,7 @@
 package org.tidewater.cli.layout;
 
+import java.util.Map;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.replica.config.Tuning;
@@ -15,6 +17,10 @@ public record Settings(Ladder ladder, Limits limits, Tuning tuning, Routing rout
 
   public Settings withMemoryAtLeast(int mib) {
     return new Settings(ladder, limits.withMemoryAtLeast(mib), tuning, routing);
+  }
+
+  public Settings withLimitsAtLeast(Map<Limit, Integer> floors) {
+    return new Settings(ladder, limits.atLeast(floors), tuning, routing);
   }
 
   public Settings withRouting(Routing routing) {

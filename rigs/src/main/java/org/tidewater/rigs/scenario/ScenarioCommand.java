@@ -1,6 +1,7 @@
 package org.tidewater.rigs.scenario;
 
 import org.tidewater.rigs.scenario.large.LargeLedger;
+import org.tidewater.rigs.scenario.large.LongDay;
 import org.tidewater.rigs.scenario.secrets.LostSecrets;
 import org.tidewater.rigs.scenario.timing.TimingLeak;
 import picocli.CommandLine.Command;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
       NoisyReaders.class,
       TimingLeak.class,
       LargeLedger.class,
+      LongDay.class,
       Unmatched.class
     })
 public final class ScenarioCommand {}

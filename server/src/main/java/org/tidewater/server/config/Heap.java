@@ -46,7 +46,7 @@ public final class Heap {
   }
 
   /** The most memory limit that such a heap holds. */
-  static long heldMib(long heapMib) {
+  public static long heldMib(long heapMib) {
     return (heapMib - FIXED_MIB) * 100 / PERCENT_OF_LIMIT;
   }
 

@@ -43,8 +43,8 @@ final class LargeInstitution implements AutoCloseable {
   static final List<Asset> ASSETS =
       List.of(Instruments.CURRENCY, Instruments.isin(1), Instruments.isin(2), Instruments.isin(3));
 
-  private static final String MAIN = "main";
-  private static final long UNITS = 1_000_000;
+  static final String MAIN = "main";
+  static final long UNITS = 1_000_000;
   private static final int IN_FLIGHT = 4;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final LedgerName DEPOSITORY = new LedgerName("depository");
@@ -57,7 +57,7 @@ final class LargeInstitution implements AutoCloseable {
               new Member(NAME, LedgerKind.INSTITUTION, DEPOSITORY, RESERVE)));
 
   /** A short log, so that snapshots come soon. */
-  private static final Tuning TUNING =
+  static final Tuning SHORT_LOG =
       new Tuning(
           Tuning.DEFAULT.segmentBytes(),
           Tuning.DEFAULT.segmentBytes(),
@@ -73,13 +73,13 @@ final class LargeInstitution implements AutoCloseable {
   /** A client's thread that is parsing a large page would look like a loop that is held. */
   private final Connector probeConnector = new Connector(1);
 
-  LargeInstitution(int heapMib) throws IOException {
+  LargeInstitution(int heapMib, Settings settings) throws IOException {
     network =
         LocalNetwork.create(
             folder,
             TOPOLOGY,
             Packing.unpacked(TOPOLOGY, 3),
-            Settings.DEFAULT.withTuning(TUNING),
+            settings,
             _ -> process -> jvmOptions(process, heapMib));
     client = connector.client(network.profile(NAME), ClientOptions.DEFAULT.withTimeout(PATIENCE));
   }
@@ -186,11 +186,11 @@ final class LargeInstitution implements AutoCloseable {
     return IntStream.range(first, first + BATCH).mapToObj(item).toList();
   }
 
-  private static void requireAccepted(List<? extends ItemResult<?>> results) {
+  static void requireAccepted(List<? extends ItemResult<?>> results) {
     results.forEach(ItemResult::orThrow);
   }
 
-  private static void inBatches(int items, IntFunction<CompletableFuture<?>> send) {
+  static void inBatches(int items, IntFunction<CompletableFuture<?>> send) {
     Queue<CompletableFuture<?>> sent = new ArrayDeque<>();
     for (int first = 0; first < items; first += BATCH) {
       sent.add(send.apply(first));
@@ -212,6 +212,12 @@ final class LargeInstitution implements AutoCloseable {
         .filter(line -> line.startsWith("tidewater_" + name))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();
+  }
+
+  void finish() throws IOException {
+    network.checkNoneCrashed();
+    network.stop();
+    network.folder().delete();
   }
 
   /** The folder stays unless it is deleted, for its logs. */

@@ -1,14 +1,13 @@
 package org.tidewater.rigs.scenario.large;
 
+import static org.tidewater.rigs.scenario.large.Checks.drain;
+
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.InstructionFilter;
@@ -20,6 +19,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.ledger.command.AccountPath;
@@ -35,12 +35,9 @@ import picocli.CommandLine.Option;
 public final class LargeLedger extends Subcommand {
   private static final int HOLD_MILLIS = 50;
   private static final int SMALL_HEAP_MIB = 396;
+  private static final Settings SETTINGS = Settings.DEFAULT.withTuning(LargeInstitution.SHORT_LOG);
   private static final int BLOCKS = 1_000;
   private static final Polling PATIENCE = new Polling(Duration.ofMinutes(3));
-
-  private interface Work {
-    void run() throws IOException, InterruptedException;
-  }
 
   @Option(names = "--accounts", paramLabel = "N", description = "Default: 2000000.")
   int accounts = 2_000_000;
@@ -54,7 +51,7 @@ public final class LargeLedger extends Subcommand {
   @Option(names = "--rate", paramLabel = "N", description = "Writes a second. Default: 2000.")
   int rate = 2_000;
 
-  private boolean failed;
+  private final Checks checks = new Checks(line -> out().println(line));
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -66,30 +63,23 @@ public final class LargeLedger extends Subcommand {
         "--accounts and --instructions must be whole thousands");
     requireWithin("--heap", heapMib, 128, 1 << 20);
     requireWithin("--rate", rate, 1, 20_000);
-    try (LargeInstitution large = new LargeInstitution(heapMib)) {
+    try (LargeInstitution large = new LargeInstitution(heapMib, SETTINGS)) {
       start(large);
       fill(large);
       work(large);
-      finish(large);
+      large.finish();
     }
-    try (LargeInstitution large = new LargeInstitution(SMALL_HEAP_MIB)) {
+    try (LargeInstitution large = new LargeInstitution(SMALL_HEAP_MIB, SETTINGS)) {
       start(large);
       floodWithBlocks(large);
-      finish(large);
+      large.finish();
     }
-    say(failed ? "FAILED: see the checks above" : "PASSED: every check holds");
-    return failed ? 1 : 0;
+    return checks.finish();
   }
 
   private void start(LargeInstitution large) throws IOException, InterruptedException {
-    say("Starting nine replicas in " + large.network.folder().path());
-    large.network.startAndAwait(this::say);
-  }
-
-  private void finish(LargeInstitution large) throws IOException {
-    large.network.checkNoneCrashed();
-    large.network.stop();
-    large.network.folder().delete();
+    checks.say("Starting nine replicas in " + large.network.folder().path());
+    large.network.startAndAwait(checks::say);
   }
 
   private void fill(LargeInstitution large) throws IOException {
@@ -104,7 +94,7 @@ public final class LargeLedger extends Subcommand {
     large.fund(accounts);
     large.offerSales(instructions);
     NodeProcess leader = large.leader();
-    check(
+    checks.check(
         openInstructions(large) == instructions,
         "took %,d accounts of four holdings and %,d open instructions in %d s: %,.0f MiB of a limit of %,.0f, in a heap of %,d",
         accounts,
@@ -119,7 +109,7 @@ public final class LargeLedger extends Subcommand {
     NodeProcess leader = large.leader();
     LedgerClient client = large.clientOf(leader);
     int term = client.status(false).join().term();
-    try (Writers writers = new Writers(large.client, accounts, rate)) {
+    try (Writers writers = new Writers(large.client, rate, Writers.amongAccounts(accounts))) {
       Thread.sleep(Duration.ofSeconds(10)); // Compiles the writes' path.
       time(large, "the writes alone", () -> Thread.sleep(Duration.ofSeconds(5)));
       time(large, "a state hash", () -> client.status(true).join());
@@ -133,13 +123,13 @@ public final class LargeLedger extends Subcommand {
       time(large, "all locks", () -> client.snapshots().locks(BalanceRequest.TOTALS));
       time(large, "a snapshot", () -> causeSnapshot(large, leader));
       catchUp(large, writers);
-      check(
+      checks.check(
           writers.failed() == 0,
           "%,d writes were answered and %,d failed",
           writers.done(),
           writers.failed());
     }
-    check(client.status(false).join().term() == term, "there was no election");
+    checks.check(client.status(false).join().term() == term, "there was no election");
   }
 
   /**
@@ -188,7 +178,7 @@ public final class LargeLedger extends Subcommand {
         "a copy to " + disk,
         () -> PATIENCE.poll(() -> large.network.isCaughtUp(follower), caughtUp -> caughtUp));
     long copies = copies(follower) - copiesBefore;
-    check(
+    checks.check(
         large.network.isCaughtUp(follower) && copies <= 1,
         "%s caught up in %d s with %d copy, while %,d writes went on",
         disk,
@@ -220,7 +210,7 @@ public final class LargeLedger extends Subcommand {
       taken += error == null ? 1 : 0;
       putOff += error != null && error.code() == ErrorCode.OVERLOADED ? 1 : 0;
     }
-    check(
+    checks.check(
         taken > 0 && taken + putOff == BLOCKS,
         "in a heap of %d MiB, %d blocks of 2,000 allocations were taken and %d got a 429",
         SMALL_HEAP_MIB,
@@ -228,27 +218,28 @@ public final class LargeLedger extends Subcommand {
         putOff);
     large.network.checkNoneCrashed();
     large.network.stop();
-    large.network.startAndAwait(this::say);
-    check(openInstructions(large) == taken, "all three replicas came back with them after a kill");
+    large.network.startAndAwait(checks::say);
+    checks.check(
+        openInstructions(large) == taken, "all three replicas came back with them after a kill");
     NodeProcess follower = large.follower();
     follower.kill();
     NetworkFolder.deleteTree(follower.dataDirectory());
-    large.network.startAndAwait(this::say);
-    check(large.network.isCaughtUp(follower), "one with an empty disk copied them");
+    large.network.startAndAwait(checks::say);
+    checks.check(large.network.isCaughtUp(follower), "one with an empty disk copied them");
   }
 
   private static long openInstructions(LargeInstitution large) {
     return large.clientOf(large.leader()).status(false).join().work().openInstructions();
   }
 
-  private void time(LargeInstitution large, String what, Work work)
+  private void time(LargeInstitution large, String what, Checks.Work work)
       throws IOException, InterruptedException {
     Instant start = Instant.now();
     NodeProcess leader = large.leader();
     try (LatencyProbe latencyProbe = large.probe(leader)) {
       work.run();
       LatencyProbe.Slowest slowest = latencyProbe.stop(large.collectorLog(leader.plan()));
-      check(
+      checks.check(
           slowest.heldMillis() <= HOLD_MILLIS,
           "%-24s took %,7d ms; the leader's loop was held for %,3d ms at most, or %,3d with the collector",
           what,
@@ -258,23 +249,7 @@ public final class LargeLedger extends Subcommand {
     }
   }
 
-  private static void drain(CompletableFuture<InputStream> download) throws IOException {
-    try (InputStream in = download.join()) {
-      in.transferTo(OutputStream.nullOutputStream());
-    }
-  }
-
   private static long secondsSince(Instant start) {
     return Duration.between(start, Instant.now()).toSeconds();
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod") // The annotation is no dependency of ours.
-  private void check(boolean holds, String claim, Object... figures) {
-    say((holds ? "ok      " : "FAILED  ") + claim.formatted(figures));
-    failed |= !holds;
-  }
-
-  private void say(String line) {
-    out().println(line);
   }
 }

@@ -5,38 +5,45 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.MoveRequest;
 
-/** Single moves between random accounts at a steady rate, from now until it is closed. */
+/** Single moves at a steady rate, from now until it is closed. */
 final class Writers implements AutoCloseable {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-  private final RandomGenerator random = RandomGenerator.getDefault();
   private final AtomicLong done = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
   private final LedgerClient client;
-  private final int accounts;
-  private long sent;
+  private final Supplier<MoveRequest> moves;
 
-  Writers(LedgerClient client, int accounts, int perSecond) {
+  Writers(LedgerClient client, int perSecond, Supplier<MoveRequest> moves) {
     this.client = client;
-    this.accounts = accounts;
+    this.moves = moves;
     long gapNanos = Duration.ofSeconds(1).toNanos() / perSecond;
     var _ = timer.scheduleAtFixedRate(this::write, 0, gapNanos, TimeUnit.NANOSECONDS);
   }
 
+  static Supplier<MoveRequest> amongAccounts(int accounts) {
+    RandomGenerator random = RandomGenerator.getDefault();
+    AtomicLong sent = new AtomicLong();
+    return () -> {
+      int from = random.nextInt(accounts);
+      return MoveRequest.of(
+          "move-" + sent.getAndIncrement(),
+          LargeInstitution.account(from),
+          LargeInstitution.account((from + accounts / 2) % accounts),
+          LargeInstitution.ASSETS.getFirst(),
+          1);
+    };
+  }
+
   private void write() {
-    int from = random.nextInt(accounts);
-    MoveRequest move =
-        MoveRequest.of(
-            "move-" + sent++,
-            LargeInstitution.account(from),
-            LargeInstitution.account((from + accounts / 2) % accounts),
-            LargeInstitution.ASSETS.getFirst(),
-            1);
     var _ =
-        client.move(move).handle((_, error) -> (error == null ? done : failed).incrementAndGet());
+        client
+            .move(moves.get())
+            .handle((_, error) -> (error == null ? done : failed).incrementAndGet());
   }
 
   long done() {
