@@ -92,3 +92,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: "a:1", ledger: alder}
             exp_annotations: {summary: alder has locks past their rung; its path to the cash root is cut}
+
+  - name: a limit that is nearly reached is a ticket that names its remedy
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_limit{ledger="alder", limit="accounts"}', values: 100x10}
+      - {series: 'tidewater_limit_used{ledger="alder", limit="accounts"}', values: 80x10}
+      - {series: 'tidewater_limit{ledger="alder", limit="kept_instructions"}', values: 100x10}
+      - {series: 'tidewater_limit_used{ledger="alder", limit="kept_instructions"}', values: 70x10}
+      - {series: 'tidewater_alarms{ledger="alder", alarm="accounts_near_limit"}', values: 1x10}
+      - {series: 'tidewater_replica_leader{ledger="alder"}', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: TidewaterAlarm, exp_alerts: []}
+      - eval_time: 6m
+        alertname: TidewaterNearLimit
+        exp_alerts:
+          - exp_labels: {severity: ticket, ledger: alder, limit: accounts}
+            exp_annotations: {summary: alder is near a limit; run tidewater limits --raise accounts=N}

@@ -43,7 +43,7 @@ groups:
           summary: "{{ $labels.ledger }} is frozen; run tidewater condition"
 
       - alert: TidewaterAlarm
-        expr: tidewater_alarms > 0 and ignoring (alarm) tidewater_replica_leader == 1
+        expr: tidewater_alarms{alarm!~".*_near_limit"} > 0 and ignoring (alarm) tidewater_replica_leader == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.ledger }} has raised {{ $labels.alarm }}"
@@ -68,6 +68,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.ledger }} has used three quarters of its memory limit"
+
+      - alert: TidewaterNearLimit
+        expr: tidewater_limit_used{limit!="memory_mib"} >= 0.75 * tidewater_limit
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.ledger }} is near a limit; run tidewater limits --raise {{ $labels.limit }}=N"
 
       - alert: TidewaterQueueDelay
         expr: tidewater_queue_delay_seconds > 0.25

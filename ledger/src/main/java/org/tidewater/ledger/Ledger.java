@@ -38,7 +38,9 @@ import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.HeapShelf;
+import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.LockLister;
 import org.tidewater.ledger.trade.OpenWorkLister;
@@ -382,6 +384,23 @@ public final class Ledger implements StateMachine {
         parts.trees.parents(),
         parts.book.frozenAccounts(),
         postings());
+  }
+
+  @Override
+  public long openWeight() {
+    return parts.parties.weight();
+  }
+
+  @Override
+  public long keptWeight() {
+    return parts.archive.keptWeight();
+  }
+
+  @Override
+  public Map<Series, FrozenTape> tapes() {
+    Map<Series, FrozenTape> tapes = parts.archive.tapes();
+    tapes.put(Series.POSTINGS, parts.journal.freeze().tape());
+    return tapes;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.tidewater.ledger;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.FrozenTape;
+import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -215,4 +218,13 @@ public interface LedgerReader {
 
   /** This moment's state. It returns at once, and another thread does the work. */
   Snapshot freeze();
+
+  /** The open instructions, as they count against a limit. */
+  long openWeight();
+
+  /** Likewise the finished ones that are kept. */
+  long keptWeight();
+
+  /** Each tape as it is now, for any thread to read. */
+  Map<Series, FrozenTape> tapes();
 }

@@ -139,7 +139,13 @@ public final class OperatorClient {
 
   /** The whole ledger, encrypted. The stream blocks, and throws if it is cut short. */
   public CompletableFuture<InputStream> backUp() {
-    return Download.start(session, "backup");
+    return backUp("");
+  }
+
+  /** The same, less the history in the backup whose label has this token. */
+  public CompletableFuture<InputStream> backUp(String since) {
+    return Download.start(
+        session, new Query("backup").with("since", since.isEmpty() ? null : since).toString());
   }
 
   /** Reflects every change that was acknowledged before the call. */

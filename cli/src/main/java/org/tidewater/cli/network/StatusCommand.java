@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.KeeperProcess;
 import org.tidewater.cli.local.LocalNetwork;
@@ -121,7 +122,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (leader.keeper() != null) {
       notes.add(leader.keeper().describe());
     }
-    leader.alarms().keySet().forEach(alarm -> notes.add("ALARM " + alarm));
+    leader.alarms().keySet().forEach(alarm -> notes.add("ALARM " + Remedies.explain(alarm)));
     return String.join(", ", notes);
   }
 }

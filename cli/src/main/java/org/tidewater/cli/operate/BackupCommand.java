@@ -12,7 +12,9 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.cli.local.Polling;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.BackupFile;
+import org.tidewater.replica.backup.BackupFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,18 +27,23 @@ import picocli.CommandLine.Option;
 public final class BackupCommand extends LedgerCommand {
   @Option(
       names = "--to",
-      paramLabel = "FILE",
+      paramLabel = "PATH",
       required = true,
-      description = "Written only if the backup arrives whole.")
-  private Path file = Path.of("");
+      description =
+          "A file, or a folder, where a new file gets only the history that the others lack.")
+  private Path target = Path.of("");
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
+    BackupFolder folder = Files.isDirectory(target) ? new BackupFolder(target) : null;
+    LedgerName ledger = new LedgerName(client.ledger());
+    Path file = folder == null ? target : folder.nextFile(ledger);
+    String since = folder == null ? "" : folder.newestToken(ledger);
     spareProfile(file);
     long bytes;
     try (Connector connector = new Connector(1);
-        InputStream download = source(client, connector).operator().backUp().join()) {
-      bytes = WholeFile.save(file, download::transferTo, this::verify);
+        InputStream download = source(client, connector).operator().backUp(since).join()) {
+      bytes = WholeFile.save(file, download::transferTo, draft -> verify(draft, file));
     }
     try (InputStream in = Files.newInputStream(file)) {
 
@@ -53,11 +60,11 @@ public final class BackupCommand extends LedgerCommand {
     return true;
   }
 
-  private void verify(Path draft) throws IOException {
+  private static void verify(Path draft, Path file) throws IOException {
     try (InputStream in = Files.newInputStream(draft)) {
       BackupFile backup = new BackupFile(in);
-      backup.verify();
-      if (holdsLaterBooksThan(backup)) {
+      backup.verifyAlone();
+      if (holdsLaterBooks(file, backup)) {
         throw new IOException(
             "%s holds later books of %s than the ledger has now, and is kept; give --to another name"
                 .formatted(file, backup.heading().ledger()));
@@ -68,7 +75,7 @@ public final class BackupCommand extends LedgerCommand {
   /**
    * A ledger that has lost its disks may serve empty books, and this file may be all that is left.
    */
-  private boolean holdsLaterBooksThan(BackupFile backup) {
+  private static boolean holdsLaterBooks(Path file, BackupFile backup) {
     try (InputStream in = Files.newInputStream(file)) {
       BackupFile present = new BackupFile(in);
       String owner = present.owner();

@@ -1,8 +1,11 @@
 package org.tidewater.cli.operate;
 
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Done;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.cli.client.LedgerCommand;
 import picocli.CommandLine.Command;
 
@@ -15,10 +18,17 @@ import picocli.CommandLine.Command;
 public final class ClearAlarmsCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient client) {
-    Set<String> raised = client.operator().clearAlarms().join();
+    Set<String> raised = new TreeSet<>(client.operator().clearAlarms().join());
+    List<String> standing =
+        raised.stream().filter(alarm -> !Remedies.explain(alarm).equals(alarm)).toList();
+    standing.forEach(raised::remove);
+    standing.forEach(
+        alarm -> note("this alarm ends only with its cause: " + Remedies.explain(alarm)));
     print(
         new Done(true),
-        raised.isEmpty() ? "no alarm was raised" : "cleared " + String.join(", ", raised));
+        raised.isEmpty()
+            ? (standing.isEmpty() ? "no alarm was raised" : "no other was raised")
+            : "cleared " + String.join(", ", raised));
     return true;
   }
 }

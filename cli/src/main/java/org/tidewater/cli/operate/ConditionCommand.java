@@ -11,6 +11,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Cover;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.cli.client.DocumentText;
 import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.cli.local.Polling;
@@ -144,7 +145,7 @@ public final class ConditionCommand extends LedgerCommand {
       return "";
     }
     return "\nalarms: "
-        + String.join(", ", now.alarms().keySet())
+        + String.join(", ", now.alarms().keySet().stream().map(Remedies::explain).toList())
         + (now.alarms().containsKey("restored")
             ? "\nIt was restored from a backup, or from its keeper without proof: any later changes that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/runbooks/disaster.md"
             : "");

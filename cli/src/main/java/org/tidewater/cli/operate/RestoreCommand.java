@@ -14,6 +14,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupFile;
+import org.tidewater.replica.backup.BackupFolder;
 import org.tidewater.server.node.Restore;
 import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
@@ -68,8 +69,12 @@ public final class RestoreCommand extends Subcommand {
     if (check || export != null) {
       refuseIdle("when nothing is restored", "--accept-local-loss", "--adopt");
     }
+    require(
+        !Files.isDirectory(file),
+        "--from is a folder; name one backup in it, usually the one with the highest number");
     try (InputStream in = Files.newInputStream(file)) {
-      BackupFile backup = new BackupFile(in);
+      BackupFile backup =
+          new BackupFile(in, new BackupFolder(requireNonNull(file.toAbsolutePath().getParent())));
       String what = describe(backup.heading());
       if (config == null) {
         backup.verify();

@@ -301,6 +301,8 @@ class RunbooksTest {
     String leaders = aldersLeader(pages).orElseThrow();
     String rules = Files.readString(Manual.CHECKOUT.resolve("release/prometheus/alerts.yml"));
     assertThat(metricsIn(leaders)).containsAll(metricsIn(rules));
+    String dashboard = Files.readString(Manual.CHECKOUT.resolve("release/grafana/dashboard.json"));
+    assertThat(metricsIn(leaders)).containsAll(metricsIn(dashboard));
     String runbook = Files.readString(Manual.CHECKOUT.resolve("docs/runbooks/watch.md"));
     assertThat(metricsIn(leaders))
         .allSatisfy(name -> assertThat(runbook).contains(name.replace("tidewater_", "`")));

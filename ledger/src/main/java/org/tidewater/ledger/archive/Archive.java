@@ -6,6 +6,7 @@ import static org.tidewater.ledger.tape.Series.REGISTER;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.tidewater.ledger.index.PageIndex;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
@@ -437,6 +439,14 @@ public final class Archive {
     indexes.forEach(index -> all.addAll(index.extents()));
     all.addAll(List.of(recent.extent(), lasting.extent(), register.extent()));
     return all;
+  }
+
+  public Map<Series, FrozenTape> tapes() {
+    Map<Series, FrozenTape> tapes = new EnumMap<>(Series.class);
+    tapes.put(OUTCOMES, recent.freeze());
+    tapes.put(LASTING, lasting.freeze());
+    tapes.put(REGISTER, register.freeze());
+    return tapes;
   }
 
   private void writeIndexes(ByteWriter out) {

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.context.RetentionClock;
 import org.tidewater.ledger.index.PageIndex;
 import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.ledger.tape.TapeReader;
 import org.tidewater.protocol.wire.ByteReader;
@@ -129,6 +130,10 @@ final class Outcomes {
 
   PageIndex index() {
     return index;
+  }
+
+  FrozenTape freeze() {
+    return tape.freeze();
   }
 
   Extent extent() {

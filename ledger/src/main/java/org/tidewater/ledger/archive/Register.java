@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.index.PageIndex;
 import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.ledger.tape.TapeReader;
 import org.tidewater.protocol.wire.ByteReader;
@@ -93,6 +94,10 @@ final class Register {
 
   PageIndex index() {
     return index;
+  }
+
+  FrozenTape freeze() {
+    return tape.freeze();
   }
 
   Extent extent() {

@@ -1,11 +1,9 @@
 package org.tidewater.ledger.audit;
 
-import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tidewater.ledger.tape.Page;
-import org.tidewater.protocol.wire.Sha256;
 
 /**
  * Stands for a journal up to one address. Whoever keeps it can tell later whether any posting up to
@@ -22,10 +20,7 @@ public record ChainHead(long end, String digest) {
 
   static ChainHead of(long end, byte[] page, int pageBytes) {
     int used = (int) (end % Page.payloadBytes(pageBytes));
-    MessageDigest sha256 = Sha256.newDigest();
-    sha256.update(Page.link(page));
-    sha256.update(page, Page.HEADER_BYTES, Math.min(used, page.length - Page.HEADER_BYTES));
-    return new ChainHead(end, HexFormat.of().formatHex(sha256.digest()));
+    return new ChainHead(end, HexFormat.of().formatHex(Page.digestThrough(page, used)));
   }
 
   /** Reads what {@link #toString} gives. */

@@ -14,8 +14,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.view.AssetBand;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
@@ -40,7 +42,7 @@ public final class BalanceSheet {
   private final Accounts accounts;
   private final PathOrder order;
   private final Function<@Nullable AccountPath, long[]> sums;
-  private final BalanceQuery query;
+  private BalanceQuery query;
   private long pageSize;
   private long pageWork;
 
@@ -53,6 +55,14 @@ public final class BalanceSheet {
   }
 
   public Balances page(Positions positions) {
+    long[] total = total();
+    if (total != null && query.band().through() == 0) {
+      long[] assets =
+          Figures.size(total) <= AssetBand.MOST_ASSETS
+              ? new long[0]
+              : Figures.assets(total, key -> query.covers(new Asset(Figure.packedAsset(key))));
+      query = query.within(query.band().closedOver(assets));
+    }
     List<Balances.Row> rows = new ArrayList<>();
     AccountPath next =
         walk((path, first) -> {
@@ -66,7 +76,7 @@ public final class BalanceSheet {
           pageWork += Figures.size(table) + (rows.getLast().leaf() ? 0 : summing(path, table));
           return true;
         });
-    return answer(rows, positions, next);
+    return answer(total, rows, positions, next);
   }
 
   /** What summing a group may cost. It follows from the books, so all replicas end a page alike. */
@@ -108,19 +118,31 @@ public final class BalanceSheet {
             return marks.length;
           }
         };
-    return answer(rows, positions, null);
+    return answer(total(), rows, positions, null);
+  }
+
+  /** Null if there is no such account. */
+  private long @Nullable [] total() {
+    AccountPath top = query.account();
+    if (top == null) {
+      return sums.apply(null);
+    }
+    return order.hasAnyWithin(top) ? tableOf(top, order.accountAt(order.startOf(top))) : null;
   }
 
   private Balances answer(
-      List<Balances.Row> rows, Positions positions, @Nullable AccountPath next) {
-    AccountPath top = query.account();
-    if (top != null && !order.hasAnyWithin(top)) {
-      return new Balances.Refused(Refusal.UNKNOWN_ACCOUNT);
-    }
-    long[] total =
-        top == null ? sums.apply(null) : tableOf(top, order.accountAt(order.startOf(top)));
-    return new Balances.Page(
-        accounts.figures.holdings(total, query::covers), rows, positions.parents(), next);
+      long @Nullable [] total,
+      List<Balances.Row> rows,
+      Positions positions,
+      @Nullable AccountPath next) {
+    return total == null
+        ? new Balances.Refused(Refusal.UNKNOWN_ACCOUNT)
+        : new Balances.Page(
+            accounts.figures.holdings(total, query::covers),
+            rows,
+            positions.parents(),
+            next,
+            query.band());
   }
 
   /** Offers the rows in order of path. If one is not taken, returns the one before. */

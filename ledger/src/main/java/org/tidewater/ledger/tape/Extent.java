@@ -1,5 +1,6 @@
 package org.tidewater.ledger.tape;
 
+import java.util.List;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -11,6 +12,15 @@ public record Extent(Series series, long first, long end) {
     if (first < 0 || end < first) {
       throw new IllegalArgumentException("an extent runs forward from page 0 or later");
     }
+  }
+
+  /** The one of a series among a ledger's. */
+  public static Extent of(Series series, List<Extent> all) {
+    return all.stream().filter(extent -> extent.series == series).findFirst().orElseThrow();
+  }
+
+  public boolean isEmpty() {
+    return first == end;
   }
 
   public boolean contains(long page) {

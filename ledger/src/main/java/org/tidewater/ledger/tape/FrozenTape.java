@@ -13,6 +13,12 @@ public record FrozenTape(LongFunction<byte[]> pages, int pageBytes, long end) {
     return address / Page.payloadBytes(pageBytes);
   }
 
+  /** Stands for all before this address, whose page must be kept. */
+  public byte[] digestAt(long address) {
+    return Page.digestThrough(
+        pages.apply(pageOf(address)), (int) (address % Page.payloadBytes(pageBytes)));
+  }
+
   /** Reads from the record at this address on. Each page is asked for once, in order. */
   public TapeReader readFrom(long address) {
     return new TapeReader(pages, pageBytes, address, end, end);

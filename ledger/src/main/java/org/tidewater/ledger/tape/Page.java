@@ -1,6 +1,7 @@
 package org.tidewater.ledger.tape;
 
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.wire.Sha256;
@@ -40,6 +41,14 @@ public final class Page {
   /** The digest of a page, sealed or not, which stands for it and for all before it. */
   public static byte[] digest(byte[] page) {
     return Sha256.newDigest().digest(page);
+  }
+
+  /** Stands for a tape up to so many bytes of this page's payload, whatever is added later. */
+  public static byte[] digestThrough(byte[] page, int used) {
+    MessageDigest sha256 = Sha256.newDigest();
+    sha256.update(link(page));
+    sha256.update(page, HEADER_BYTES, Math.min(used, page.length - HEADER_BYTES));
+    return sha256.digest();
   }
 
   /** The digest that this page gives for the one before it. It is zeros on page 0. */

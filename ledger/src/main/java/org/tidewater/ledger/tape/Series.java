@@ -39,6 +39,11 @@ public enum Series {
     this.indexed = indexed;
   }
 
+  /** The tape that it is, or that it indexes. */
+  public Series tape() {
+    return indexed == null ? this : indexed;
+  }
+
   /** From that of the smallest runs. */
   public List<Series> indexLevels() {
     return Arrays.stream(values()).filter(series -> series.indexed == this).toList();

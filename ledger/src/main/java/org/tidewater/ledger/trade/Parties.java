@@ -367,7 +367,7 @@ public final class Parties {
   }
 
   /** The sum of their orders' weights. */
-  long weight() {
+  public long weight() {
     return weight;
   }
 

@@ -24,7 +24,8 @@ public record BalanceQuery(
     int levels,
     @Nullable AccountPath after,
     int limit,
-    int pagesAtOnce) {
+    int pagesAtOnce,
+    AssetBand band) {
   public BalanceQuery(
       @Nullable AccountPath account,
       @Nullable Tree tree,
@@ -32,7 +33,11 @@ public record BalanceQuery(
       int levels,
       @Nullable AccountPath after,
       int limit) {
-    this(account, tree, asset, levels, after, limit, 1);
+    this(account, tree, asset, levels, after, limit, 1, AssetBand.ALL);
+  }
+
+  public BalanceQuery within(AssetBand other) {
+    return new BalanceQuery(account, tree, asset, levels, after, limit, pagesAtOnce, other);
   }
 
   /** Whether a fresh answer depends on settlements in this tree. */
@@ -41,6 +46,8 @@ public record BalanceQuery(
   }
 
   public boolean covers(Asset candidate) {
-    return touches(candidate.tree()) && (asset == null || asset.equals(candidate));
+    return touches(candidate.tree())
+        && (asset == null || asset.equals(candidate))
+        && band.covers(candidate);
   }
 }

@@ -17,13 +17,14 @@ public sealed interface Balances {
    *
    * @param totals the sum over all that was asked for; for the whole ledger, its omnibus
    * @param parentPositions for each tree with a parent, how many of its messages are applied
-   * @param next the cursor of the next page, or null on the last
+   * @param next the cursor of the next page, or null on the last of its band
    */
   record Page(
       List<Holding> totals,
       List<Row> accounts,
       Map<Tree, Long> parentPositions,
-      @Nullable AccountPath next)
+      @Nullable AccountPath next,
+      AssetBand band)
       implements Balances {}
 
   /** The account is unknown, or the ledger is frozen. */

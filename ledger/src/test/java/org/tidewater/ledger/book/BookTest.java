@@ -17,6 +17,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.view.AssetBand;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Amount;
@@ -174,11 +175,12 @@ class BookTest {
                   query.levels(),
                   after,
                   query.limit(),
-                  query.pagesAtOnce()));
+                  query.pagesAtOnce(),
+                  AssetBand.ALL));
       rows.addAll(page.accounts());
       after = page.next();
       if (after == null) {
-        return new Balances.Page(page.totals(), rows, Map.of(), null);
+        return new Balances.Page(page.totals(), rows, Map.of(), null, AssetBand.ALL);
       }
     }
   }
@@ -216,7 +218,8 @@ class BookTest {
       book.open(path, Integer.MAX_VALUE);
       book.credit(stake(path, ASSETS.get(account % ASSETS.size()), 1), CAUSE);
     }
-    BalanceQuery query = new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000, 4);
+    BalanceQuery query =
+        new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000, 4, AssetBand.ALL);
     Balances.Page first = page(query);
     assertThat(first.next()).isNotNull();
     assertThat(page(new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000)).accounts())

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.view.AssetBand;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Amount;
@@ -63,7 +64,7 @@ final class NaiveBook {
     List<Balances.Row> rows = new ArrayList<>();
     sums.forEach((path, sum) ->
         rows.add(new Balances.Row(path, accounts.containsKey(path), List.copyOf(sum.values()), 0)));
-    return new Balances.Page(List.copyOf(totals.values()), rows, Map.of(), null);
+    return new Balances.Page(List.copyOf(totals.values()), rows, Map.of(), null, AssetBand.ALL);
   }
 
   private static void add(

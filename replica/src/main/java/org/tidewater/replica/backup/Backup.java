@@ -6,9 +6,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.FrozenTape;
+import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
@@ -19,7 +22,12 @@ import org.tidewater.replica.log.Position;
  * A ledger frozen at one position. Any thread may write it out, while the ledger goes on: history
  * is sealed, and is read from the shelf a page at a time.
  */
-public record Backup(Heading heading, Enclosures enclosures, Snapshot state, Shelf shelf) {
+public record Backup(
+    Heading heading,
+    Enclosures enclosures,
+    Snapshot state,
+    Shelf shelf,
+    Map<Series, FrozenTape> tapes) {
   /**
    * What a backup is of.
    *
@@ -68,29 +76,34 @@ public record Backup(Heading heading, Enclosures enclosures, Snapshot state, She
   /** Call it on the ledger's loop. */
   public static Backup of(LedgerReader ledger, Position applied) {
     Heading heading = new Heading(ledger.config().name(), applied, ledger.nowMillis());
-    return new Backup(heading, Enclosures.NONE, ledger.freeze(), ledger.shelf());
+    return new Backup(heading, Enclosures.NONE, ledger.freeze(), ledger.shelf(), ledger.tapes());
   }
 
   public Backup with(Enclosures enclosed) {
-    return new Backup(heading, enclosed, state, shelf);
+    return new Backup(heading, enclosed, state, shelf, tapes);
   }
 
   /** The heading, the enclosures, the state, an empty block, and the pages. Call it once. */
   public void writeTo(OutputStream out) throws IOException {
-    Runnable release = shelf.hold(state.extents());
+    writeTo(out, state.extents());
+  }
+
+  /** The same, with only these pages. */
+  void writeTo(OutputStream out, List<Extent> carried) throws IOException {
+    Runnable release = shelf.hold(carried);
     try {
-      writeTo(new Blocks.Writer(out));
+      writeTo(new Blocks.Writer(out), carried);
     } finally {
       release.run();
     }
   }
 
-  private void writeTo(Blocks.Writer blocks) throws IOException {
+  private void writeTo(Blocks.Writer blocks, List<Extent> carried) throws IOException {
     blocks.write(heading.toBytes());
     enclosures.writeTo(blocks);
     state.writeTo(blocks::write);
     blocks.write(new byte[0]);
-    for (Extent extent : state.extents()) {
+    for (Extent extent : carried) {
       for (long page = extent.first(); page < extent.end(); page++) {
         blocks.write(shelf.read(extent.series(), page));
       }

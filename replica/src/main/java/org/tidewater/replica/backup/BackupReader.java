@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -23,8 +25,13 @@ import org.tidewater.replica.store.Store;
 
 /** Reads a {@link Backup} once. It holds the live state in memory, and one page of history. */
 public final class BackupReader {
-  private interface Pages {
+  interface Pages {
     void take(Series series, long page, byte[] bytes) throws IOException;
+  }
+
+  /** Gives the pages that a backup leaves to earlier ones. */
+  interface Earlier {
+    void give(Pages pages) throws IOException;
   }
 
   private final Blocks.Reader blocks;
@@ -34,6 +41,10 @@ public final class BackupReader {
   /** Version 1 counted the state's chunks, and had no empty block after them. */
   private int chunksLeft;
 
+  /** Null if it carries all its pages. */
+  private @Nullable List<Extent> carried;
+
+  private Earlier earlier = _ -> {};
   private int firstReleaseMib = Limits.NO_MEMORY_LIMIT;
 
   public BackupReader(InputStream in) throws IOException {
@@ -42,6 +53,12 @@ public final class BackupReader {
     heading = Backup.Heading.read(first);
     chunksLeft = blocks.isBefore(2) ? first.readInt() : Integer.MAX_VALUE;
     enclosures = blocks.isBefore(3) ? Backup.Enclosures.NONE : Backup.Enclosures.read(blocks);
+  }
+
+  BackupReader carrying(List<Extent> some, Earlier rest) {
+    carried = some;
+    earlier = rest;
+    return this;
   }
 
   public Backup.Enclosures enclosures() {
@@ -59,11 +76,15 @@ public final class BackupReader {
 
   /** Reads to the end, and throws unless all is there. */
   public void verify() throws IOException {
+    givePages((_, _, _) -> {});
+  }
+
+  void givePages(Pages pages) throws IOException {
     List<Extent> extents = Snapshot.of(List.of(nextChunk())).extents();
     while (nextChunk().length > 0) {
       // Reading checks it.
     }
-    readPages(extents, (_, _, _) -> {});
+    readPages(extents, pages);
   }
 
   /**
@@ -149,7 +170,8 @@ public final class BackupReader {
   }
 
   private void readPages(List<Extent> extents, Pages pages) throws IOException {
-    for (Extent extent : extents) {
+    earlier.give(pages);
+    for (Extent extent : Objects.requireNonNullElse(carried, extents)) {
       for (long page = extent.first(); page < extent.end(); page++) {
         pages.take(extent.series(), page, blocks.read());
       }

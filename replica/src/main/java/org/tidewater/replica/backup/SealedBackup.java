@@ -1,14 +1,19 @@
 package org.tidewater.replica.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Extent;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.port.Sealer;
@@ -21,12 +26,14 @@ import org.tidewater.replica.seal.LedgerKey;
  */
 public final class SealedBackup {
   private static final int MAGIC = 0x54574253; // "TWBS"
+  private static final byte[] TOKEN_CONTEXT = "reach".getBytes(UTF_8);
   private static final int PIECE_BYTES = 64 << 10;
 
   private final Blocks.Reader blocks;
   private final Backup.Heading heading;
   private final String owner;
   private final long keyId;
+  private final Increment increment;
   private final byte[] label;
 
   private SealedBackup(InputStream in) throws IOException {
@@ -36,6 +43,7 @@ public final class SealedBackup {
     heading = Backup.Heading.read(fields);
     owner = fields.readString();
     keyId = fields.readLong();
+    increment = Increment.read(fields);
   }
 
   /** Null, with nothing consumed, if the stream is not one. It must support marks. */
@@ -51,22 +59,52 @@ public final class SealedBackup {
   /** Call it once for a backup, on any thread. */
   public static void write(Backup backup, LedgerKey key, RandomGenerator random, OutputStream out)
       throws IOException {
-    Blocks.Writer blocks = new Blocks.Writer(out, MAGIC);
+    write(backup, "", key, random, out);
+  }
+
+  /** The same, less the history that the backup with this token has, if it is this ledger's. */
+  public static void write(
+      Backup backup, String since, LedgerKey key, RandomGenerator random, OutputStream out)
+      throws IOException {
+    Sealer sealer = key.sealer(LedgerKey.Use.BACKUP, random);
+    Increment increment = increment(backup, since, sealer);
     byte[] heading = backup.heading().toBytes();
-    byte[] label =
-        new ByteWriter()
-            .writeRaw(heading, 0, heading.length)
-            .writeString(backup.enclosures().owner())
-            .writeLong(key.id())
-            .toArray();
-    blocks.write(label);
-    Sealing pieces = new Sealing(blocks, key.sealer(LedgerKey.Use.BACKUP, random), label);
-    backup.writeTo(pieces);
+    ByteWriter label = new ByteWriter().writeRaw(heading, 0, heading.length);
+    increment.write(label.writeString(backup.enclosures().owner()).writeLong(key.id()));
+    Blocks.Writer blocks = new Blocks.Writer(out, MAGIC);
+    blocks.write(label.toArray());
+    Sealing pieces = new Sealing(blocks, sealer, label.toArray());
+    backup.writeTo(pieces, increment.carried());
     pieces.finish();
+  }
+
+  /** Returns the text, or throws if it cannot be a token. */
+  public static String checkToken(String text) {
+    var _ = Base64.getUrlDecoder().decode(text);
+    return text;
+  }
+
+  private static Increment increment(Backup backup, String since, Sealer sealer) {
+    List<Extent> needed = backup.state().extents();
+    List<Extent> carried =
+        sealer
+            .open(TOKEN_CONTEXT, Base64.getUrlDecoder().decode(since))
+            .map(reach -> Reach.read(new ByteReader(reach)).newIn(backup))
+            .orElse(needed);
+    byte[] token = sealer.seal(TOKEN_CONTEXT, Reach.of(backup).toBytes());
+    return new Increment(
+        needed,
+        carried,
+        Base64.getUrlEncoder().withoutPadding().encodeToString(token),
+        carried.equals(needed) ? "" : since);
   }
 
   Backup.Heading heading() {
     return heading;
+  }
+
+  Increment increment() {
+    return increment;
   }
 
   String owner() {

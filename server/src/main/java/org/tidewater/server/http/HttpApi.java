@@ -162,7 +162,7 @@ public final class HttpApi {
       case ISSUE_CREDENTIAL -> issuing.issue(caller, body, reply);
       case REVOKE_CREDENTIAL -> CredentialEndpoints.revoke(caller, body, reply);
       case CONDITION -> procedures.condition(request, reply);
-      case BACKUP -> membership.backUp(caller, reply);
+      case BACKUP -> membership.backUp(request, reply);
       case HAND_OVER -> ProcedureEndpoints.handOver(caller, body, reply);
       case SUSPEND -> ProcedureEndpoints.suspend(request, body, reply);
       case DRAIN -> ProcedureEndpoints.drain(request, reply);
@@ -206,7 +206,8 @@ public final class HttpApi {
   }
 
   private void sendMetrics(Caller caller, Reply reply) {
-    String page = metrics.apply(caller.replica().name());
+    LedgerName name = caller.replica().name();
+    String page = metrics.apply(name) + caller.ledger().refusals().scrape(name);
     reply.bytes(HttpResponseStatus.OK, PROMETHEUS_TEXT, page.getBytes(UTF_8));
   }
 

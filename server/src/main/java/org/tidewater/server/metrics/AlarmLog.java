@@ -3,11 +3,13 @@ package org.tidewater.server.metrics;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
@@ -15,6 +17,7 @@ import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.HeapClaims;
+import org.tidewater.server.translate.Alarms;
 
 /**
  * Logs each change in a ledger's alarms, overdue locks and stalled links, and a limit that has
@@ -79,8 +82,9 @@ public final class AlarmLog {
   private static SortedSet<String> troubles(Replica replica) {
     Health health = replica.inspect().health(replica.agreedMillis());
     SortedSet<String> troubles = new TreeSet<>();
-    health.alarms().keySet().forEach(alarm -> troubles.add(alarm.name()));
-    replica.clockAlarms().forEach(alarm -> troubles.add(alarm.name()));
+    Alarms.raised(replica, health)
+        .keySet()
+        .forEach(alarm -> troubles.add(Remedies.explain(alarm.toUpperCase(Locale.ROOT))));
     health.stalledLinks().forEach(neighbour -> troubles.add("STALLED link to " + neighbour));
     if (health.overdueLocks() > 0) {
       troubles.add("OVERDUE locks");

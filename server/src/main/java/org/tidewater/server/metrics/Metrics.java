@@ -6,23 +6,24 @@ import java.io.File;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.tidewater.ledger.view.Alarm;
+import org.tidewater.api.json.Json;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
-import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.peer.PeerNetwork;
+import org.tidewater.server.translate.Alarms;
 import org.tidewater.server.trust.Directory;
 
 /**
@@ -48,7 +49,9 @@ public record Metrics(
       addReplica(page, replica.status());
       addKeeper(page, replica.keeper());
       addLedger(page, health);
-      addClockAlarms(page, replica.clockAlarms());
+      Alarms.all(replica, health)
+          .forEach((name, count) -> page.gauge("alarms", count, "alarm", name));
+      addSizes(page, replica.inspect(), health);
       addLinks(page, ledger, health);
       addHost(page, host.stats());
       RiskMetrics.addExposure(page, replica.inspect().exposure(replica.agreedMillis()));
@@ -93,17 +96,23 @@ public record Metrics(
     page.counter("attempts.opened", health.attempts().opened());
     page.counter("attempts.lapsed", health.attempts().lapsed());
     page.flag("frozen", health.isFrozen());
-    for (Alarm alarm : Alarm.values()) {
-      long raised = health.alarms().getOrDefault(alarm, 0L);
-      page.gauge("alarms", raised, "alarm", alarm.name().toLowerCase(Locale.ROOT));
-    }
   }
 
-  private static void addClockAlarms(Scrape page, Set<ClockAlarm> raised) {
-    for (ClockAlarm alarm : ClockAlarm.values()) {
-      String name = alarm.name().toLowerCase(Locale.ROOT);
-      page.gauge("alarms", raised.contains(alarm) ? 1 : 0, "alarm", name);
+  private static void addSizes(Scrape page, LedgerReader books, Health health) {
+    Alarms.useOfLimits(books, health)
+        .forEach((limit, used) -> {
+          page.gauge("limit", books.limits().of(limit), "limit", Json.name(limit));
+          page.gauge("limit.used", used, "limit", Json.name(limit));
+        });
+    page.gauge("kept.instructions", books.keptWeight());
+    page.counter("finished.instructions", books.outcomeCount());
+    Map<String, Long> pages = new TreeMap<>();
+    for (Extent extent : books.extents()) {
+      String kind = extent.series().level() == 0 ? Json.name(extent.series()) : "index";
+      pages.merge(kind, extent.end() - extent.first(), Long::sum);
     }
+    pages.forEach((kind, count) ->
+        page.gauge("history.bytes", count * books.limits().pageBytes(), "kind", kind));
   }
 
   private void addLinks(Scrape page, LedgerName ledger, Health health) {

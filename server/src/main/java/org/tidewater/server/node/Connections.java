@@ -192,14 +192,14 @@ final class Connections implements KnownOperators {
   }
 
   @Override
-  public WholeFile.Contents seal(Backup backup) {
+  public WholeFile.Contents seal(Backup backup, String since) {
     LedgerName ledger = backup.heading().ledger();
     Backup whole =
         backup.with(
             new Backup.Enclosures(
                 Certificates.fingerprint(Certificates.encode(directory.own().founding())),
                 directory.cardsAround(ledger).stream().map(PublicFiles::toJson).toList()));
-    return out -> SealedBackup.write(whole, keys.of(ledger), new SecureRandom(), out);
+    return out -> SealedBackup.write(whole, since, keys.of(ledger), new SecureRandom(), out);
   }
 
   @Override

@@ -45,7 +45,7 @@ public final class Conditions {
         },
         ledger.closures().isDraining(),
         fresh ? ledger.closures().of(null).revision().number() : null,
-        LedgerViews.alarms(health, replica.clockAlarms()),
+        Alarms.raised(replica, health),
         fresh ? ledger.alarmRevision().number() : null,
         ledger.totalsRule().required(),
         fresh ? ledger.totalsRule().revision().number() : null,

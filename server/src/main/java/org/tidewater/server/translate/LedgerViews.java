@@ -2,8 +2,6 @@ package org.tidewater.server.translate;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
@@ -17,7 +15,6 @@ import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 
@@ -33,7 +30,7 @@ public final class LedgerViews {
         holdings(page.totals()),
         new ConvertedList<>(page.accounts(), LedgerViews::account),
         new BalancePage.Positions(positions.get(Tree.SECURITIES), positions.get(Tree.CASH)),
-        page.next() == null ? null : page.next().value());
+        BalanceCursor.following(page));
   }
 
   public static LedgerStatus status(
@@ -88,13 +85,6 @@ public final class LedgerViews {
         keeper.keptIndex(),
         obstacle == null ? null : Json.name(obstacle),
         obstacle == null ? null : obstacle.text());
-  }
-
-  public static Map<String, Long> alarms(Health health, Set<ClockAlarm> ofClocks) {
-    Map<String, Long> alarms = new TreeMap<>();
-    health.alarms().forEach((alarm, count) -> alarms.put(Json.name(alarm), count));
-    ofClocks.forEach(alarm -> alarms.put(Json.name(alarm), 1L));
-    return alarms;
   }
 
   private static LedgerStatus.Phase phase(ReplicaStatus.Phase phase) {

@@ -69,7 +69,7 @@ final class LoneOperator implements KnownOperators {
   public void dial(LedgerName ledger) {}
 
   @Override
-  public WholeFile.Contents seal(Backup backup) {
+  public WholeFile.Contents seal(Backup backup, String since) {
     return backup::writeTo;
   }
 

@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.AssetBand;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
@@ -290,7 +291,8 @@ class JudgesTest {
                 new Balances.Row(
                     row.account(), true, shares(inAccount, locked), row.linkPosition()))
             .toList();
-    return new Balances.Page(shares(total, locked), rows, real.parentPositions(), null);
+    return new Balances.Page(
+        shares(total, locked), rows, real.parentPositions(), null, AssetBand.ALL);
   }
 
   private static List<Balances.Holding> shares(long balance, long locked) {

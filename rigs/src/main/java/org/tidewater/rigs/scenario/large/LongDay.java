@@ -4,6 +4,8 @@ import static org.tidewater.rigs.scenario.large.Checks.millisOf;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,7 @@ import org.tidewater.cli.local.Polling;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.network.holding.Instruments;
+import org.tidewater.replica.backup.BackupFolder;
 import org.tidewater.server.config.Heap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -159,9 +162,21 @@ public final class LongDay extends Subcommand {
         median);
   }
 
-  private void backUp(LargeInstitution large) throws IOException {
-    checks.say(
-        "        a backup has %,d bytes".formatted(Checks.drain(large.client.operator().backUp())));
+  private void backUp(LargeInstitution large) throws IOException, InterruptedException {
+    BackupFolder folder =
+        new BackupFolder(Files.createDirectories(large.network.folder().path().resolve("backups")));
+    for (String which : List.of("a backup of all that", "the next")) {
+      Path file = folder.nextFile(LargeInstitution.NAME);
+      long millis =
+          millisOf(() -> {
+            try (InputStream in =
+                large.client.operator().backUp(folder.newestToken(LargeInstitution.NAME)).join()) {
+              Files.copy(in, file);
+            }
+          });
+      checks.say(
+          "        %s took %,d ms, for %,d bytes".formatted(which, millis, Files.size(file)));
+    }
   }
 
   private void timeStart(LargeInstitution large, NodeProcess replica, String what, int mostMillis)

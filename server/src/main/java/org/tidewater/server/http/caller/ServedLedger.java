@@ -32,6 +32,7 @@ public final class ServedLedger {
   private final Authenticator authenticator;
   private final DownloadRoom downloads;
   private final ListingRoom listings = new ListingRoom();
+  private final RefusalCounts refusals = new RefusalCounts();
   private final StreamRoom streams = new StreamRoom();
 
   /** All the replicas of one loop share {@code turns}. */
@@ -59,6 +60,10 @@ public final class ServedLedger {
 
   public ListingRoom listings() {
     return listings;
+  }
+
+  public RefusalCounts refusals() {
+    return refusals;
   }
 
   public StreamRoom streams() {

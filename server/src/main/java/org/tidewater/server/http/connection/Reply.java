@@ -179,6 +179,9 @@ public final class Reply {
       hangUp();
       return;
     }
+    if (caller != null && !isOver()) {
+      caller.ledger().refusals().count(error);
+    }
     if (error.retry()) {
       headers.setInt(HttpHeaderNames.RETRY_AFTER, Wire.RETRY_AFTER_SECONDS);
     } else if (error.code() == ErrorCode.UNAUTHENTICATED) {

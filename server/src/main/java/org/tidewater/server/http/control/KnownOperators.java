@@ -28,7 +28,7 @@ public interface KnownOperators {
   Optional<String> clash(Contact contact);
 
   /** Adds the cards to a backup, and encrypts it. Any thread may then write it, once. */
-  WholeFile.Contents seal(Backup backup);
+  WholeFile.Contents seal(Backup backup, String since);
 
   /** Whether the ledger has ever had that token here, even in books that a restore replaced. */
   boolean hasSeenToken(LedgerName ledger, Grant grant);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -22,8 +23,10 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.backup.SealedBackup;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.side.DownloadReply;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Documents;
@@ -92,14 +95,17 @@ public final class MembershipEndpoints {
   }
 
   /** Here because a backup holds the cards. */
-  public void backUp(Caller caller, Reply reply) {
+  public void backUp(Request request, Reply reply) {
+    Caller caller = request.caller();
+    String since =
+        Objects.requireNonNullElse(request.parameter("since", SealedBackup::checkToken), "");
     String fileName = caller.replica().name() + ".twb";
     caller
         .replica()
         .backUp(
             reply.onAnswer(backup ->
                 new DownloadReply(caller, reply, DownloadReply.BINARY, fileName)
-                    .send(knownOperators.seal(backup)::writeTo)));
+                    .send(knownOperators.seal(backup, since)::writeTo)));
   }
 
   public void peers(Caller caller, Reply reply) {

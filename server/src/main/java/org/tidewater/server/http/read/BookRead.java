@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.AssetBand;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Asset;
@@ -41,7 +42,7 @@ public record BookRead(
     @Nullable Asset asset,
     Consistency consistency) {
   private static final Balances.Page NOTHING =
-      new Balances.Page(List.of(), List.of(), Map.of(), null);
+      new Balances.Page(List.of(), List.of(), Map.of(), null, AssetBand.ALL);
 
   public BookRead {
     if (tree != null && asset != null && asset.tree() != tree) {

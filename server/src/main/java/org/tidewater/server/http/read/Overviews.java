@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.AssetBand;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.server.http.caller.Caller;
@@ -55,7 +56,14 @@ public final class Overviews {
         branches.stream()
             .map(at ->
                 new BalanceQuery(
-                    at.account, read.tree(), read.asset(), 1, at.after, limit, branches.size()))
+                    at.account,
+                    read.tree(),
+                    read.asset(),
+                    1,
+                    at.after,
+                    limit,
+                    branches.size(),
+                    AssetBand.ALL))
             .toList();
     read.run(
         ledger -> pagesThatFit(ledger, queries),

@@ -1,6 +1,7 @@
 package org.tidewater.server.http.read;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +25,8 @@ import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.HealthChecks;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.translate.Alarms;
+import org.tidewater.server.translate.BalanceCursor;
 import org.tidewater.server.translate.ConvertedList;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
@@ -105,14 +108,18 @@ public final class ReadEndpoints {
       read.all(levels, reply, all -> WholeListing.send(request, reply, () -> whole(all.get())));
       return;
     }
+    BalanceCursor cursor =
+        Objects.requireNonNullElse(
+            request.parameter("cursor", BalanceCursor::parse), BalanceCursor.START);
     BalanceQuery query =
         new BalanceQuery(
-            read.account(),
-            read.tree(),
-            read.asset(),
-            levels,
-            request.parameter("cursor", AccountPath::new),
-            request.pageSize());
+                read.account(),
+                read.tree(),
+                read.asset(),
+                levels,
+                cursor.after(),
+                request.pageSize())
+            .within(cursor.band());
     read.run(
         ledger -> ledger.balances(query),
         reply,
@@ -138,7 +145,7 @@ public final class ReadEndpoints {
     LedgerReader ledger = replica.inspect();
     ReplicaStatus status = replica.status();
     Health health = ledger.health(replica.agreedMillis());
-    Map<String, Long> alarms = LedgerViews.alarms(health, replica.clockAlarms());
+    Map<String, Long> alarms = Alarms.raised(replica, health);
     KeeperStatus keeper = replica.keeper();
     long lastEvent = ledger.events(caller.client(), 0, 0).last();
     if (!withHash) {

@@ -234,6 +234,7 @@ public enum Endpoint {
       case ALIAS -> List.of("account");
       case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
       case AUDIT, CONDITION -> List.of("consistency");
+      case BACKUP -> List.of("since");
       case STATUS -> List.of("hash");
       default -> List.of();
     };

@@ -216,6 +216,7 @@ public final class Write<T> {
         merged.set(item.place(), ItemResult.failed(item.error()));
       }
     }
+    merged.forEach(item -> caller.ledger().refusals().count(item.error()));
     return new Batch.Reply<>(merged);
   }
 
