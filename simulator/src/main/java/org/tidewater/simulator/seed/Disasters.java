@@ -22,7 +22,7 @@ import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * Fails keepers, and wipes or rolls back whole ledgers. A ledger is struck only while it is
- * covered, and its keeper is then spared until it is back, so nothing that was acknowledged may be
+ * covered, and its keeper is then at worst late until it is back, so nothing that was acknowledged may be
  * lost.
  */
 final class Disasters {
@@ -153,6 +153,11 @@ final class Disasters {
         dice.nextBoolean() ? faults.wipe(ledger) : faults.rollBack(ledger, draws::momentOf);
     simulation.oracle().forgetWhatNeverLeft(ledger);
     cluster.group(ledger).forEach(draws::remember);
-    simulation.after(dice.anyScale(1, 3_000), fault::heal);
+    long downMillis = dice.anyScale(1, 3_000);
+    simulation.after(downMillis, fault::heal);
+    if (dice.percent(40)) {
+      Fault late = faults.cut(ledger, true, true);
+      simulation.after(downMillis + dice.between(500, 4_000), late::heal);
+    }
   }
 }
