@@ -16,9 +16,14 @@ The restored ledger waited only for the links in its backup, and a transfer to a
 
 Each process records admissions in `known/`, outside its data, and `admit` records them in the operator's folder. `restore` hands those that the backup lacks to the first leader, which logs them with `Restored`. The ledger then asks them like any child. Enrolling them in the restored snapshot would have made it differ from a surviving replica's at the same position.
 
+Every copy of that record can be lost, so the child keeps one too. Its parent gives it a **pass**: the admission, sealed with the parent's ledger key. A child whose connection is refused shows its pass, each second.
+It does so without TLS, since the parent no longer knows its certificate, and letting strangers finish a handshake would expose more code. A pass that is copied and shown again only repeats the truth.
+
+A restored ledger listens for 3 s before it asks its neighbours. If a pass comes later, it stops serving and asks them all again.
+
 ## Test
 
-`RestoredTogetherTest.aFundThatJoinedAfterTheBackupIsAskedToo` and `ShutOutTest.aRestoreWaitsForAChildThatJoinedAfterTheBackup`.
+`ForgottenFundTest`, `RestoredTogetherTest.aFundThatJoinedAfterTheBackupIsAskedToo` and `ShutOutTest.aRestoreWaitsForAChildThatJoinedAfterTheBackup`.
 
 ## Cost
 
@@ -26,11 +31,8 @@ A process must be able to write in `known/`.
 
 ## Still open
 
-If every copy of the record is lost, the fund is still forgotten: `RestoredTogetherTest.oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost` is expected to fail.
+While such a fund is down, or knows none of its parent's new addresses, it is still forgotten: `RestoredTogetherTest.oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost` is expected to fail.
 
 Take one history in which a fund joined after the backup, was paid, and is now down or cut off, and one in which nobody joined. The backup and the folder are the same. So is all that the parents hold, since nothing of a fund may reach them. The ledger must serve in the second, and so serves in the first.
 
-A fund that is running was watched on real processes. It goes on serving its 400 shares, which are rightly its own, and raises no alarm. The restored parent refuses its certificate, and warns of that in its log.
-The fund logs `cannot reach`, and its `link_connected_replicas` is 0, on which the alert `TidewaterNeighbourUnreachable` pages after a minute.
-The fund cannot tell this from a certificate that has expired or been revoked, so it does not stop. Stopping would not mend the parent's figure, which is the wrong one.
-To tell the parent, it would need a signed admission that the peer port takes from a stranger. That was not built.
+A keeper does not change that. A ledger that it covered comes back with the admission, so the case needs the keeper to be lost too.

@@ -28,4 +28,4 @@ An issue takes one more round trip. A token that was drawn before a restore and 
 
 ## Still open
 
-A caller that draws its own token and gives no age is not covered once `known/` is lost. The restored ledger has the same state and gets the same request whether that token was revoked after the backup or never sent, and must accept the second. `ShutOutTest.norThereIfItsAgeIsNotKnown` is expected to fail.
+A caller that draws its own token and gives no age is not covered once `known/` is lost. The restored ledger has the same state and gets the same request whether that token was revoked after the backup or never sent, and must accept the second. A ledger that comes back from its keeper has the revocation, so the keeper must be lost too. `ShutOutTest.norThereIfItsAgeIsNotKnown` is expected to fail.

@@ -1,8 +1,10 @@
 package org.tidewater.replica;
 
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.LedgerReader;
@@ -10,6 +12,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
@@ -46,6 +49,8 @@ final class Leadership {
   /** A timer this near would be missed if the leader of a resting group fell silent. */
   private static final int NEAR_TIMER_MILLIS = 2 * RaftGroup.REST_MILLIS;
 
+  private static final int ROLL_CALL_MILLIS = 500;
+
   private final GroupMember member;
   private final RaftGroup raft;
   private final Confirmation confirmation;
@@ -73,8 +78,11 @@ final class Leadership {
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
 
-  /** The entry that says that marked work was given up. Nothing is done before it is applied. */
+  /** The entry that says that work was lost. Nothing is done before it is applied. */
   private long haltIndex;
+
+  private final Set<LedgerName> forgotten = new HashSet<>();
+  private long rollCallMillis;
 
   /** The last entry that instructs a block. */
   private long blocksIndex;
@@ -264,14 +272,32 @@ final class Leadership {
 
   /** Does all that is due, and returns when more will be. */
   long step(long nowMillis) {
+    if (ledger.recovery().isServing() && hasFoundForgottenChild(nowMillis)) {
+      haltIndex = log(new Protecting.Halted(Protecting.Cause.GIVEN_UP));
+    }
     if (member.appliedIndex() < haltIndex) {
       return Long.MAX_VALUE;
+    } else if (!ledger.recovery().isServing() && nowMillis < uplink.admissionsKnownMillis()) {
+      return uplink.admissionsKnownMillis();
     }
     if (ledger.recovery().protection().haltedBy() == Protecting.Cause.GIVEN_UP && isIdle()) {
       guard.acceptLoss();
     }
     long due = Math.min(turns.step(nowMillis), lead(nowMillis));
     return Math.min(due, turns.flush(nowMillis));
+  }
+
+  /** One that was down at a restore may show its pass at any later time. */
+  private boolean hasFoundForgottenChild(long nowMillis) {
+    if (nowMillis < rollCallMillis) {
+      return false;
+    }
+    rollCallMillis = nowMillis + ROLL_CALL_MILLIS;
+    return forgotten.addAll(
+        uplink.admitted().stream()
+            .map(Newcomer::name)
+            .filter(child -> ledger.links().find(child) == null)
+            .toList());
   }
 
   private long lead(long nowMillis) {

@@ -67,7 +67,7 @@ import org.tidewater.server.trust.Known;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
 class ShutOutTest {
-  private static final Topology SHAPE =
+  static final Topology SHAPE =
       new Topology(
           List.of(
               new Member(MERIDIAN, LedgerKind.DEPOSITORY, null, null),

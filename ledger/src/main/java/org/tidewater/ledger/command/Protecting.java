@@ -38,7 +38,7 @@ public sealed interface Protecting extends Command.Recovering {
     BROKEN_RUN,
     /** They came from the keeper, and no referee can say that no turn followed. */
     NO_REFEREE,
-    /** They lack work that a process remembers, and an operator has given that up already. */
+    /** They lack work that a process or a child remembers, and that was given up already. */
     GIVEN_UP
   }
 

@@ -23,6 +23,7 @@ public final class LedgerKey {
   public enum Use {
     /** Entries and bases, for the keeper. */
     KEEP("keep"),
+    PASS("pass"),
     BACKUP("backup");
 
     private final String label;

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
+import org.tidewater.server.trust.Passes;
 
 /** Everything that one keeper's configuration describes, running on one loop. */
 public final class RunningKeeper implements AutoCloseable {
@@ -86,7 +88,14 @@ public final class RunningKeeper implements AutoCloseable {
     vault = new DiskVault(folder, settings.ledgers().keySet(), mostUnwrittenBytes, onHalt);
     Clock clock = new SystemClock();
     loop = new EventLoop("keeper", clock, onHalt);
-    network = new PeerNetwork(KeptBy.HOST, directory, _ -> KeptBy.DIGEST, loop, tls);
+    network =
+        new PeerNetwork(
+            KeptBy.HOST,
+            directory,
+            new Passes(directory, known, Map.of()),
+            _ -> KeptBy.DIGEST,
+            loop,
+            tls);
     keeper =
         new Keeper(
             clock,

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
+import org.tidewater.server.trust.Passes;
 
 /**
  * One host's directory, certificate and peer network, kept in step with each other and the disk.
@@ -104,6 +106,10 @@ final class Connections implements KnownOperators {
         new PeerNetwork(
             self,
             directory,
+            new Passes(
+                directory,
+                known,
+                tokens.keySet().stream().collect(Collectors.toMap(name -> name, keys::of))),
             peer -> peer.equals(KeptBy.HOST) ? KeptBy.DIGEST : fixed.digestFor(peer, keys),
             loop,
             tls);

@@ -10,5 +10,8 @@ final class FrameKind {
   /** A request to join that was granted and that the sender's books lack, as JSON. */
   static final byte ADMISSION = 3;
 
+  /** The receiver's admission, sealed, for it to keep. */
+  static final byte PASS = 4;
+
   private FrameKind() {}
 }

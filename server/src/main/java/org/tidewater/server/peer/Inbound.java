@@ -64,6 +64,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         receiver.accept(from, ByteBufUtil.getBytes(frame));
       } else if (kind == FrameKind.CARD) {
         refuseIf(context, network.take(from, ByteBufUtil.getBytes(frame)));
+      } else if (kind == FrameKind.PASS) {
+        network.keepPass(from, ByteBufUtil.getBytes(frame));
       } else if (kind == FrameKind.ADMISSION) {
         refuseIf(context, network.takeAdmission(from, ByteBufUtil.getBytes(frame)));
       } else {

@@ -29,6 +29,7 @@ import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.Errors;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.trust.NodeTls;
+import org.tidewater.server.trust.Passes;
 
 /**
  * The connection to one peer. It dials at once when there is something to send, and otherwise at
@@ -56,6 +57,8 @@ final class Outbound {
 
     /** What it must know before any packet, in case it is to lead a restored ledger. */
     Stream<JoinRequest> admissions();
+
+    Passes passes();
   }
 
   private final Hello hello;
@@ -115,9 +118,10 @@ final class Outbound {
   void openAtLeisure() {
     if (!redialling && !loop.executor().isShuttingDown()) {
       redialling = true;
-      // A peer that is down may come back without its cards, and with no reason to dial us.
+      // A peer that is down may come back without its cards or our admission, and with no reason to
+      // dial us.
       long waitMillis =
-          cards.isEmpty()
+          cards.isEmpty() && peer.passes().heldFor(hello.to()).isEmpty()
               ? ThreadLocalRandom.current().nextLong(REDIAL_MILLIS, LEISURE_MILLIS)
               : REDIAL_MILLIS;
       var _ = loop.executor().schedule(this::redial, waitMillis, TimeUnit.MILLISECONDS);
@@ -192,7 +196,7 @@ final class Outbound {
                     .pipeline()
                     .addLast(tls.dialling().newHandler(channel.alloc()))
                     .addLast(new Returns())
-                    .addLast(OnLoop.of(loop, channel, new Connection())))
+                    .addLast(OnLoop.of(loop, channel, new Connection(resolved))))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
@@ -215,6 +219,7 @@ final class Outbound {
     cards.forEach(card -> write(writer, card));
     peer.admissions()
         .forEach(each -> writer.write(FrameKind.ADMISSION, Json.MAPPER.writeValueAsBytes(each)));
+    peer.passes().issuedTo(hello.to()).forEach(pass -> writer.write(FrameKind.PASS, pass));
     for (byte[] packet = waiting.poll(); packet != null; packet = waiting.poll()) {
       writer.write(FrameKind.PACKET, packet);
     }
@@ -244,7 +249,13 @@ final class Outbound {
   }
 
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private final InetSocketAddress dialled;
     private String failure = "it closed the connection";
+    private boolean accepted;
+
+    Connection(InetSocketAddress dialled) {
+      this.dialled = dialled;
+    }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
@@ -276,6 +287,7 @@ final class Outbound {
 
     /** It shows that the peer has accepted us. */
     private void takeReceipt(ChannelHandlerContext context) {
+      accepted = true;
       receipts.received(loop.nowMillis());
       if (up != null && up.channel().equals(context.channel())) {
         up.accepted();
@@ -296,6 +308,9 @@ final class Outbound {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+      if (!accepted && !loop.executor().isShuttingDown()) {
+        peer.passes().heldFor(hello.to()).forEach(pass -> PassSlot.show(pass, dialled, loop));
+      }
       down(failure);
     }
   }

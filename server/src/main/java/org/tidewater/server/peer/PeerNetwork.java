@@ -33,6 +33,7 @@ import org.tidewater.server.trust.Admissions;
 import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
+import org.tidewater.server.trust.Passes;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -50,8 +51,12 @@ public final class PeerNetwork implements Network {
   /** Each new edition costs a sync on the loop, so a neighbour gets only one in this time. */
   private static final long EDITION_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A child that holds a pass has dialled by then, if it runs. */
+  private static final int PASSES_MILLIS = 3_000;
+
   private final HostId self;
   private final Directory directory;
+  private final Passes passes;
   private final Function<HostId, String> settingsDigest;
   private final EventLoop loop;
   private final NodeTls tls;
@@ -62,6 +67,7 @@ public final class PeerNetwork implements Network {
   private final Map<String, Long> lastEditionNanos = new HashMap<>();
   private long refusedConnections;
   private long unsoundCards;
+  private volatile long passesDueMillis = Long.MAX_VALUE;
 
   /**
    * Talks to the directory's hosts and to nobody else.
@@ -71,11 +77,13 @@ public final class PeerNetwork implements Network {
   public PeerNetwork(
       HostId self,
       Directory directory,
+      Passes passes,
       Function<HostId, String> settingsDigest,
       EventLoop loop,
       NodeTls tls) {
     this.self = self;
     this.directory = directory;
+    this.passes = passes;
     this.settingsDigest = settingsDigest;
     this.loop = loop;
     this.tls = tls;
@@ -85,6 +93,7 @@ public final class PeerNetwork implements Network {
   public void listen(Address address, BiConsumer<HostId, byte[]> receiver) throws IOException {
     loop.executor().submit(this::reachAll).syncUninterruptibly();
     loop.socketLoop().listen(address, channel -> accept(channel, receiver));
+    passesDueMillis = loop.nowMillis() + PASSES_MILLIS;
   }
 
   @Override
@@ -119,6 +128,25 @@ public final class PeerNetwork implements Network {
         .filter(request -> request.parent().equals(parent.value()))
         .map(Admissions::newcomer)
         .toList();
+  }
+
+  @Override
+  public long admissionsKnownMillis() {
+    return passesDueMillis;
+  }
+
+  void keepPass(HostId from, byte[] pass) {
+    try {
+      passes.keep(from, pass);
+    } catch (IOException e) {
+      LOG.warn("cannot keep the pass that {} gave: {}", from, e.toString());
+    }
+  }
+
+  private void honour(Channel channel, byte[] pass) {
+    if (!passes.honour(pass)) {
+      refused(channel, "it showed a pass that no ledger here gave");
+    }
   }
 
   /** Takes another replica's record of a child, or says why its connection must be closed. */
@@ -238,6 +266,7 @@ public final class PeerNetwork implements Network {
     loop.post(() -> awaitGreeting(channel));
     channel
         .pipeline()
+        .addLast(new PassSlot(pass -> loop.post(() -> honour(channel, pass))))
         .addLast(ShortReads.of(channel, tls.accepting()))
         .addLast(new Framer())
         .addLast(OnLoop.of(loop, channel, new Inbound(this, receiver)));
@@ -328,6 +357,11 @@ public final class PeerNetwork implements Network {
     @Override
     public @Nullable String take(byte[] card) {
       return PeerNetwork.this.take(host, card);
+    }
+
+    @Override
+    public Passes passes() {
+      return passes;
     }
 
     @Override

@@ -209,7 +209,7 @@ public final class Directory {
 
   /** Adds a child of a ledger here. Its contact must not {@link #clash}. */
   public void add(JoinRequest request) {
-    listener.admitted(request);
+    record(request);
     LedgerName parent = new LedgerName(request.parent());
     LedgerName child = new LedgerName(request.ledger());
     Contact contact = request.contact();
@@ -231,6 +231,10 @@ public final class Directory {
     if (recorded.putIfAbsent(List.of(request.parent(), request.ledger()), request) == null) {
       listener.admitted(request);
     }
+  }
+
+  Stream<JoinRequest> admissions() {
+    return recorded.values().stream();
   }
 
   /** Those on record that the books here lack, as they do if they are empty or from a backup. */

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
@@ -32,6 +34,7 @@ import org.tidewater.server.disk.PrivateFiles;
  */
 public record Known(Path home) {
   public static final String FOLDER = "known";
+  private static final String PASS = ".pass";
   private static final String HAS_RUN = "has-run";
   public static final String FOUNDER = "founder";
 
@@ -80,6 +83,22 @@ public record Known(Path home) {
       }
     }
     return all;
+  }
+
+  NavigableMap<String, byte[]> passes() throws IOException {
+    NavigableMap<String, byte[]> all = new TreeMap<>();
+    if (Files.isDirectory(home.resolve(FOLDER))) {
+      try (var files = Files.newDirectoryStream(home.resolve(FOLDER), "*" + PASS)) {
+        for (Path file : files) {
+          all.put(file.getFileName().toString().replace(PASS, ""), Files.readAllBytes(file));
+        }
+      }
+    }
+    return all;
+  }
+
+  void keepPass(String name, byte[] pass) throws IOException {
+    save(home.resolve(FOLDER).resolve(name + PASS), pass);
   }
 
   /** The {@link Grant#tokenMark} of each token that this process has seen issued at a ledger. */

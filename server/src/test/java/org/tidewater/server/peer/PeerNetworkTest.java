@@ -58,8 +58,10 @@ import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
 import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
+import org.tidewater.server.trust.Passes;
 
 /** The peer port of harbor-0, whose neighbours are meridian and alder. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -469,7 +471,14 @@ class PeerNetworkTest {
     Directory directory = new Directory(config, config.loops().getFirst(), folder, listener);
     HostId self = new HostId(name);
     NodeTls tls = new NodeTls(config, self, folder, directory);
-    network.set(new PeerNetwork(self, directory, _ -> SETTINGS, loop, tls));
+    network.set(
+        new PeerNetwork(
+            self,
+            directory,
+            new Passes(directory, new Known(folder), Map.of()),
+            _ -> SETTINGS,
+            loop,
+            tls));
     return network.get();
   }
 

@@ -22,8 +22,8 @@ import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * Fails keepers, and wipes or rolls back whole ledgers. A ledger is struck only while it is
- * covered, and its keeper is then at worst late until it is back, so nothing that was acknowledged may be
- * lost.
+ * covered, and its keeper is then at worst late until it is back, so nothing that was acknowledged
+ * may be lost.
  */
 final class Disasters {
   /** Less than a leader's patience, so that the ledger is still covered when it is struck. */
