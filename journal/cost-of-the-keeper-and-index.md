@@ -37,4 +37,3 @@ So 99% on real processes is not shown, and `dealer` may be worse than it was.
 ## Found and not yet followed up
 
 - With the cash root down, a keeper that pauses for 0.6 s stops its institution's writes until the root is back. The turn that uncovers it needs the referee, and the keeper's return does not undo that turn.
-- A purchase whose account was emptied while its seller is away shows no shortfall until the seller comes.

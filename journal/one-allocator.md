@@ -44,8 +44,10 @@ The index is a treap whose nodes sum up their sub-trees. "The most urgent one th
 `NaiveAllocator` sees only look-ups and balances, after every command, and knows when each counterparty was really there. It has one method for each rule, and the manual's figures.
 Six faults that we put in by hand (kept funds ignored, patience of 1 s and of 2.5 s, patience not shared, no hurrying, a large head that blocks its line) each failed 6 to 49 of its first 150 contests.
 Long searches then found two more of our own: buyers behind absentees bid one after another (6300), and an absent payer's retry met the end of a pause (5498).
-Of 12,000 contests, run just before a last small change to bids, one still fails, 8604, and 5737 fails the rule on expiry of the old model. In both, another instruction is paid while an absent payer's first lock is out. That starts the 2 s again, and one with under a second left expires.
-The manual allows it, and the model's last rule does not. The likely mend, not tried, is to take a payer's patience from the account's doubt when it locks, and not at its refund.
+Of 12,000 more, 8604 showed that [the wait could start again](bugs/patience-starts-again.md). In 5737, payers made way for a second to one that its account no longer covered. Both are mended.
+In 5737 and 339 a ready instruction of priority 8 is short only because an absentee's lock is out, and a lower one that fits beside that lock is paid. That is rule 1, and we kept it: otherwise each absentee's try would leave the rest of the account idle.
+
+An instruction that waits for its counterparty is not told when its account is emptied, since its WITHDRAW would show which trades share an account. Its look-up used to blame the counterparty. Reads now compare its need with the balance, and say `short`.
 
 To search further: `.ci/module ledger -Dtest=NaiveWaitingTest -Dcontests=20000`, or `-Dtest=BlindLocksTest -Ddins=600`.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A search of 12,000 contests against `NaiveAllocator`. Contest 8604 fails.
+A search of 12,000 contests against `NaiveAllocator`. Contest 8604 failed.
 
 ## Cause
 
@@ -10,8 +10,8 @@ Another instruction is paid while an absent payer's first lock is out. That star
 
 ## Fix
 
-None yet. A payer's patience could be taken from its account when it locks, and not at its refund. That is untried.
+A payer takes its patience from its account's doubt when it locks, so the end of that doubt gives it no more. One that first locks after the payment has a new 2 s, as the manual says.
 
 ## Test
 
-`NaiveWaitingTest.aPaymentBesideAnAbsentPayersLockDoesNotStartTheWaitAgain` is expected to fail.
+`NaiveWaitingTest.aPaymentBesideAnAbsentPayersLockDoesNotStartTheWaitAgain`.

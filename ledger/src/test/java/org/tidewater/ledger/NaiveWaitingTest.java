@@ -14,21 +14,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Shortfall;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
@@ -100,9 +104,43 @@ class NaiveWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "patience-starts-again", withExceptions = AssertionError.class)
   void aPaymentBesideAnAbsentPayersLockDoesNotStartTheWaitAgain() {
     absenteesCostNoReadyInstructionItsDeadlineOrItsRank(8604);
+  }
+
+  /** The holder needs 100, and a payment leaves 70 at 1,910 ms. */
+  @Test
+  void nobodyMakesWayForOneThatIsNoLongerCovered() {
+    assertThat(new Contest(5737).play().sights())
+        .filteredOn(sight -> sight.millis() > 1_910 && sight.millis() <= 1_910 + 250)
+        .anyMatch(sight -> sight.available().getFirst() < 70);
+  }
+
+  @Test
+  void aPurchaseWhoseAccountIsEmptiedWhileItsSellerIsAwayIsShort() {
+    net.fund("alpha", EURO, 100);
+    Split cash = split(EURO, 100);
+    Order.Settle sale =
+        new Order.Settle(
+            Side.DELIVER, split(SHARE, 1), cash, net.in(TERM_MILLIS), Scope.NETWORK, 0, null);
+    Handle seller = net.instruct("beta", sale.deferred(0, true));
+    Handle buyer = net.instruct("alpha", Orders.purchase(cash, seller, 0));
+    net.pass(3_000);
+    Leg some = new Leg(EURO, new Amount(30));
+
+    net.instruct("alpha", new Order.Move(MAIN, desks.getFirst(), some));
+
+    assertThat(buyer.status()).isEqualTo(Status.SHORT);
+    assertThat(buyer.now().standing().shortfall()).isEqualTo(new Shortfall(MAIN, 30, 1));
+    Ledger alpha = net.ledgers.get("alpha");
+    var query =
+        new OpenInstructions.Query(
+            Subtree.WHOLE, Set.of(OpenInstructions.Stage.SHORT), null, null, null, null, null, 9);
+    assertThat(alpha.allOpenInstructions(query, net.nowMillis).get().rows()).hasSize(1);
+
+    net.instruct("alpha", new Order.Move(desks.getFirst(), MAIN, some));
+    assertThat(buyer.status()).isEqualTo(PENDING);
+    assertThat(alpha.allOpenInstructions(query, net.nowMillis).get().rows()).isEmpty();
   }
 
   /** Adds what it credits to {@code balances}. */

@@ -127,7 +127,7 @@ class ReservationTest {
     net.pass(10_000);
     assertThat(low.status()).isNotEqualTo(SHORT);
     net.pass(15_000);
-    assertThat(List.of(low.status(), absent.status())).containsExactly(SETTLED, PENDING);
+    assertThat(List.of(low.status(), absent.status())).containsExactly(SETTLED, SHORT);
   }
 
   @Test

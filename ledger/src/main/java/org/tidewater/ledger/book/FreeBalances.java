@@ -3,6 +3,7 @@ package org.tidewater.ledger.book;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Asset;
 
 /** What accounts have that is not locked, for one read. Each account is checked for damage once. */
@@ -16,6 +17,16 @@ public final class FreeBalances {
 
   public long of(AccountPath leaf, Asset asset) {
     return accounts.figures.available(checked.computeIfAbsent(leaf, this::check), asset);
+  }
+
+  /** Whether every account has its share, locked or not. */
+  public boolean covers(Split leg) {
+    long key = Figure.HELD.of(leg.asset());
+    return leg.allocations().stream()
+        .allMatch(share ->
+            share.amount().units()
+                <= accounts.figures.first(
+                    checked.computeIfAbsent(share.account(), this::check), key));
   }
 
   /** By order of path, since frozen accounts have no index of names. */

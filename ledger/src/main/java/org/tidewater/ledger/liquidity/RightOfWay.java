@@ -79,6 +79,7 @@ final class RightOfWay {
           && row != null
           && isOn(row)
           && row.wayNumber() != one.number()
+          && row.wayNeed() <= line.balance()
           && row.wayPriority() >= leastPriority
           && (row.isWayClaimed() || one.claim() == Claim.NONE)
           && stake.units(share) > line.available() - row.wayNeed()) {

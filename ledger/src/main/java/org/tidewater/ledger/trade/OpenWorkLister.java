@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.FreeBalances;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
@@ -71,12 +75,14 @@ public final class OpenWorkLister {
     long nowMillis = views.nowMillis();
     Rows<PartyDetails> frozen = table.rows().freeze();
     NearMisses nearMisses = parties.naming().matching().frozenNearMisses();
+    FreeBalances balances = parties.book().frozenFreeBalances();
+    Predicate<PartyRow> isCovered = row -> balances.covers(requireNonNull(row.order().gives()));
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
       for (int slot : frozen.slots().toArray()) {
         PartyRow row = new PartyRow(frozen, slot);
-        PartyViews.Wait wait = PartyViews.waitOf(row, nowMillis);
+        PartyViews.Wait wait = PartyViews.waitOf(row, nowMillis, isCovered);
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
           listed.add(new Listed(stage, place(row), slot, wait));

@@ -3,6 +3,7 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
@@ -45,11 +46,25 @@ final class PartyViews {
   }
 
   Wait waitOf(PartyRow row) {
-    return waitOf(row, context.nowMillis());
+    return waitOf(row, context.nowMillis(), payer -> payer.stake(parties.book()).isCovered());
+  }
+
+  /**
+   * One that waits for its counterparty is not told when its account is emptied, since to withdraw
+   * would show which trades share an account. Only its client sees that it is short.
+   */
+  static Wait waitOf(PartyRow row, long nowMillis, Predicate<PartyRow> isCovered) {
+    Wait wait = waitOf(row, nowMillis);
+    boolean isAsking =
+        switch (row.phase()) {
+          case ASKING, RESTING, SHADOWED -> row.has(OUT) && row.giving() == PartyRow.Giving.OPEN;
+          default -> false;
+        };
+    return isAsking && !isCovered.test(row) ? shortOf(row) : wait;
   }
 
   /** A date opens for a crowd at a pace, so the clock can be ahead of the phase. */
-  static Wait waitOf(PartyRow row, long nowMillis) {
+  private static Wait waitOf(PartyRow row, long nowMillis) {
     if (isPaidAhead(row)) {
       return LOCKED;
     }
@@ -87,7 +102,10 @@ final class PartyViews {
   }
 
   Instruction of(PartyRow row, Abridgement abridgement) {
-    return of(row, row.reference(), row.order(abridgement), waitOf(row));
+    Order.Settle order = row.order(abridgement);
+    // An abridged block's accounts are not visited.
+    Wait wait = order.weight() < row.weight() ? waitOf(row, context.nowMillis()) : waitOf(row);
+    return of(row, row.reference(), order, wait);
   }
 
   /** For a frozen row, any thread may call it, and {@link #dueMillis}. */

@@ -52,6 +52,7 @@ final class Readiness {
     if (row.askedMillis() == 0 && row.has(IN)) {
       row.setAsked(context.nowMillis() + Backoff.counterpartyMillis(row));
     }
+    shareDoubt(row);
     if (!isWatched(row)) {
       return;
     }
@@ -82,6 +83,14 @@ final class Readiness {
     row.setRefunds(Math.min(row.refunds() + 1, REFUNDS_OF_A_TRADE));
     if (row.askedMillis() == 0) {
       row.setAsked(context.nowMillis());
+    }
+  }
+
+  /** A payer that tries an account in doubt gets no more time when another's payment ends that. */
+  private void shareDoubt(PartyRow row) {
+    long doubtMillis = row.has(IN) ? Timers.NEVER : allocator.doubtMillis(row);
+    if (doubtMillis < (row.askedMillis() == 0 ? Timers.NEVER : row.askedMillis())) {
+      row.setAsked(doubtMillis);
     }
   }
 
