@@ -4,10 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import org.tidewater.cli.audit.AuditCommand;
+import org.tidewater.cli.client.AcceptCommand;
 import org.tidewater.cli.client.AdviceCommand;
 import org.tidewater.cli.client.AliasCommand;
+import org.tidewater.cli.client.AllegementsCommand;
+import org.tidewater.cli.client.AmendCommand;
 import org.tidewater.cli.client.BalancesCommand;
 import org.tidewater.cli.client.CancelCommand;
+import org.tidewater.cli.client.CounterpartyCommand;
 import org.tidewater.cli.client.CredentialCommand;
 import org.tidewater.cli.client.FollowCommand;
 import org.tidewater.cli.client.HoldCommand;
@@ -24,6 +28,7 @@ import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
 import org.tidewater.cli.client.StatementCommand;
 import org.tidewater.cli.client.TransferCommand;
+import org.tidewater.cli.client.UnmatchedCommand;
 import org.tidewater.cli.client.WhoAmICommand;
 import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.membership.AdmitCommand;
@@ -80,6 +85,14 @@ final class Commands {
                   MoveCommand.class,
                   IssueCommand.class,
                   RedeemCommand.class)),
+          new Group(
+              "Match trades by name",
+              List.of(
+                  CounterpartyCommand.class,
+                  UnmatchedCommand.class,
+                  AllegementsCommand.class,
+                  AcceptCommand.class,
+                  AmendCommand.class)),
           new Group(
               "Follow and control instructions",
               List.of(

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionState;
@@ -25,6 +27,7 @@ import tools.jackson.databind.ObjectReader;
 public final class DeskClient {
   private static final ObjectReader STATE = Json.MAPPER.readerFor(InstructionState.class);
   private static final ObjectReader INSTRUCTIONS = Json.MAPPER.readerFor(InstructionPage.class);
+  private static final ObjectReader ALLEGEMENTS = Json.MAPPER.readerFor(Allegement.Page.class);
   private static final ObjectReader LOCKS = Json.MAPPER.readerFor(LockPage.class);
   private static final ObjectReader EVENTS = Json.MAPPER.readerFor(Outcome.Page.class);
 
@@ -106,6 +109,20 @@ public final class DeskClient {
     Query query =
         filter.query().with("cursor", cursor).with("limit", limit).with("consistency", consistency);
     return ledger.get(lane(consistency), query.toString(), INSTRUCTIONS);
+  }
+
+  /** A page of what counterparties have instructed by name, and this ledger has not. */
+  public CompletableFuture<Allegement.Page> allegements(@Nullable String cursor, int limit) {
+    Query query = new Query("allegements").with("cursor", cursor).with("limit", limit);
+    return ledger.get(Session.Lane.LOOKUPS, query.toString(), ALLEGEMENTS);
+  }
+
+  /** Empty if it has been matched or withdrawn. */
+  public CompletableFuture<Optional<Allegement>> allegement(String id) {
+    return ledger
+        .<Allegement.Page>get(
+            Session.Lane.LOOKUPS, new Query("allegements").with("id", id).toString(), ALLEGEMENTS)
+        .thenApply(page -> page.allegements().stream().findFirst());
   }
 
   /** A page of the locks behind the balances that the request would read. Levels play no part. */

@@ -135,6 +135,10 @@ public final class LedgerClient implements AutoCloseable {
     return new DeskClient(this, null);
   }
 
+  public CounterpartyClient counterparties() {
+    return new CounterpartyClient(this);
+  }
+
   public OperatorClient operator() {
     return new OperatorClient(this, session);
   }
@@ -246,7 +250,7 @@ public final class LedgerClient implements AutoCloseable {
         .start();
   }
 
-  private <T> CompletableFuture<List<ItemResult<T>>> batch(
+  <T> CompletableFuture<List<ItemResult<T>>> batch(
       String path, List<?> items, ObjectReader reader) {
     return new BatchCall<T>(session, path, items, reader, Overload.RESEND).start();
   }
@@ -256,7 +260,7 @@ public final class LedgerClient implements AutoCloseable {
     return new BatchCall<Receipt>(session, path, items, RECEIPTS, Overload.RESEND_IN_ORDER).start();
   }
 
-  private static ObjectReader batchReader(Class<?> item) {
+  static ObjectReader batchReader(Class<?> item) {
     return Json.MAPPER.readerFor(
         Json.MAPPER.getTypeFactory().constructParametricType(Batch.Reply.class, item));
   }

@@ -46,5 +46,6 @@ public record FileReport(
       @Nullable InstructionStatus status,
       boolean created,
       @Nullable String ticket,
-      @Nullable ApiError error) {}
+      @Nullable ApiError error,
+      @Nullable Matching matching) {}
 }

@@ -65,7 +65,27 @@ public enum InstructionField {
   COUNTERPARTY(
       Form.NAME,
       InstructionRequest::counterparty,
-      "The other party's name, BIC or LEI. If both sides name a party, the names must agree.");
+      "The other party's name, BIC or LEI. If both sides name a party, the names must agree."),
+  BY_NAME(
+      Form.FLAG,
+      InstructionRequest::byName,
+      "Matches it with the counterparty's own instruction, with no ticket. A common id implies it, and so does a buyer or a payer that names its counterparty and has no ticket."),
+  COMMON_ID(
+      Form.ID,
+      InstructionRequest::commonId,
+      "By name: an id that both sides know the trade by. If both give one, they must be equal."),
+  TRADE_DATE(
+      Form.DATE,
+      InstructionRequest::tradeDate,
+      "By name: the day on which it was agreed. If both sides give one, they must be equal."),
+  ALLEGEMENT(
+      Form.ID,
+      InstructionRequest::allegement,
+      "By name: the id of the allegement that it accepts."),
+  AMENDMENT(
+      Form.NUMBER,
+      InstructionRequest::amendment,
+      "By name: 1 replaces the terms of the unmatched instruction with this reference, 2 replaces those, and so on.");
 
   /** What kind of value a field has. */
   public enum Form {
@@ -82,7 +102,9 @@ public enum InstructionField {
     PRIORITY,
     STEPS,
     FLAG,
-    NAME
+    NAME,
+    ID,
+    NUMBER
   }
 
   private final String title = Json.name(this);

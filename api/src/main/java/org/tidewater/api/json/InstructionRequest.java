@@ -34,7 +34,12 @@ public record InstructionRequest(
     @Nullable String settlementDate,
     @Nullable Boolean hold,
     @Nullable String party,
-    @Nullable String counterparty) {
+    @Nullable String counterparty,
+    @Nullable Boolean byName,
+    @Nullable String commonId,
+    @Nullable String tradeDate,
+    @Nullable String allegement,
+    @Nullable Integer amendment) {
 
   /** Which way the securities go, or a cash payment's cash. */
   public enum Side {
@@ -66,11 +71,37 @@ public record InstructionRequest(
         (String) values.apply(InstructionField.SETTLEMENT_DATE),
         (Boolean) values.apply(InstructionField.HOLD),
         (String) values.apply(InstructionField.PARTY),
-        (String) values.apply(InstructionField.COUNTERPARTY));
+        (String) values.apply(InstructionField.COUNTERPARTY),
+        (Boolean) values.apply(InstructionField.BY_NAME),
+        (String) values.apply(InstructionField.COMMON_ID),
+        (String) values.apply(InstructionField.TRADE_DATE),
+        (String) values.apply(InstructionField.ALLEGEMENT),
+        (Integer) values.apply(InstructionField.AMENDMENT));
   }
 
   public InstructionRequest with(InstructionField changed, @Nullable Object value) {
     return of(field -> field == changed ? value : field.of(this));
+  }
+
+  /**
+   * Whether it is to be matched by name. To name a counterparty is not enough for a sale, whose
+   * sender may be waiting for a ticket.
+   */
+  public boolean goesByName() {
+    if (byName != null) {
+      return byName;
+    }
+    boolean takesTicket = (side == Side.RECEIVE) == (isin != null && currency != null);
+    return commonId != null
+        || allegement != null
+        || amendment != null
+        || (takesTicket && ticket == null && internal == null && counterparty != null);
+  }
+
+  /** The same terms as their next amendment. Change them with {@link #with}, and instruct it. */
+  public InstructionRequest amended() {
+    return with(InstructionField.AMENDMENT, amendment == null ? 1 : amendment + 1)
+        .with(InstructionField.ALLEGEMENT, null);
   }
 
   public static Builder deliver(String reference, Instant deadline) {
@@ -103,6 +134,11 @@ public record InstructionRequest(
     private boolean hold;
     private @Nullable String party;
     private @Nullable String counterparty;
+    private boolean byName;
+    private @Nullable String commonId;
+    private @Nullable String tradeDate;
+    private @Nullable String allegement;
+    private int amendment;
 
     private Builder(String reference, Side side, Instant deadline) {
       this.reference = reference;
@@ -165,6 +201,32 @@ public record InstructionRequest(
       return this;
     }
 
+    /** Matches it with this counterparty's own instruction, so that no ticket is needed. */
+    public Builder byName(String counterparty) {
+      this.byName = true;
+      return counterparty(counterparty);
+    }
+
+    public Builder commonId(@Nullable String id) {
+      this.commonId = id;
+      return this;
+    }
+
+    public Builder tradeDate(@Nullable String day) {
+      this.tradeDate = day;
+      return this;
+    }
+
+    public Builder allegement(@Nullable String id) {
+      this.allegement = id;
+      return this;
+    }
+
+    public Builder amendment(int number) {
+      this.amendment = number;
+      return this;
+    }
+
     public InstructionRequest build() {
       return new InstructionRequest(
           reference,
@@ -184,7 +246,12 @@ public record InstructionRequest(
           settlementDate,
           hold ? true : null,
           party,
-          counterparty);
+          counterparty,
+          byName ? true : null,
+          commonId,
+          tradeDate,
+          allegement,
+          amendment == 0 ? null : amendment);
     }
 
     private Builder set(Asset asset, Part part) {

@@ -4,7 +4,8 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a ledger knows of an instruction. Exactly one of the last four holds what was asked for.
+ * All that a ledger knows of an instruction. Exactly one of {@code instruction}, {@code move},
+ * {@code issue} and {@code redemption} holds what was asked for.
  *
  * @param client whose reference it is
  * @param held true from a hold on, though an attempt that already holds a lock may still settle
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param event the number of its outcome, once it has one, if the caller may read that client's
  *     events
  * @param consistency of a look-up or the answer to a control; a listing has one for its whole page
+ * @param matching only for a trade by name, as are the rest
+ * @param matchedAmount once it is matched, the cash that settles, which is the seller's figure
+ * @param nearMiss in a look-up or a listing, if it is unmatched and an allegement comes near it
  */
 public record InstructionState(
     String reference,
@@ -38,7 +42,11 @@ public record InstructionState(
     @Nullable MoveRequest move,
     @Nullable SupplyRequest issue,
     @Nullable SupplyRequest redemption,
-    @Nullable Consistency consistency) {
+    @Nullable Consistency consistency,
+    @Nullable Matching matching,
+    @Nullable String matchedAmount,
+    @Nullable Boolean counterpartyCancelRequested,
+    @Nullable NearMiss nearMiss) {
 
   /** When its pause ends. Null unless it is paused, which is one way of being {@code PENDING}. */
   public @Nullable Instant pauseEnd() {

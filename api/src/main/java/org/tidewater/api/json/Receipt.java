@@ -8,10 +8,21 @@ import org.jspecify.annotations.Nullable;
  * @param created false if the same instruction was there already
  * @param ticket for a trade's seller and a transfer's receiver, to pass to the other party
  * @param event the number of its outcome, once it has one
+ * @param matching only for a trade by name
  */
 public record Receipt(
     String reference,
     InstructionStatus status,
     boolean created,
     @Nullable String ticket,
-    @Nullable Long event) {}
+    @Nullable Long event,
+    @Nullable Matching matching) {
+  public Receipt(
+      String reference,
+      InstructionStatus status,
+      boolean created,
+      @Nullable String ticket,
+      @Nullable Long event) {
+    this(reference, status, created, ticket, event, null);
+  }
+}

@@ -7,8 +7,10 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "cancel",
-    description =
-        "Ends an instruction. If an attempt holds a lock, waits to see whether that settles.")
+    description = {
+      "Ends an instruction. If an attempt holds a lock, waits to see whether that settles.",
+      "A matched trade ends only when both sides have cancelled."
+    })
 public final class CancelCommand extends ReferenceCommand {
 
   @Override

@@ -1,16 +1,22 @@
 package org.tidewater.cli.client;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.FileReport;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.Waiting;
@@ -19,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 /** The API's documents as a person reads them. */
 public final class DocumentText {
   private static final Set<String> IN_HEADLINE =
-      Set.of("reference", "status", "cancel_requested", "waiting", "consistency");
+      Set.of("reference", "status", "cancel_requested", "waiting", "consistency", "near_miss");
 
   /** The terms keep these as they were sent, whatever a control has made of them since. */
   private static final Set<String> CHANGEABLE_TERMS = Set.of("hold", "priority");
@@ -31,13 +37,21 @@ public final class DocumentText {
     return receipt.reference()
         + "  "
         + Json.name(receipt.status())
+        + matching(receipt.status(), receipt.matching())
         + (receipt.created() ? "" : "  (sent before)")
         + (receipt.ticket() == null ? "" : "  ticket " + receipt.ticket());
   }
 
   static String of(FileReport.Line line) {
     if (line.status() != null) {
-      return of(new Receipt(line.reference(), line.status(), line.created(), line.ticket(), null));
+      return of(
+          new Receipt(
+              line.reference(),
+              line.status(),
+              line.created(),
+              line.ticket(),
+              null,
+              line.matching()));
     }
     ApiError error = line.error();
     return line.reference()
@@ -57,11 +71,28 @@ public final class DocumentText {
         + "  "
         + outcome.reference()
         + "  "
-        + Json.name(outcome.status());
+        + Json.name(outcome.status())
+        + matching(outcome.status(), outcome.matching());
   }
 
   static String status(InstructionState state) {
-    return state.pauseEnd() != null ? "paused" : Json.name(state.status());
+    return (state.pauseEnd() != null ? "paused" : Json.name(state.status()))
+        + matching(state.status(), state.matching());
+  }
+
+  /** What has settled has matched. */
+  private static String matching(InstructionStatus status, @Nullable Matching matching) {
+    return matching == null || status == InstructionStatus.SETTLED ? "" : " " + Json.name(matching);
+  }
+
+  static String legs(InstructionRequest terms) {
+    return Stream.of(leg(terms.quantity(), terms.isin()), leg(terms.amount(), terms.currency()))
+        .flatMap(Optional::stream)
+        .collect(joining(" for ", Json.name(terms.side()) + " ", ""));
+  }
+
+  private static Optional<String> leg(@Nullable String amount, @Nullable String asset) {
+    return Optional.ofNullable(asset).map(code -> amount + " " + code);
   }
 
   static String headline(InstructionState state) {

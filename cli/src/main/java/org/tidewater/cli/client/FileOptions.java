@@ -58,7 +58,8 @@ final class FileOptions {
       names = "--out",
       order = AFTER_ONE_INSTRUCTION,
       paramLabel = "ANSWER",
-      description = "Writes each row's ticket or error to a .csv, .xml (sese.024) or .json file.")
+      description =
+          "Writes each row's status, ticket or error to a .csv, .xml (sese.024) or .json file.")
   @Nullable Path out;
 
   @Option(
@@ -119,8 +120,11 @@ final class FileOptions {
       description = "Likewise, its quantities.")
   private @Nullable String quantityTotal;
 
+  /** From the option that it shares with a single instruction. */
+  boolean byName;
+
   Conventions conventions() {
-    return new Conventions(decimalMark, dateOrder, zone, ignored, ignoredElements);
+    return new Conventions(decimalMark, dateOrder, zone, ignored, ignoredElements, byName);
   }
 
   Map<Total, BigDecimal> totals() {
@@ -155,6 +159,9 @@ final class FileOptions {
     parameters.put("dry_run", String.valueOf(dryRun));
     parameters.put("format", Json.name(format()));
     parameters.put("zone", zone.getId());
+    if (byName) {
+      parameters.put("by_name", "true");
+    }
     if (decimalMark != null) {
       parameters.put("decimal_mark", Json.name(decimalMark));
     }

@@ -31,7 +31,8 @@ import picocli.CommandLine.Parameters;
     description = "Instructs one side of a trade, or every row of a CSV or sese.023 file.",
     footer = {
       "",
-      "The seller instructs first, and is given a ticket. The buyer then instructs with its own terms and that ticket."
+      "With --by-name, either side goes first and names the other as its --counterparty. For a FILE, that applies to every trade with no ticket.",
+      "Otherwise the seller instructs first, and is given a ticket. The buyer then instructs with its own terms and that ticket."
     })
 public final class InstructCommand extends SettlingCommand {
   private static final Set<String> LEDGER_OPTIONS =
@@ -65,9 +66,12 @@ public final class InstructCommand extends SettlingCommand {
       refuseIdle("without a FILE", FileOptions.NAMES.toArray(String[]::new));
       return;
     }
+    options.byName = Boolean.TRUE.equals(terms.value(InstructionField.BY_NAME));
     for (var option : commandLine().getParseResult().matchedOptions()) {
       String name = option.longestName();
-      if (!LEDGER_OPTIONS.contains(name) && !FileOptions.NAMES.contains(name)) {
+      if (!LEDGER_OPTIONS.contains(name)
+          && !FileOptions.NAMES.contains(name)
+          && !name.equals("--by-name")) {
         refuseIdle("on a FILE, whose rows have their own terms", name);
       }
     }

@@ -25,9 +25,13 @@ abstract class InstructingCommand extends LedgerCommand {
 
   final String reference() {
     if (reference == null) {
-      reference = commandLine().getCommandName() + "-" + UUID.randomUUID();
+      reference = usualReference();
     }
     return reference;
+  }
+
+  String usualReference() {
+    return commandLine().getCommandName() + "-" + UUID.randomUUID();
   }
 
   /** Prints the receipt. If the outcome is unknown, says how to find out. */

@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.InstructionFilter;
 import org.tidewater.api.client.LedgerClient;
@@ -16,7 +13,7 @@ import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Matching;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,11 +48,18 @@ public final class InstructionsCommand extends LedgerCommand {
   @Option(names = "--client", paramLabel = "NAME", description = "Only this client's.")
   private @Nullable String owner;
 
+  @Option(
+      names = "--matching",
+      paramLabel = "unmatched|matched",
+      description = "Only trades by name that stand so.")
+  private @Nullable Matching matching;
+
   @Mixin Freshness freshness = new Freshness();
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    InstructionFilter filter = new InstructionFilter(statuses, account, asset, side, owner);
+    InstructionFilter filter =
+        new InstructionFilter(statuses, account, asset, side, owner, matching);
     InstructionPage all = client.snapshots().instructions(filter, freshness.consistency());
     print(
         all,
@@ -68,20 +72,11 @@ public final class InstructionsCommand extends LedgerCommand {
   }
 
   private static List<String> row(InstructionState state) {
-    InstructionRequest terms = requireNonNull(state.instruction());
-    String legs =
-        Stream.of(leg(terms.quantity(), terms.isin()), leg(terms.amount(), terms.currency()))
-            .flatMap(Optional::stream)
-            .collect(Collectors.joining(" for "));
     return List.of(
         DocumentText.status(state),
         state.client(),
         state.reference(),
-        Json.name(terms.side()) + " " + legs,
+        DocumentText.legs(requireNonNull(state.instruction())),
         requireNonNull(state.waiting()).text());
-  }
-
-  private static Optional<String> leg(@Nullable String amount, @Nullable String asset) {
-    return Optional.ofNullable(asset).map(code -> amount + " " + code);
   }
 }

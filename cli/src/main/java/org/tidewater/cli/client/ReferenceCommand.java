@@ -10,6 +10,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Matching;
 import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -60,7 +61,11 @@ abstract class ReferenceCommand extends LedgerCommand {
   final boolean stop(
       DeskClient desk, InstructionState answer, Set<InstructionStatus> aim, String vain) {
     Predicate<InstructionState> known =
-        now -> aim.contains(now.status()) || now.status().isFinal() || now.isDecided();
+        now ->
+            aim.contains(now.status())
+                || now.status().isFinal()
+                || now.isDecided()
+                || (aim.contains(InstructionStatus.CANCELLED) && needsConsent(now));
     InstructionState state =
         known.test(answer)
             ? answer
@@ -68,6 +73,9 @@ abstract class ReferenceCommand extends LedgerCommand {
     print(state, DocumentText.headline(state));
     if (aim.contains(state.status())) {
       return true;
+    } else if (aim.contains(InstructionStatus.CANCELLED) && needsConsent(state)) {
+      return failure(
+          "It is matched, so the request stands, and it may still settle until the counterparty cancels too.");
     }
     return failure(
         switch (state.status()) {
@@ -79,6 +87,13 @@ abstract class ReferenceCommand extends LedgerCommand {
                   : "An attempt is under way, and may still settle. It stops only if that fails.";
           case HELD, SCHEDULED, SHORT, PENDING -> "It has not stopped.";
         });
+  }
+
+  private static boolean needsConsent(InstructionState state) {
+    return state.matching() == Matching.MATCHED
+        && !state.status().isFinal()
+        && !state.isDecided()
+        && !Boolean.TRUE.equals(state.counterpartyCancelRequested());
   }
 
   private InstructionState asItStands(DeskClient desk) {

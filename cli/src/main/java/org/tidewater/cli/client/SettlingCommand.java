@@ -59,7 +59,12 @@ abstract class SettlingCommand extends InstructingCommand {
         InstructionRequest.of(
                 field -> ownFields().contains(field) ? own.apply(field) : terms.value(field))
             .with(InstructionField.REFERENCE, reference());
-    Receipt receipt = send(client, deadline -> request.with(InstructionField.DEADLINE, deadline));
+    return follow(
+        client, send(client, deadline -> request.with(InstructionField.DEADLINE, deadline)));
+  }
+
+  /** Waits for the outcome, if that was asked for. */
+  final boolean follow(LedgerClient client, Receipt receipt) {
     if (!waits || receipt.status().isFinal()) {
       return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
     }
@@ -155,7 +160,7 @@ abstract class SettlingCommand extends InstructingCommand {
     return () -> term.from(Instant.now()).toString();
   }
 
-  private @Nullable InstructionState earlier(LedgerClient client) {
+  final @Nullable InstructionState earlier(LedgerClient client) {
     try {
       return lookUp(client);
     } catch (CompletionException e) {

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionField;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.files.instruct.Words;
 import org.tidewater.server.translate.Fields;
@@ -37,11 +39,11 @@ final class TermOptions {
             .type(String.class);
     return switch (field.form()) {
       case PRIORITY -> option.type(Integer.class).paramLabel("0-9");
-      case STEPS -> option.type(Integer.class);
+      case STEPS, NUMBER -> option.type(Integer.class);
       case FLAG -> option.type(Boolean.class);
       case ALLOCATIONS ->
           option.type(List.class).auxiliaryTypes(String.class).paramLabel("ACCOUNT=AMOUNT");
-      case REFERENCE, SIDE, ISIN, CODE, DECIMAL, TIME, DATE, ACCOUNT, TICKET, NAME -> option;
+      case REFERENCE, SIDE, ISIN, CODE, DECIMAL, TIME, DATE, ACCOUNT, TICKET, NAME, ID -> option;
     };
   }
 
@@ -80,6 +82,27 @@ final class TermOptions {
           Fields.required("side", word, Words::side);
       case List<?> pairs -> pairs.stream().map(pair -> share(field, pair.toString())).toList();
       case Object plain -> plain;
+    };
+  }
+
+  /** These terms, with those that the options give in their place. */
+  InstructionRequest over(InstructionRequest base) {
+    return InstructionRequest.of(field ->
+        given(field) != null ? value(field) : isDisplaced(field, base) ? null : field.of(base));
+  }
+
+  /** Whether it only followed from a term that an option has replaced. */
+  private boolean isDisplaced(InstructionField field, InstructionRequest base) {
+    return switch (field) {
+      case SECURITIES_ACCOUNT -> given(InstructionField.SECURITIES_ALLOCATIONS) != null;
+      case SECURITIES_ALLOCATIONS -> given(InstructionField.SECURITIES_ACCOUNT) != null;
+      case CASH_ALLOCATIONS -> given(InstructionField.CASH_ACCOUNT) != null;
+      case CASH_ACCOUNT ->
+          given(InstructionField.CASH_ALLOCATIONS) != null
+              || (given(InstructionField.SECURITIES_ACCOUNT) != null
+                  && Objects.equals(base.cashAccount(), base.securitiesAccount()));
+      case DEADLINE -> given(InstructionField.SETTLEMENT_DATE) != null;
+      default -> false;
     };
   }
 

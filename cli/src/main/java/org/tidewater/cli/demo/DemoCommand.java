@@ -9,6 +9,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.network.client.Introductions;
 import picocli.CommandLine.Command;
 
 /** {@code tidewater demo}. */
@@ -30,6 +31,8 @@ public final class DemoCommand implements Callable<Integer> {
       network.startAndAwait(narrator::say);
       narrator.chapter("Issuing shares and cash at the roots, and paying them down");
       network.fund(DemoNetwork.HOLDINGS, narrator::say);
+      narrator.say("alder and birch add each other's cards, once, so that they can trade by name.");
+      Introductions.exchange(Introductions.traders(DemoNetwork.TOPOLOGY), network::profile);
       Callers callers = new Callers(network, connector);
       new DemoTrades(network, callers, narrator).tell();
       new Viewpoints(network, callers, narrator).tell();

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
@@ -90,20 +89,23 @@ final class DemoTrades {
     Instant deadline = Instant.now().plus(notice);
     long cents = shares * CENTS_A_SHARE;
     narrator.say(
-        "alder sells %d %s from %s for %s %s."
+        "alder sells birch %d %s from %s for %s %s."
             .formatted(shares, SHARES, from.path(), CASH, Decimals.format(CASH, cents)));
     InstructionRequest sale =
         InstructionRequest.deliver(reference, deadline)
             .leg(SHARES, shares, from.path())
             .leg(CASH, cents, from.path())
+            .byName(BIRCH.value())
+            .commonId(reference)
             .build();
-    String ticket = Objects.requireNonNull(callers.at(ALDER).instruct(sale).join().ticket());
-    narrator.say("birch buys with alder's ticket, " + ticket);
+    callers.at(ALDER).instruct(sale).join();
+    narrator.say("birch instructs from its own copy of the trade, naming alder.");
     InstructionRequest purchase =
         InstructionRequest.receive(reference, deadline)
             .leg(SHARES, shares, PENSIONS.path())
             .leg(CASH, cents, PENSIONS.path())
-            .ticket(ticket)
+            .byName(ALDER.value())
+            .commonId(reference)
             .build();
     callers.at(BIRCH).instruct(purchase).join();
   }

@@ -145,6 +145,8 @@ public final class ProvisionCommand extends Subcommand {
     System.out.println("Copy to each HOST what hosts/HOST.files lists, and run there:");
     System.out.println("  tidewater host start HOST --dir FOLDER");
     System.out.println("Each operator has a keeper, in keepers/, which that starts too.");
+    System.out.println("Once all run, this lets the institutions trade by name:");
+    System.out.println("  tidewater counterparty exchange --dir " + directory);
     System.out.println("Which host runs which process: " + directory.resolve(PLACEMENT));
     return 0;
   }

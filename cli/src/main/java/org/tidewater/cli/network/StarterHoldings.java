@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.network.client.Introductions;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Instruments;
 import org.tidewater.network.holding.LedgerAccount;
@@ -15,6 +16,7 @@ import org.tidewater.protocol.value.LedgerName;
 /** What {@code up} gives every institution, and the commands that it suggests. */
 record StarterHoldings(Topology topology) {
   private static final List<String> ACCOUNTS = List.of("growth/equities", "income/equities");
+  private static final int MOST_INTRODUCED = 32;
   private static final Asset SHARES = Instruments.isin(1);
 
   List<Holding> holdings() {
@@ -29,6 +31,11 @@ record StarterHoldings(Topology topology) {
     return holdings;
   }
 
+  /** Those that get each other's cards. The work grows with the square of their number. */
+  List<LedgerName> introduced() {
+    return Introductions.traders(topology).stream().limit(MOST_INTRODUCED).toList();
+  }
+
   /** Where to find the first few institutions' web consoles. */
   List<String> consoles(NetworkFolder folder) throws IOException {
     List<String> lines = new ArrayList<>();
@@ -41,23 +48,19 @@ record StarterHoldings(Topology topology) {
 
   List<String> suggestions(String folderArgument) {
     List<String> commands = new ArrayList<>(List.of("status"));
-    List<LedgerName> parties =
-        topology.names(LedgerKind.INSTITUTION).stream()
-            .filter(name -> !topology.member(name).isFund())
-            .toList();
+    List<LedgerName> parties = introduced();
     if (parties.size() >= 2) {
 
       String terms =
           " --account %s --isin %s --quantity 100 --amount 2500.00 --currency %s"
               .formatted(ACCOUNTS.getFirst(), SHARES, Instruments.CURRENCY);
-      commands.add("instruct --ledger " + parties.get(0) + " --side sell" + terms);
-      commands.add(
-          "instruct --ledger "
-              + parties.get(1)
-              + " --side buy"
-              + terms
-              + " --wait --ticket TICKET");
+      String side = "instruct --ledger %s --by-name --counterparty %s --side %s";
+      commands.add(side.formatted(parties.get(0), parties.get(1), "sell") + terms);
+      commands.add(side.formatted(parties.get(1), parties.get(0), "buy") + terms + " --wait");
       commands.add("balances --ledger " + parties.get(1));
+    }
+    if (parties.size() < Introductions.traders(topology).size()) {
+      commands.add("counterparty exchange");
     }
     commands.add("down");
     List<String> lines = new ArrayList<>(List.of("", "Try:"));

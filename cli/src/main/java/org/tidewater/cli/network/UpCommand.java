@@ -14,6 +14,7 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.network.client.Introductions;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TopologyFile;
 import picocli.CommandLine.Command;
@@ -81,6 +82,7 @@ public final class UpCommand implements Callable<Integer> {
           Files.move(files.path().resolve(UNFUNDED), funding);
           Sync.one(files.path());
           network.fund(starter.holdings(), System.out::println);
+          Introductions.exchange(starter.introduced(), network::profile);
           Files.move(funding, files.path().resolve("funded"));
           Sync.one(files.path());
           network.awaitCovered();

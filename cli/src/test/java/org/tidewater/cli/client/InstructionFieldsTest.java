@@ -78,7 +78,11 @@ class InstructionFieldsTest {
         .settlementDate("2031-03-18")
         .hold(true)
         .party("Birch Asset")
-        .counterparty("ALDRGB2L");
+        .byName("ALDRGB2L")
+        .commonId("EXEC-1")
+        .tradeDate("2031-03-17")
+        .allegement("12")
+        .amendment(3);
   }
 
   @Test
@@ -128,8 +132,12 @@ class InstructionFieldsTest {
             .leg(SHARES, 30, "fund/a")
             .leg(CASH, 300_00, "fund/cash")
             .build();
+    InstructionRequest named =
+        bare.with(InstructionField.BY_NAME, true).with(InstructionField.COUNTERPARTY, "alder");
     given(PLAIN).stream()
-        .map(field -> bare.with(field, field.of(PLAIN)))
+        .map(field ->
+            (field.compareTo(InstructionField.BY_NAME) < 0 ? bare : named)
+                .with(field, field.of(PLAIN)))
         .forEach(request ->
             throughTheLogAndTheStore(request.with(InstructionField.TICKET, PLAIN.ticket())));
   }

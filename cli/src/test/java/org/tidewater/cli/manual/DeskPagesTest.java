@@ -13,6 +13,7 @@ class DeskPagesTest {
   void theDeskAndCredentialPagesWorkAsWritten(@TempDir Path folder) throws IOException {
     try (Terminal terminal = new Terminal(folder)) {
       terminal.follow(Manual.read("docs/desk.md"));
+      terminal.follow(Manual.read("docs/matching.md"));
       assertThat(terminal.follow(Manual.read("docs/credentials.md")))
           .contains("trader of growth at alder");
     } finally {

@@ -24,6 +24,11 @@ enum Column {
   HOLD,
   PARTY,
   COUNTERPARTY,
+  BY_NAME,
+  COMMON_ID,
+  TRADE_DATE,
+  ALLEGEMENT,
+  AMENDMENT,
   BLOCK;
 
   private final String title = Json.name(this);

@@ -64,6 +64,7 @@ final class ColumnLayout {
   private final Set<Integer> reported = new HashSet<>();
   private final Twins twins;
   private final int lastRead;
+  private final int tradeDatePosition;
 
   ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
     this.header = header;
@@ -87,6 +88,11 @@ final class ColumnLayout {
       throw problems.stop(header.line(), "the header lacks deadline, or settlement_date");
     }
     lastRead = Collections.max(positions.values());
+    tradeDatePosition =
+        IntStream.range(0, header.width())
+            .filter(at -> uses.get(at) == Use.PASSED_OVER && ColumnSynonyms.isTradeDate(name(at)))
+            .findFirst()
+            .orElse(Integer.MAX_VALUE);
   }
 
   static CsvScanner scanner(List<String> ignored) {
@@ -110,6 +116,14 @@ final class ColumnLayout {
 
   String text(List<String> cells, Column column) {
     return CsvRow.text(cells, positions.getOrDefault(column, Integer.MAX_VALUE));
+  }
+
+  boolean has(Column column) {
+    return positions.containsKey(column);
+  }
+
+  String tradeDate(List<String> cells) {
+    return CsvRow.text(cells, tradeDatePosition);
   }
 
   /** Where a number may stand that would change what is read, if it were split in two. */

@@ -29,16 +29,21 @@ final class ColumnSynonyms {
           trade date, trade time, trade date time, td, execution time, created, created at, trader id,
           trade id, trade ref, trade reference, order id, deal id, execution id, internal id, id,
           client ref, client reference, our ref, our reference, ticker, symbol, cusip, sedol, security,
-          venue, exchange, account name, fund name,
+          differences, venue, exchange, account name, fund name,
           row, line, no, row no, line no, row number, line number, index, unnamed 0\
           """);
 
   private static final Set<String> PRICES = keys("price, unit price, trade price");
 
+  private static final Set<String> TRADE_DATES = keys("trade date, td");
+
   static {
     for (Column column : Column.values()) {
       keys(column.title() + "," + synonyms(column)).forEach(key -> COLUMNS.put(key, column));
     }
+    // By ticket it only describes a trade, so it is read apart, and only for a row that goes by
+    // name.
+    COLUMNS.values().remove(Column.TRADE_DATE);
   }
 
   private ColumnSynonyms() {}
@@ -57,6 +62,10 @@ final class ColumnSynonyms {
   /** Whether it tells one row from another, as a line's number or a trade's id does. */
   static boolean isSerial(String title) {
     return SERIAL.matcher(Titles.key(title)).matches();
+  }
+
+  static boolean isTradeDate(String title) {
+    return TRADE_DATES.contains(Titles.key(title));
   }
 
   static boolean isPrice(String title) {
@@ -91,7 +100,9 @@ final class ColumnSynonyms {
       case PRIORITY -> "settlement priority";
       case COUNTERPARTY -> "counterparty name, counterparty bic, counterparty lei, cpty";
       case PARTY -> "own party, our name, our bic, our lei";
-      case TICKET, INTERNAL, BLOCK -> "";
+      // A plain "Trade ID" is as often the desk's own, which would stop every match.
+      case COMMON_ID -> "common trade id, common ref, common reference, CmonId";
+      case TICKET, INTERNAL, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, BLOCK -> "";
     };
   }
 

@@ -13,19 +13,30 @@ import org.tidewater.files.Problems;
  * @param zone of times that state none
  * @param ignoredColumns titles that the user says have no bearing on settlement
  * @param ignoredElements the same, for the wrapper of an XML file
+ * @param byName whether trades go by name where the file does not say
  */
 public record Conventions(
     @Nullable DecimalMark decimalMark,
     @Nullable DateOrder dateOrder,
     ZoneId zone,
     List<String> ignoredColumns,
-    List<String> ignoredElements) {
+    List<String> ignoredElements,
+    boolean byName) {
   public static final Conventions DEFAULT =
       new Conventions(null, null, ZoneOffset.UTC, List.of(), List.of());
 
   public Conventions {
     ignoredColumns = List.copyOf(ignoredColumns);
     ignoredElements = List.copyOf(ignoredElements);
+  }
+
+  public Conventions(
+      @Nullable DecimalMark decimalMark,
+      @Nullable DateOrder dateOrder,
+      ZoneId zone,
+      List<String> ignoredColumns,
+      List<String> ignoredElements) {
+    this(decimalMark, dateOrder, zone, ignoredColumns, ignoredElements, false);
   }
 
   /** The options that were given, and that promise a reading which a sese.023 would not get. */

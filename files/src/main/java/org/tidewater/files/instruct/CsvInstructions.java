@@ -200,6 +200,15 @@ final class CsvInstructions {
     for (Column column : Column.values()) {
       draft.set(column, layout.text(row, column), spelling(layout, row, column, draft, reader));
     }
+    // Or the sales that happen to lack an id would get tickets, among others that match.
+    if (layout.has(Column.COMMON_ID) && draft.get(Column.COUNTERPARTY) != null) {
+      draft.goByName();
+    }
+    draft.readIfByName(() ->
+        draft.set(
+            Column.TRADE_DATE,
+            layout.tradeDate(row),
+            spelling(layout, row, Column.TRADE_DATE, draft, reader)));
     return draft;
   }
 
@@ -211,17 +220,21 @@ final class CsvInstructions {
       NumberReader reader) {
     char separator = layout.header().separator();
     return switch (column) {
-      case REFERENCE -> CsvInstructions::intact;
+      case REFERENCE, COMMON_ID -> CsvInstructions::intact;
       case SIDE -> word -> Words.side(word).name();
-      case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET -> UnaryOperator.identity();
+      case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET, ALLEGEMENT ->
+          UnaryOperator.identity();
       case QUANTITY -> text -> reader.plain(text, 0, separator);
       case AMOUNT ->
           text -> reader.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
       case DEADLINE -> this::deadline;
       case SETTLEMENT_DATE -> text -> times.parseDayOrMoment(text, draft.get(Column.DEADLINE));
+      case TRADE_DATE ->
+          text -> Words.day(times.parseDayOrMoment(text, draft.get(Column.DEADLINE)));
       case PARTY, COUNTERPARTY -> Words::name;
       case PRIORITY, INTERNAL -> Words::digit;
-      case HOLD, BLOCK -> Words::flag;
+      case AMENDMENT -> Words::count;
+      case HOLD, BY_NAME, BLOCK -> Words::flag;
     };
   }
 

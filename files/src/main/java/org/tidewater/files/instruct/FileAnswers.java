@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.tidewater.api.json.ApiError;
@@ -36,6 +38,9 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
           "error_code",
           "error_field",
           "error_message");
+
+  /** Only in the answer to a file that has a trade by name. */
+  private static final List<String> MATCHING_COLUMNS = List.of("matching", "matched_amount");
 
   public int accepted() {
     return all.size() - count(RowVerdict.Refused.class::isInstance);
@@ -86,25 +91,35 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
 
   private void writeCsv(OutputStream bytes) {
     try (CsvWriter out = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(bytes)) {
-      out.writeRecord(CSV_COLUMNS);
+      List<String> titles = new ArrayList<>(CSV_COLUMNS);
+      if (all.stream().anyMatch(verdict -> verdict.row().instruction().goesByName())) {
+        titles.addAll(MATCHING_COLUMNS);
+      }
+      out.writeRecord(titles);
       for (RowVerdict verdict : all) {
         InstructionRequest terms = verdict.row().instruction();
         Line line = line(verdict);
         ApiError error = line.error();
         out.writeRecord(
-            String.valueOf(line.row()),
-            Cells.text(line.reference()),
-            result(verdict),
-            line.status() == null ? null : Json.name(line.status()),
-            terms.isin(),
-            terms.quantity(),
-            terms.amount(),
-            terms.currency(),
-            terms.deadline(),
-            line.ticket(),
-            error == null ? null : Json.name(error.code()),
-            error == null ? null : error.field(),
-            error == null ? null : error.message());
+            Arrays.asList(
+                    String.valueOf(line.row()),
+                    Cells.text(line.reference()),
+                    result(verdict),
+                    line.status() == null ? null : Json.name(line.status()),
+                    terms.isin(),
+                    terms.quantity(),
+                    terms.amount(),
+                    terms.currency(),
+                    terms.deadline(),
+                    line.ticket(),
+                    error == null ? null : Json.name(error.code()),
+                    error == null ? null : error.field(),
+                    error == null ? null : error.message(),
+                    line.matching() == null ? null : Json.name(line.matching()),
+                    verdict instanceof RowVerdict.Accepted accepted
+                        ? accepted.state().matchedAmount()
+                        : null)
+                .subList(0, titles.size()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -124,9 +139,10 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     String reference = verdict.row().instruction().reference();
     return switch (verdict) {
       case RowVerdict.Accepted(_, var state, var created) ->
-          new Line(row, reference, state.status(), created, state.ticket(), null);
-      case RowVerdict.Acceptable _ -> new Line(row, reference, null, true, null, null);
-      case RowVerdict.Refused(_, var error) -> new Line(row, reference, null, false, null, error);
+          new Line(row, reference, state.status(), created, state.ticket(), null, state.matching());
+      case RowVerdict.Acceptable _ -> new Line(row, reference, null, true, null, null, null);
+      case RowVerdict.Refused(_, var error) ->
+          new Line(row, reference, null, false, null, error, null);
     };
   }
 

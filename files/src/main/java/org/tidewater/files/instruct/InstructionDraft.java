@@ -31,6 +31,7 @@ final class InstructionDraft {
   private final Map<Column, String> values = new EnumMap<>(Column.class);
   private final Map<Column, String> faults = new EnumMap<>(Column.class);
   private final List<Problem> otherFaults = new ArrayList<>();
+  private Runnable whenByName = () -> {};
 
   /** {@code places} says where the format keeps a field, if its name does not. */
   InstructionDraft(long number, Function<Column, String> places) {
@@ -74,6 +75,18 @@ final class InstructionDraft {
     }
   }
 
+  /** Unless it says otherwise, or has a ticket, or is internal and so needs one. */
+  void goByName() {
+    if (!has(Column.BY_NAME) && !has(Column.TICKET) && !has(Column.INTERNAL)) {
+      values.put(Column.BY_NAME, "true");
+    }
+  }
+
+  /** For what is a term of a trade by name, and only describes a trade by ticket. */
+  void readIfByName(Runnable reading) {
+    whenByName = reading;
+  }
+
   /** The instruction, or null if there are {@link #problems}. */
   @Nullable InstructionRequest finish(ApiRules rules) {
     require(Column.REFERENCE, Column.SIDE);
@@ -84,12 +97,16 @@ final class InstructionDraft {
     check(Column.REFERENCE, rules::checkReference);
     check(Column.SECURITIES_ACCOUNT, rules::checkAccount);
     check(Column.CASH_ACCOUNT, rules::checkAccount);
+    check(Column.COMMON_ID, Encoding::refuseGarbled);
     check(Column.TICKET, Ticket::parse);
     check(Column.SETTLEMENT_DATE, SettlementDay::parse);
     checkLeg(Column.ISIN, AssetCodes::isin, Column.QUANTITY);
     checkLeg(Column.CURRENCY, AssetCodes::currency, Column.AMOUNT);
     if (has(Column.ISIN) || has(Column.QUANTITY)) {
       require(Column.SECURITIES_ACCOUNT);
+    }
+    if (faults.isEmpty() && has(Column.COUNTERPARTY) && request().goesByName()) {
+      whenByName.run();
     }
     if (!faults.isEmpty() || !otherFaults.isEmpty()) {
       return null;
@@ -157,9 +174,10 @@ final class InstructionDraft {
     }
     return switch (field.form()) {
       case SIDE -> InstructionRequest.Side.valueOf(text);
-      case PRIORITY, STEPS -> Integer.valueOf(text);
+      case PRIORITY, STEPS, NUMBER -> Integer.valueOf(text);
       case FLAG -> Boolean.valueOf(text);
-      case REFERENCE, ISIN, CODE, DECIMAL, TIME, DATE, ACCOUNT, ALLOCATIONS, TICKET, NAME -> text;
+      case REFERENCE, ISIN, CODE, DECIMAL, TIME, DATE, ACCOUNT, ALLOCATIONS, TICKET, NAME, ID ->
+          text;
     };
   }
 

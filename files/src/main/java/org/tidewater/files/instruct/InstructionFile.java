@@ -49,12 +49,14 @@ public final class InstructionFile {
   private final Problems problems;
   private final Tally tally;
   private final int maxRows;
+  private final boolean byName;
   private final List<InstructionRow> rows = new ArrayList<>();
   private final Map<String, Use> uses = new HashMap<>();
   private final Map<String, Block> blocks = new LinkedHashMap<>();
   private int count;
 
-  private InstructionFile(String source, ApiRules rules, int maxRows) {
+  private InstructionFile(String source, ApiRules rules, int maxRows, boolean byName) {
+    this.byName = byName;
     this.rules = rules;
     this.problems = new Problems(source, checkers::catchUp);
     this.tally = new Tally(problems);
@@ -87,7 +89,7 @@ public final class InstructionFile {
       Declared declared,
       ApiRules rules,
       int maxRows) {
-    InstructionFile file = new InstructionFile(source, rules, maxRows);
+    InstructionFile file = new InstructionFile(source, rules, maxRows, conventions.byName());
     Problems problems = file.problems;
     if (bytes.length == 0) {
       throw problems.stop(0, "the file is empty");
@@ -123,6 +125,9 @@ public final class InstructionFile {
         fields,
         () -> {
           InstructionDraft draft = drafting.get();
+          if (byName) {
+            draft.goByName();
+          }
           return new Checked(draft, draft.finish(rules));
         });
   }

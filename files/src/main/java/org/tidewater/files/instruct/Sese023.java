@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -50,6 +51,11 @@ final class Sese023 {
               List.of("QtyAndAcctDtls/CshAcct/Prtry", "QtyAndAcctDtls/CshAcct/IBAN")),
           entry(Column.TICKET, List.of(NOTES)),
           entry(Column.INTERNAL, List.of(NOTES)),
+          entry(Column.BY_NAME, List.of(NOTES)),
+          entry(Column.AMENDMENT, List.of(NOTES)),
+          entry(Column.ALLEGEMENT, List.of(NOTES)),
+          entry(Column.TRADE_DATE, List.of("TradDtls/TradDt/Dt/Dt", "TradDtls/TradDt/Dt/DtTm")),
+          entry(Column.COMMON_ID, List.of("SttlmTpAndAddtlParams/CmonId")),
           entry(Column.PRIORITY, List.of("SttlmParams/Prty/Nmrc")),
           entry(Column.HOLD, List.of("SttlmParams/HldInd/Ind", "SttlmParams/HldInd")));
 
@@ -69,6 +75,13 @@ final class Sese023 {
 
   /** What is left of other text may be the mark without its space, or part of some name. */
   private static final Pattern JOINED_INTERNAL = Pattern.compile("INTERNAL/\\d(?!\\w)");
+
+  private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
+  private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
+  private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
+
+  /** What senders put where they have no reference. */
+  private static final Set<String> NO_ID = Set.of("NONREF", "NOTPROVIDED");
 
   private static final Pattern DECIMAL =
       Pattern.compile("\\+?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})");
@@ -120,6 +133,13 @@ final class Sese023 {
     readPayment();
     new Sese023Parties(message, draft).read(delivers());
     readNotes();
+    readMark(Column.BY_NAME, BY_NAME, _ -> "true");
+    draft.readIfByName(() -> {
+      set(Column.COMMON_ID, Sese023::id);
+      set(Column.TRADE_DATE, text -> date(Words.day(text)));
+      readMark(Column.AMENDMENT, AMENDMENT, Words::count);
+      readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
+    });
     refuseLinks();
     checkValueDate();
     Sese023Elements.ALL.check(message, draft::refuse);
@@ -226,6 +246,16 @@ final class Sese023 {
     }
   }
 
+  private void readMark(Column column, Pattern mark, UnaryOperator<String> plain) {
+    Matcher found = mark.matcher(String.join(" ", message.texts(NOTES)));
+    if (found.find()) {
+      draft.set(column, found.group(1), plain);
+      if (found.find()) {
+        draft.refuse(column, "has " + Problems.quote(found.group()) + " after another of its kind");
+      }
+    }
+  }
+
   /** To settle alone what was meant to settle with, before or after another would do harm. */
   private void refuseLinks() {
     boolean binding =
@@ -239,6 +269,9 @@ final class Sese023 {
 
   private void set(Column column, UnaryOperator<String> plain) {
     List<String> texts = texts(PATHS.getOrDefault(column, List.of()));
+    if (column == Column.COMMON_ID) {
+      texts.removeAll(NO_ID);
+    }
     if (texts.size() > 1) {
       draft.refuse(column, "is there more than once");
     }

@@ -1,6 +1,7 @@
 package org.tidewater.files.instruct;
 
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.protocol.value.PartyName;
@@ -8,6 +9,7 @@ import org.tidewater.protocol.value.PartyName;
 /** The short words of a file or a command line. */
 public final class Words {
   private static final Pattern DIGIT = Pattern.compile("\\d([.,]0+)?");
+  private static final Pattern COUNT = Pattern.compile("(\\d{1,4})([.,]00?)?");
   private static final Pattern MINOR_UNIT = Pattern.compile("[A-Za-z][A-Z][a-z]");
 
   private Words() {}
@@ -45,6 +47,19 @@ public final class Words {
       throw new IllegalArgumentException("expected one digit");
     }
     return text.substring(0, 1);
+  }
+
+  /** The day as it is written, of a date or a time in the API's spelling. */
+  static String day(String dateOrTime) {
+    return dateOrTime.split("T", -1)[0];
+  }
+
+  static String count(String text) {
+    Matcher whole = COUNT.matcher(text);
+    if (!whole.matches()) {
+      throw new IllegalArgumentException("expected a whole number of up to four digits");
+    }
+    return whole.group(1);
   }
 
   /** A party's name, which may have been wrapped over lines. */

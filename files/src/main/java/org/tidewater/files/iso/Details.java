@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionState;
@@ -20,7 +21,15 @@ import org.tidewater.api.text.SettlementDay;
 record Details(InstructionRequest instruction, @Nullable String settlementDate) {
   /** Only for a trade or a transfer. */
   Details(InstructionState state) {
-    this(requireNonNull(state.instruction()), settlementDate(state));
+    this(asMatched(state), settlementDate(state));
+  }
+
+  /** Within the tolerance, a buyer pays the seller's figure and not its own. */
+  private static InstructionRequest asMatched(InstructionState state) {
+    InstructionRequest own = requireNonNull(state.instruction());
+    return state.matchedAmount() == null
+        ? own
+        : own.with(InstructionField.AMOUNT, state.matchedAmount());
   }
 
   String reference() {

@@ -11,6 +11,8 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Matching;
+import org.tidewater.api.json.NearMiss;
 import org.tidewater.api.json.Waiting;
 
 /**
@@ -79,22 +81,69 @@ public final class Sese024 {
     } else if (state.status() == InstructionStatus.EXPIRED) {
       status(out, "PrcgSts/Canc", "CANS", "it did not settle by its deadline");
     } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
-      status(out, "PrcgSts/PdgCxl", OTHER, "it is cancelled if this attempt fails");
+      status(
+          out,
+          "PrcgSts/PdgCxl",
+          OTHER,
+          state.matching() == null
+              ? "it is cancelled if this attempt fails"
+              : "it is cancelled once the counterparty agrees");
+    } else if (Boolean.TRUE.equals(state.counterpartyCancelRequested()) && !hasSettled(state)) {
+      out.put("PrcgSts/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
     } else {
       status(out, "PrcgSts/AckdAccptd", note == null ? null : OTHER, note);
     }
   }
 
   /**
-   * Only a settlement proves that both sides stood at once. Until then the other side may not have
-   * instructed, or may have cancelled even as this one locked, and no message says which.
+   * By ticket, only a settlement proves that both sides stood at once. Until then the other side
+   * may not have instructed, or may have cancelled even as this one locked, and no message says
+   * which.
    */
   private static void matching(Writer out, InstructionState state, InstructionRequest instruction) {
-    if (hasSettled(state)) {
+    if (hasSettled(state) || state.matching() == Matching.MATCHED) {
       out.put("MtchgSts/Mtchd", "");
+    } else if (state.matching() == Matching.UNMATCHED) {
+      unmatched(out, state.nearMiss());
     } else {
       out.proprietary("MtchgSts/Prtry/PrtrySts", instruction.ticket() == null ? "UNKN" : "TCKT");
     }
+  }
+
+  private static void unmatched(Writer out, @Nullable NearMiss nearest) {
+    if (nearest == null) {
+      status(out, "MtchgSts/Umtchd", "CMIS", null);
+      return;
+    }
+    for (NearMiss.Difference term : nearest.differences()) {
+      out.group(
+          "MtchgSts/Umtchd/Rsn",
+          () -> {
+            out.put("Cd/Cd", disagreement(term.field()));
+            out.put("AddtlRsnInf", shortened(term.text()));
+          });
+    }
+  }
+
+  private static String disagreement(String field) {
+    return switch (field) {
+      case "side" -> "DELN";
+      case "trade_date" -> "DTRD";
+      case "common_id" -> "IIND";
+      default -> term(field);
+    };
+  }
+
+  /** The codes that a rejection and a disagreement share. */
+  private static String term(String field) {
+    return switch (field) {
+      case "isin" -> "DSEC";
+      case "quantity" -> "DQUA";
+      case "amount" -> "DMON";
+      case "currency" -> "NCRR";
+      case "deadline", "settlement_date" -> "DDAT";
+      default -> OTHER;
+    };
   }
 
   private static void settlement(Writer out, InstructionState state, Instant now) {
@@ -144,16 +193,12 @@ public final class Sese024 {
         Objects.requireNonNullElse(error.field(), "").replaceAll("_allocations.*", "_account");
     return switch (field) {
       case "reference" -> "REFE";
-      case "isin" -> "DSEC";
-      case "quantity" -> "DQUA";
-      case "amount" -> "DMON";
-      case "currency" -> "NCRR";
       case "securities_account" -> "SAFE";
       case "cash_account" -> "CASH";
       case "deadline", "settlement_date" ->
           error.code() == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";
       case "party", "counterparty" -> "IEXE";
-      default -> OTHER;
+      default -> term(field);
     };
   }
 

@@ -211,6 +211,10 @@ final class Story {
             null,
             null,
             null,
+            null,
+            null,
+            null,
+            null,
             null));
   }
 

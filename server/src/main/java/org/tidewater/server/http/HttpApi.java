@@ -29,6 +29,7 @@ import org.tidewater.server.http.connection.ConnectionRoom;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
+import org.tidewater.server.http.control.CounterpartyEndpoints;
 import org.tidewater.server.http.control.CredentialEndpoints;
 import org.tidewater.server.http.control.DeskEndpoints;
 import org.tidewater.server.http.control.KnownOperators;
@@ -156,6 +157,10 @@ public final class HttpApi {
       case RELEASE -> DeskEndpoints.hold(request, false, reply);
       case PRIORITISE -> DeskEndpoints.prioritise(request, body, reply);
       case OPEN_INSTRUCTIONS -> DeskEndpoints.list(request, reply);
+      case ALLEGEMENTS -> DeskEndpoints.allegements(request, reply);
+      case COUNTERPARTIES, OWN_CARD, ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
+          new CounterpartyEndpoints(caller, knownOperators.cardKeys(caller.replica().name()), reply)
+              .serve(request, body);
       case LOCKS -> DeskEndpoints.locks(request, reply);
       case WHO_AM_I -> CredentialEndpoints.whoAmI(caller, reply);
       case CREDENTIALS -> CredentialEndpoints.list(caller, reply);

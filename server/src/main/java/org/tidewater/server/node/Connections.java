@@ -34,6 +34,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.SealedBackup;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.CredentialList;
@@ -180,6 +181,11 @@ final class Connections implements KnownOperators {
   @Override
   public Contact contact(LedgerName ledger) {
     return directory.contact(ledger);
+  }
+
+  @Override
+  public CardKeys cardKeys(LedgerName ledger) {
+    return new CardKeys(keys.of(ledger));
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.tidewater.server.translate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
@@ -10,6 +11,7 @@ import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Wire;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.InputCoercionException;
 import tools.jackson.core.exc.StreamConstraintsException;
@@ -29,6 +31,20 @@ public final class Documents {
 
   public static ObjectReader readerFor(Class<?> type) {
     return Json.STRICT.readerFor(type);
+  }
+
+  /** A batch's items, unless there are too many. */
+  public static List<?> items(ObjectReader batchReader, ByteBuf body) {
+    List<?> items =
+        Fields.required(
+            "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());
+    if (items.size() > Wire.MAX_BATCH_ITEMS) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "items",
+          "a batch has at most " + Wire.MAX_BATCH_ITEMS + " items");
+    }
+    return items;
   }
 
   public static ObjectReader batchReaderFor(Class<?> item) {

@@ -17,6 +17,7 @@ import org.tidewater.api.json.Timeline;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -41,7 +42,8 @@ public final class InstructionViews {
         status(instruction, nowMillis),
         accepted.created(),
         issuedTicket(instruction),
-        event(instruction));
+        event(instruction),
+        MatchViews.matching(instruction.match()));
   }
 
   public static Outcome outcome(Instruction finished) {
@@ -53,7 +55,8 @@ public final class InstructionViews {
         finished.event(),
         finished.reference().value(),
         status(finished.status()),
-        Instant.ofEpochMilli(finished.finishedMillis()));
+        Instant.ofEpochMilli(finished.finishedMillis()),
+        MatchViews.matching(finished.match()));
   }
 
   /** For an instruction that is open, or for a viewer who may read this client's events. */
@@ -83,7 +86,7 @@ public final class InstructionViews {
         WaitingViews.of(instruction, nowMillis),
         timeline(instruction),
         issuedTicket(instruction),
-        order instanceof Order.Settle settle ? date(settle.settlesFrom()) : null,
+        date(MatchViews.settlesFrom(instruction)),
         moment(instruction.dueMillis()),
         numbered ? event(instruction) : null,
         moment(instruction.finishedMillis()),
@@ -95,7 +98,11 @@ public final class InstructionViews {
         order instanceof Order.Redeem(var account, var leg)
             ? supply(reference, account, leg)
             : null,
-        consistency);
+        consistency,
+        MatchViews.matching(instruction.match()),
+        MatchViews.matchedAmount(instruction),
+        instruction.match() == null ? null : instruction.match().counterpartyCancels(),
+        MatchViews.nearMiss(instruction));
   }
 
   /** The request that would make this order, with every value in its plainest spelling. */
@@ -107,6 +114,15 @@ public final class InstructionViews {
             : InstructionRequest.receive(reference, deadline);
     addLeg(request, order.securities());
     addLeg(request, order.cash());
+    ByName terms = order.byName();
+    if (terms != null) {
+      request
+          .byName(String.valueOf(order.names().counterparty()))
+          .commonId(Objects.toString(terms.commonId(), null))
+          .tradeDate(MatchViews.tradeDate(terms.tradeDay()))
+          .allegement(terms.allegement() == 0 ? null : Long.toString(terms.allegement()))
+          .amendment(terms.amendment());
+    }
     return request
         .priority(order.priority() == 0 ? null : order.priority())
         .internal(order.scope().isInternal() ? order.scope().stepsUp() : null)
@@ -118,7 +134,7 @@ public final class InstructionViews {
         .build();
   }
 
-  private static @Nullable String date(SettlementDate date) {
+  static @Nullable String date(SettlementDate date) {
     return date.isStated() ? SettlementDay.format(date) : null;
   }
 

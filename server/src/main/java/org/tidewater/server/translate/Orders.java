@@ -2,7 +2,10 @@ package org.tidewater.server.translate;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -13,6 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.MoveRequest;
@@ -23,6 +27,8 @@ import org.tidewater.api.text.SettlementDay;
 import org.tidewater.api.text.Times;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
@@ -58,6 +64,9 @@ public final class Orders {
       Pattern.compile("[A-Z0-9]{4}([A-Z]{2})[A-Z0-9]{2}([A-Z0-9]{3})?");
   private static final Pattern LEI = Pattern.compile("[A-Z0-9]{18}[0-9]{2}");
   private static final Set<String> COUNTRIES = Set.of(Locale.getISOCountries());
+
+  private static final List<InstructionField> ONLY_BY_NAME =
+      List.copyOf(EnumSet.range(InstructionField.COMMON_ID, InstructionField.AMENDMENT));
 
   private Orders() {}
 
@@ -98,9 +107,9 @@ public final class Orders {
     Scope scope =
         Objects.requireNonNullElse(
             Fields.optional("internal", request.internal(), Scope::internal), Scope.NETWORK);
+    PartyName counterparty = name("counterparty", request.counterparty());
     PartyNames names =
-        new PartyNames(
-            name("party", request.party()), name("counterparty", request.counterparty()));
+        new PartyNames(name("party", request.party()), counterparty, byName(request, counterparty));
     return Fields.required(
             "priority",
             Objects.requireNonNullElse(request.priority(), 0),
@@ -119,12 +128,53 @@ public final class Orders {
   public static Order.Settle settle(InstructionRequest request, LedgerName ledger) {
     Order.Settle order = settle(request);
     PartyName other = order.names().counterparty();
-    return order.names().party() == null
+    return order.byName() == null
+            && order.names().party() == null
             && other != null
             && !isCode(other.value())
             && order.scope().stepsUp() != 0
         ? order.named(new PartyNames(new PartyName(ledger.value()), other))
         : order;
+  }
+
+  private static @Nullable ByName byName(
+      InstructionRequest request, @Nullable PartyName counterparty) {
+    if (!request.goesByName()) {
+      for (InstructionField field : ONLY_BY_NAME) {
+        if (field.of(request) != null) {
+          throw Fields.invalid(field.title(), "this is only for an instruction that goes by name");
+        }
+      }
+      return null;
+    }
+    if (counterparty == null) {
+      throw new ApiException(
+          ErrorCode.MISSING_FIELD, "counterparty", "an instruction by name needs its counterparty");
+    }
+    CommonId id = Fields.optional("common_id", request.commonId(), CommonId::new);
+    int tradeDay =
+        Objects.requireNonNullElse(
+            Fields.optional("trade_date", request.tradeDate(), Orders::tradeDay), 0);
+    long allegement =
+        Objects.requireNonNullElse(
+            Fields.optional("allegement", request.allegement(), MatchViews::allegementId), 0L);
+    return Fields.required(
+        "amendment",
+        Objects.requireNonNullElse(request.amendment(), 0),
+        number -> new ByName(id, tradeDay, number, allegement));
+  }
+
+  private static int tradeDay(String text) {
+    String rule = "a trade date is a date such as 2030-01-31, from 1971 to 2148";
+    try {
+      LocalDate day = LocalDate.parse(text);
+      if (day.toEpochDay() < 1 || day.toEpochDay() > ByName.LAST_TRADE_DAY) {
+        throw new IllegalArgumentException(rule);
+      }
+      return (int) day.toEpochDay();
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(rule, e);
+    }
   }
 
   private static @Nullable PartyName name(String field, @Nullable String text) {

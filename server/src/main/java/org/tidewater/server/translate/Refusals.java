@@ -110,14 +110,13 @@ public final class Refusals {
       case DEADLINE_TOO_NEAR -> ErrorCode.DEADLINE_TOO_NEAR;
       case DEADLINE_TOO_FAR -> ErrorCode.DEADLINE_TOO_FAR;
       case TICKET_REQUIRED -> ErrorCode.TICKET_REQUIRED;
-      case NO_CARD,
-          COUNTERPARTY_REVOKED,
-          INTERNAL_BY_NAME,
-          UNKNOWN_ALLEGEMENT,
-          ALLEGEMENT_DIFFERS,
-          NOTHING_TO_AMEND,
-          ALREADY_MATCHED ->
-          ErrorCode.INVALID_VALUE;
+      case NO_CARD, UNKNOWN_COUNTERPARTY -> ErrorCode.UNKNOWN_COUNTERPARTY;
+      case COUNTERPARTY_REVOKED -> ErrorCode.COUNTERPARTY_REVOKED;
+      case INTERNAL_BY_NAME -> ErrorCode.TICKET_REQUIRED;
+      case UNKNOWN_ALLEGEMENT -> ErrorCode.UNKNOWN_ALLEGEMENT;
+      case ALLEGEMENT_DIFFERS -> ErrorCode.ALLEGEMENT_MISMATCH;
+      case NOTHING_TO_AMEND -> ErrorCode.NOTHING_TO_AMEND;
+      case ALREADY_MATCHED -> ErrorCode.ALREADY_MATCHED;
       case ATTEMPT_UNDER_WAY -> ErrorCode.OVERLOADED;
       case TICKET_UNEXPECTED, TICKET_BY_NAME -> ErrorCode.TICKET_UNEXPECTED;
       case TICKET_MISMATCH, OTHER_DAY, OTHER_ISSUER, OTHER_TAKER -> ErrorCode.TICKET_MISMATCH;
@@ -142,8 +141,9 @@ public final class Refusals {
       case FROZEN, WITHHELD -> ErrorCode.FROZEN;
       case DRAINING -> ErrorCode.DRAINING;
       case NOT_WAITING, CHILD_NEEDED, LIMIT_LOWERED -> ErrorCode.INVALID_VALUE;
-      case NOT_AN_INSTITUTION, UNKNOWN_COUNTERPARTY, CARD_CONFLICT, CARD_REVOKED, TOO_MANY_CARDS ->
-          ErrorCode.INVALID_VALUE;
+      case NOT_AN_INSTITUTION -> ErrorCode.NOT_AN_INSTITUTION;
+      case CARD_CONFLICT, CARD_REVOKED -> ErrorCode.CARD_CONFLICT;
+      case TOO_MANY_CARDS -> ErrorCode.TOO_MANY_COUNTERPARTIES;
       case CARDS_CHANGED -> ErrorCode.REVISION_CONFLICT;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
@@ -39,13 +40,13 @@ final class WaitingViews {
             : instruction.status() == Status.LOCKED
                 ? attempt(instruction, order, standing, nowMillis)
                 : "Waiting for "
-                    + need(standing, order, nowMillis)
+                    + need(instruction, standing, order, nowMillis)
                     + ". "
                     + (leftMillis == 0 ? "No time is" : span(leftMillis))
                     + " left.";
     return new Waiting(
         cause(standing.cause()),
-        text,
+        toCome != null ? text : text + MatchViews.remarks(instruction),
         Instant.ofEpochMilli(timeline.expiryMillis()),
         leftMillis,
         toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
@@ -81,18 +82,20 @@ final class WaitingViews {
                 + span(instruction.dueMillis() - nowMillis)
                 + ".";
     String otherwise =
-        instruction.cancelRequested()
+        instruction.cancelRequested() && !MatchViews.lacksConsent(instruction)
             ? " If it fails, the instruction is cancelled."
             : standing.held() ? " If it fails, the instruction is held." : "";
     return "Waiting for the network: " + outcome + otherwise;
   }
 
-  private static String need(Standing standing, Order.Settle order, long nowMillis) {
+  private static String need(
+      Instruction instruction, Standing standing, Order.Settle order, long nowMillis) {
     return switch (standing.cause()) {
       case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
       case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
       case HOLD -> "you to release it from hold";
-      case SETTLEMENT_DATE -> "its settlement date, " + SettlementDay.format(order.settlesFrom());
+      case SETTLEMENT_DATE ->
+          "its settlement date, " + SettlementDay.format(MatchViews.settlesFrom(instruction));
       case PAUSE ->
           "its pause to end, at "
               + pausedUntil(standing)
@@ -101,7 +104,9 @@ final class WaitingViews {
           order.settlesFrom().notBeforeMillis() > Math.max(nowMillis, order.notBeforeMillis())
               ? "the other side, whose settlement date is "
                   + SettlementDay.format(order.settlesFrom())
-              : "the other side";
+              : MatchViews.matching(instruction.match()) == Matching.UNMATCHED
+                  ? "a matching instruction from " + order.names().counterparty()
+                  : "the other side";
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
   }

@@ -59,7 +59,7 @@ export function summary(state) {
 
 export const leg = (part) => part && [grouped(part.amount), ' ', el('span', { class: 'asset' }, part.asset)];
 
-function actionOf({ side, isin, currency }) {
+export function actionOf({ side, isin, currency }) {
   const [deliver, receive] = !isin ? ['Pay', 'Collect'] : currency ? ['Sell', 'Buy'] : ['Deliver', 'Receive'];
   return side === 'deliver' ? deliver : receive;
 }

@@ -1,9 +1,9 @@
 // The form for one side of a trade or a transfer. The ledger judges the values, and its error names the field.
 
 import { ApiError, instructionPath } from './api.js';
-import { byId, clearProblem, el, onSubmit, quoted, say } from './dom.js';
+import { byId, clearProblem, el, onSubmit, quoted, redraw, say } from './dom.js';
 import { Doubts } from './doubts.js';
-import { day, UNSETTLED } from './format.js';
+import { actionOf, day, UNSETTLED } from './format.js';
 
 const ACTIONS = {
   sell: { side: 'deliver', securities: true, cash: true },
@@ -14,6 +14,7 @@ const ACTIONS = {
   pay: { side: 'deliver', cash: true, ticket: true },
 };
 
+/** Returns a function that opens it under a title, filled with the terms of a trade by name. */
 export function offerInstructForm(session) {
   const dialog = byId('instruct');
   const form = dialog.querySelector('form');
@@ -23,13 +24,20 @@ export function offerInstructForm(session) {
     form.reset();
     drawn = `web-${day(Date.now()).replaceAll('-', '')}-${crypto.randomUUID().slice(0, 8)}`;
     form.elements.reference.value = drawn;
+    form.elements.settlement_date.type = 'date';
+    say(byId('instruct-title'), 'New instruction');
     fitTo(form);
   };
   startAfresh();
-  form.elements.action.addEventListener('change', () => fitTo(form));
-  byId('new-instruction').addEventListener('click', () => {
+  for (const name of ['action', 'by_name']) form.elements[name].addEventListener('change', () => fitTo(form));
+  const open = () => {
     clearProblem(form);
     dialog.showModal();
+    suggestNames(session.ledger);
+  };
+  byId('new-instruction').addEventListener('click', () => {
+    if (!form.ariaBusy && (form.elements.amendment.value || form.elements.allegement.value)) startAfresh();
+    open();
   });
   const doubts = new Doubts(byId('instruct-doubts'), (reference) => [
     'The instruction ', el('b', {}, quoted(reference)), ' may still take effect. Send it again under that reference, ',
@@ -40,7 +48,7 @@ export function offerInstructForm(session) {
     const { reference } = terms;
     const resent = doubts.has(reference);
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
-    const ours = resent || reference === drawn || await isUnused(session.ledger, reference);
+    const ours = resent || terms.amendment || reference === drawn || await isUnused(session.ledger, reference);
     const { created, status } = await doubts.during(reference, async () => session.ledger.post('instructions', await session.ledger.newTry(), terms));
     doubts.set(reference, false);
     const isNew = created || (ours && !UNSETTLED.includes(status));
@@ -52,6 +60,35 @@ export function offerInstructForm(session) {
     }
     startAfresh();
   });
+  return (title, terms) => {
+    if (!form.ariaBusy) {
+      startAfresh();
+      say(byId('instruct-title'), title);
+      fillIn(form, terms);
+    }
+    open();
+  };
+}
+
+const suggestNames = (ledger) => ledger.get('counterparties').then(
+  ({ counterparties }) => redraw(byId('known-names'), counterparties.map(({ name }) => el('option', { value: name }))),
+  () => redraw(byId('known-names')));
+
+function fillIn(form, { side, hold, by_name: _, securities_allocations: securities, cash_allocations: cash, ...terms }) {
+  const block = (shares) => shares?.map(({ account, amount }) => `${account}=${amount}`).join(' ');
+  const values = {
+    ...terms,
+    action: actionOf({ side, ...terms }).toLowerCase(),
+    securities_account: terms.securities_account ?? block(securities),
+    cash_account: block(cash) ?? (terms.cash_account === terms.securities_account ? '' : terms.cash_account),
+    // A date's own cut-off is left empty, so that it follows a change of the date.
+    deadline: terms.deadline === `${terms.settlement_date}T23:59:59Z` ? '' : terms.deadline.replace('Z', ''),
+  };
+  if (terms.settlement_date?.includes('T')) form.elements.settlement_date.type = 'text';
+  for (const [name, value] of Object.entries(values)) form.elements[name].value = value ?? '';
+  form.elements.hold.checked = Boolean(hold);
+  form.elements.by_name.checked = true;
+  fitTo(form);
 }
 
 const isUnused = (ledger, reference) => ledger.get(instructionPath(reference), { consistency: 'as_it_stands' })
@@ -59,13 +96,16 @@ const isUnused = (ledger, reference) => ledger.get(instructionPath(reference), {
 
 function fitTo(form) {
   const action = ACTIONS[form.elements.action.value];
-  for (const part of ['ticket', 'securities', 'cash']) {
+  const name = form.elements.by_name.checked;
+  const shown = { securities: action.securities, cash: action.cash, ticket: action.ticket && !name, name, party: !name };
+  for (const [part, isShown] of Object.entries(shown)) {
     const fields = byId(`${part}-fields`);
-    fields.hidden = fields.disabled = !action[part];
+    fields.hidden = fields.disabled = !isShown;
   }
+  form.elements.counterparty.required = name;
   form.elements.cash_account.required = !action.securities;
   form.elements.cash_account.placeholder = action.securities ? 'The securities account, if left empty' : '';
-  const deadline = action.ticket ? 'the ticket’s' : 'the end of the settlement date';
+  const deadline = shown.ticket ? 'the ticket’s' : 'the end of the settlement date';
   say(byId('deadline-hint'), `Left empty, the date is today and the deadline is ${deadline}.`);
 }
 
@@ -84,13 +124,18 @@ function request(typed) {
     amount: plain('amount', text('amount'), currency),
     ...accounts('securities', text('securities_account'), isin),
     ...accounts('cash', text('cash_account'), currency),
-    settlement_date: text('settlement_date') ?? (text('deadline') || action.ticket ? undefined : day(Date.now())),
+    settlement_date: text('settlement_date') ?? (text('deadline') || text('ticket') ? undefined : day(Date.now())),
     deadline: text('deadline') && new Date(`${text('deadline')}Z`).toISOString(),
     priority: number('priority'),
     internal: number('internal'),
     hold: typed.hold ? true : undefined,
     party: text('party'),
     counterparty: text('counterparty'),
+    by_name: typed.by_name ? true : undefined,
+    common_id: text('common_id'),
+    trade_date: text('trade_date'),
+    allegement: text('allegement'),
+    amendment: number('amendment'),
     ticket: text('ticket')?.replace(/\s/g, ''),
   };
 }

@@ -45,9 +45,9 @@ export class InstructionView {
   draw(state) {
     this.#state = state;
     this.#notePriority(state);
-    redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(shownStatus(state))),
+    redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(shownStatus(state)), state.matching && badge(state.matching)),
       !state.finished_at && el('div', { class: 'actions' }, doubt(state)), waiting(state));
-    redraw(this.#terms, terms(state));
+    redraw(this.#terms, terms(state), state.near_miss && differences(state.near_miss));
     this.#drawActions();
     say(this.#verdict, this.#controls.report(state));
     redraw(this.#ticket, state.ticket && !state.finished_at && this.#ticketToCopy(state.ticket));
@@ -70,7 +70,11 @@ export class InstructionView {
     return link(kind, save, `Download the ${kind} (${name})`);
   }
 
-  #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling }) {
+  #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling, matching, client }) {
+    const amend = () => {
+      const { instruction } = this.#state;
+      this.#session.instruct('Amend an instruction', { ...instruction, allegement: '', amendment: (instruction.amendment ?? 0) + 1 });
+    };
     const cancel = () => confirm(`Cancel ${this.#reference}? This cannot be undone.`) && this.#act(CANCEL);
     const hold = () => this.#hold(held ? RELEASE : HOLD, revision);
     const change = ({ target }) => this.#prioritise(Number(target.value));
@@ -78,6 +82,7 @@ export class InstructionView {
       el('button', { 'data-key': 'hold', 'data-revision': revision, 'aria-disabled': String(this.#holdRests), click: hold }, held ? 'Release' : 'Hold'),
       el('label', {}, 'Priority', el('select', { 'data-key': 'priority', change },
         PRIORITIES.map((level) => el('option', { selected: level === (priority ?? 0) }, String(level))))),
+      matching === 'unmatched' && client === this.#session.me.client && el('button', { 'data-key': 'amend', click: amend }, 'Amend'),
       el('button', { class: 'danger', 'data-key': 'cancel', disabled: cancelling, click: cancel }, cancelling ? 'Cancel requested' : 'Cancel'),
     ];
   }
@@ -146,11 +151,18 @@ function terms(state) {
     ['Cash account', paysApart && (allocations(given.cash_allocations) ?? given.cash_account)],
     ['Party', given.party],
     ['Counterparty', given.counterparty],
+    ['Common id', given.common_id && quoted(given.common_id)],
+    ['Settles for', state.matched_amount && state.matched_amount !== given.amount && leg({ asset: given.currency, amount: state.matched_amount })],
     ['Settles from', state.settles_from],
     ['Sent by', state.client],
   ];
   return el('dl', {}, rows.filter(([, value]) => value).map(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));
 }
+
+const differences = (nearest) => el('table', { class: 'differences' },
+  el('thead', {}, el('tr', {}, ['Differs', 'Ours', 'Theirs'].map((title) => el('th', {}, title)))),
+  el('tbody', {}, nearest.differences.map(({ field, ours, theirs }) =>
+    el('tr', {}, [field.replace('_', ' '), ours ?? 'none', theirs ?? (field === 'common_id' ? 'another' : 'none')].map((text) => el('td', {}, quoted(text)))))));
 
 const allocations = (shares) => shares && el('ul', { class: 'allocations', tabindex: 0 },
   shares.map(({ account, amount }) => el('li', {}, account, el('span', {}, grouped(amount)))));

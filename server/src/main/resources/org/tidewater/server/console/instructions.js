@@ -25,6 +25,8 @@ function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, sho
   return legToCome ? `Its ${legToCome} leg; it has settled` : CAUSES[cause];
 }
 
+const disputed = ({ differences }) => `Agreement on ${differences.map(({ field }) => field.replace('_', ' ')).join(', ')}`;
+
 export class Instructions {
   #session;
   #pager = new Pager();
@@ -44,7 +46,8 @@ export class Instructions {
   }
 
   #read(consistency) {
-    const query = { status: this.#status, account: this.#account, cursor: this.#pager.cursor, limit: PAGE_SIZE, consistency };
+    const filter = this.#status === 'unmatched' ? 'matching' : 'status';
+    const query = { [filter]: this.#status, account: this.#account, cursor: this.#pager.cursor, limit: PAGE_SIZE, consistency };
     return this.#session.ledger.get('instructions', query);
   }
 
@@ -56,7 +59,8 @@ export class Instructions {
     redraw(byId('filters'),
       this.#account && link('any account', () => this.narrowTo(undefined, this.#status), `Only ${this.#account} ×`),
       this.#filter(undefined, 'All'),
-      statuses.map((status) => this.#filter(status, `${capitalised(status)} ${grouped(counts[status] ?? 0)}`)));
+      statuses.map((status) => this.#filter(status, `${capitalised(status)} ${grouped(counts[status] ?? 0)}`)),
+      this.#filter('unmatched', 'Unmatched'));
     const pages = this.#pager.controls('instructions', next, this.refresh);
     redraw(byId('instructions').querySelector('tbody'),
       instructions.length ? instructions.map((state) => this.#row(state)) : emptyRow(8, this.#whyEmpty()),
@@ -89,20 +93,20 @@ export class Instructions {
   #row(state) {
     const { action, securities, cash, account } = summary(state);
     return el('tr', {},
-      el('td', {}, badge(shownStatus(state)), request(state)),
+      el('td', {}, badge(shownStatus(state)), state.matching && [' ', badge(state.matching)], request(state)),
       el('td', { class: 'clipped' }, instructionLink(this.#session, state)),
       el('td', {}, action),
       el('td', { class: 'number' }, leg(securities)),
       el('td', { class: 'number' }, leg(cash)),
       el('td', { class: 'clipped', title: account }, account),
-      el('td', { title: state.waiting.text }, awaited(state.waiting)),
+      el('td', { title: state.waiting.text }, state.near_miss ? disputed(state.near_miss) : awaited(state.waiting)),
       el('td', { class: 'number' }, duration(state.waiting.millis_left)));
   }
 }
 
-/** What will become of a lock if its attempt fails. */
-function request({ status, held, cancel_requested: cancelling, waiting }) {
-  const text = cancelling ? 'Cancel requested' : held && status !== 'held' && 'Hold requested';
+/** What has been asked for, and has not happened yet. */
+function request({ status, held, cancel_requested: cancelling, counterparty_cancel_requested: asked, waiting }) {
+  const text = cancelling ? 'Cancel requested' : asked ? 'They ask to cancel' : held && status !== 'held' && 'Hold requested';
   return text && !waiting.leg_to_come && el('div', { class: 'hint' }, text);
 }
 

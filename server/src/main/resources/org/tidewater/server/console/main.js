@@ -2,7 +2,9 @@
 
 import { Accounts } from './accounts.js';
 import { Activity } from './activity.js';
+import { watchAllegements } from './allegements.js';
 import { Ledger } from './api.js';
+import { offerCounterparties } from './counterparties.js';
 import { Detail } from './detail.js';
 import { byId, hasResultToShow, ignoreRepeats, onSubmit, say } from './dom.js';
 import { watchHealth } from './health.js';
@@ -55,14 +57,17 @@ function openDesk(ledger, me) {
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),
     listInstructionsOf: (account) => instructions.narrowTo(account),
-    changed: () => [instructions, accounts, detail].forEach((part) => part.refresh()),
+    changed: () => [instructions, allegements, accounts, detail].forEach((part) => part?.refresh()),
   };
   const detail = new Detail(session);
   const instructions = new Instructions(session);
   const accounts = new Accounts(session);
+  // They belong to no account, so no desk sees them.
+  const allegements = me.account ? undefined : watchAllegements(session);
   new Activity(session).refresh();
   watchHealth(session);
-  offerInstructForm(session);
+  session.instruct = offerInstructForm(session);
+  offerCounterparties(session);
   offerUploadForm(session);
   session.changed();
 

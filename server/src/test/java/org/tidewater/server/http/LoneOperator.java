@@ -17,6 +17,8 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.seal.CardKeys;
+import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.trust.Operator;
@@ -48,6 +50,11 @@ final class LoneOperator implements KnownOperators {
   @Override
   public Contact contact(LedgerName ledger) {
     return contact(operator.name(), operator.founding());
+  }
+
+  @Override
+  public CardKeys cardKeys(LedgerName ledger) {
+    return new CardKeys(LedgerKey.parse("7".repeat(64)));
   }
 
   @Override

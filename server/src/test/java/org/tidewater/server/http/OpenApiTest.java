@@ -26,10 +26,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Counterparty;
+import org.tidewater.api.json.CounterpartyCard;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
@@ -43,6 +46,7 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.LockPage;
 import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.NearMiss;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.PauseSettings;
@@ -128,6 +132,11 @@ class OpenApiTest {
             InstructionRequest.class,
             InstructionRequest.Share.class,
             Waiting.class,
+            Allegement.class,
+            NearMiss.class,
+            NearMiss.Difference.class,
+            Counterparty.class,
+            CounterpartyCard.class,
             Waiting.Shortfall.class,
             Timeline.class,
             InstructionPage.class,
@@ -180,7 +189,8 @@ class OpenApiTest {
           case REFERENCE -> shared.formatted("Reference");
           case DECIMAL -> shared.formatted("Decimal");
           case ACCOUNT -> shared.formatted("Account");
-          case ISIN, CODE, DATE, TICKET -> text.formatted("string");
+          case NUMBER -> text.formatted("integer") + ", \"minimum\": 0";
+          case ISIN, CODE, DATE, TICKET, ID -> text.formatted("string");
           case SIDE -> text.formatted("string") + ", \"enum\": [\"deliver\", \"receive\"]";
           case TIME -> text.formatted("string") + ", \"format\": \"date-time\"";
           case NAME -> text.formatted("string") + ", \"maxLength\": " + PartyName.MAX_LENGTH;
@@ -276,6 +286,10 @@ class OpenApiTest {
     }
     call(Endpoint.INTRODUCTION, "introduction", null);
     call(Endpoint.PROCESS, "metrics/process", null);
+    for (Endpoint endpoint :
+        List.of(Endpoint.ALLEGEMENTS, Endpoint.COUNTERPARTIES, Endpoint.OWN_CARD)) {
+      call(endpoint, endpoint.path(), null);
+    }
     call(Endpoint.PEERS, "peers", null);
     call(Endpoint.PUBLISH_CARD, "card", Card.blank("test"));
     call(Endpoint.ADMIT, "children", LoneOperator.requestOf("newcomer"));

@@ -17,7 +17,8 @@ class NamedPartiesTest {
   private static final InstructionRequest SALE =
       InstructionRequest.deliver("sale", Instant.parse("2031-03-18T12:00:00Z"))
           .leg(Asset.of("XS0000000017"), 10, "desk")
-          .build();
+          .build()
+          .with(InstructionField.BY_NAME, false);
 
   @Test
   void aSideThatNamesTheOtherGoesByItsLedgersName() {

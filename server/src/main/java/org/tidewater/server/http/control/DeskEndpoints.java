@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.LockPage;
+import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.json.Wire;
 import org.tidewater.api.text.AssetCodes;
@@ -36,6 +37,7 @@ import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Listings;
+import org.tidewater.server.translate.MatchViews;
 
 /** Controls and lists open instructions, and shows the locks that they hold. */
 public final class DeskEndpoints {
@@ -70,6 +72,7 @@ public final class DeskEndpoints {
   public static void list(Request request, Reply reply) {
     Caller caller = request.caller();
     AccountPath account = request.parameter("account", AccountPath::new);
+    Matching matching = request.choice("matching", Matching.values());
     OpenInstructions.Query query =
         new OpenInstructions.Query(
             caller.subtree(),
@@ -79,7 +82,8 @@ public final class DeskEndpoints {
             request.choice("side", Side.values()),
             request.parameter("client", ClientId::new),
             request.parameter("cursor", Listings::instructionCursor),
-            request.pageSize());
+            request.pageSize(),
+            matching == null ? null : matching == Matching.MATCHED);
     boolean all = WholeListing.isAskedFor(request);
     Lister lister = new Lister(caller);
     Consistency consistency = request.consistency();
@@ -123,6 +127,23 @@ public final class DeskEndpoints {
         .limit(Wire.MAX_PAGE_SIZE + 1)
         .mapToLong(row -> row.instruction().order().weight())
         .sum();
+  }
+
+  /** They belong to no account, so no desk's sub-tree covers them. */
+  public static void allegements(Request request, Reply reply) {
+    request.caller().requireWholeLedger();
+    Long id = request.parameter("id", MatchViews::allegementId);
+    long after = id != null ? id - 1 : request.number("cursor", 0, Long.MAX_VALUE, 0);
+    int limit = id != null ? 1 : request.pageSize();
+    ReadEndpoints.fresh(
+        request.caller(),
+        ledger ->
+            ledger.allegements(after, limit + 1).stream()
+                .filter(one -> id == null || one.id() == id)
+                .toList(),
+        reply,
+        found ->
+            WholeListing.sendPage(request, reply, found.size(), MatchViews.page(found, limit)));
   }
 
   public static void locks(Request request, Reply reply) {

@@ -8,6 +8,7 @@ import org.tidewater.api.operator.Peers;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.seal.CardKeys;
 
 /** What a host knows of operators, as its API needs it. Called on the host's loop. */
 public interface KnownOperators {
@@ -32,6 +33,11 @@ public interface KnownOperators {
 
   /** Whether the ledger has ever had that token here, even in books that a restore replaced. */
   boolean hasSeenToken(LedgerName ledger, Grant grant);
+
+  /**
+   * The keys behind the cards that the ledger gives its counterparties. Any thread may use them.
+   */
+  CardKeys cardKeys(LedgerName ledger);
 
   Peers peers(LedgerName ledger);
 

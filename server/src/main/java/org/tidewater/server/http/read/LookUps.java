@@ -120,7 +120,7 @@ public final class LookUps {
   }
 
   private void answer(Instruction brief, Consumer<InstructionState> next) {
-    if (brief.order().weight() == 1 && brief.status() != Status.SHORT) {
+    if (brief.order().weight() == 1 && brief.status() != Status.SHORT && !brief.isUnmatched()) {
       next.accept(state(brief));
       return;
     }

@@ -24,6 +24,14 @@ public enum Endpoint {
   CREDENTIALS("GET", "credentials"),
   ISSUE_CREDENTIAL("POST", "credentials"),
   REVOKE_CREDENTIAL("POST", "credentials/revoke"),
+  ALLEGEMENTS("GET", "allegements"),
+  COUNTERPARTIES("GET", "counterparties"),
+  OWN_CARD("GET", "counterparties/card"),
+  ADD_CARD("POST", "counterparties"),
+  ADD_CARDS("POST", "counterparties/batch"),
+  REVOKE_CARDS("POST", "counterparties/revoke"),
+  ROTATE_CARD("POST", "counterparties/rotate"),
+  RETIRE_CARDS("POST", "counterparties/retire"),
   UPLOAD("POST", "files"),
   ADVICE("GET", "instructions/{reference}/advice"),
   CONFIRMATION("GET", "instructions/{reference}/confirmation"),
@@ -138,6 +146,7 @@ public enum Endpoint {
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
       case PAUSE, SET_PAUSE -> true;
+      case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
       default -> false;
     };
   }
@@ -170,6 +179,8 @@ public enum Endpoint {
   /** Whether a short request can bring a long reply. */
   public boolean isBulky() {
     return this == OPEN_INSTRUCTIONS
+        || this == ALLEGEMENTS
+        || this == COUNTERPARTIES
         || this == LOCKS
         || this == CREDENTIALS
         || this == CONDITION
@@ -204,12 +215,15 @@ public enum Endpoint {
               "account",
               "asset",
               "side",
+              "matching",
               "client",
               "cursor",
               "limit",
               "all",
               "consistency");
       case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "all", "consistency");
+      case ALLEGEMENTS -> List.of("id", "cursor", "limit");
+      case OWN_CARD -> List.of("name", "aliases");
       case EVENTS -> List.of("after", "limit", "client");
       case EVENT_STREAM -> List.of("after", "client");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
@@ -227,6 +241,7 @@ public enum Endpoint {
               "quantity_total",
               "ignore_elements",
               "ignore_columns",
+              "by_name",
               Wire.AFTER_REFUSAL);
 
       case ADVICES -> List.of("after", "limit", "client", "consistency");

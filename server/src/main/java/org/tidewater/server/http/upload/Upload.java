@@ -96,7 +96,8 @@ public final class Upload implements Body {
             request.choice("date_order", DateOrder.values()),
             Objects.requireNonNullElse(request.parameter("zone", Upload::zone), ZoneOffset.UTC),
             names(request, "ignore_columns"),
-            names(request, "ignore_elements"));
+            names(request, "ignore_elements"),
+            request.flag("by_name"));
     totals = totals(request);
     encoding = encoding(request);
     roomTaken =

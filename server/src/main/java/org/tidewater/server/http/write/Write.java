@@ -145,15 +145,7 @@ public final class Write<T> {
     Caller caller = request.caller();
     Function<T, Command.Request> toCommand = commands(request);
     Reference after = request.parameter(Wire.AFTER, Reference::new);
-    List<?> items =
-        Fields.required(
-            "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());
-    if (items.size() > Wire.MAX_BATCH_ITEMS) {
-      throw new ApiException(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "items",
-          "a batch has at most " + Wire.MAX_BATCH_ITEMS + " items");
-    }
+    List<?> items = Documents.items(batchReader, body);
     List<Command.Request> commands = new ArrayList<>(items.size());
     boolean inOrder = request.endpoint().parameters().contains(Wire.AFTER);
     List<InvalidItem> invalid = new ArrayList<>();

@@ -1,0 +1,29 @@
+package org.tidewater.api.json;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ledger whose card this one has added.
+ *
+ * @param card its newest, absent once all are revoked
+ * @param unacknowledged how many notes to it have had no answer yet
+ */
+public record Counterparty(
+    String name, @Nullable CounterpartyCard card, Counterparty.State state, int unacknowledged) {
+  /** How far the two ledgers have got with each other. */
+  public enum State {
+    /** Nothing has had to be said yet. */
+    IDLE,
+    /** It has not answered, perhaps because it lacks this ledger's card. */
+    CALLING,
+    OPEN,
+    REVOKED
+  }
+
+  /** All of a ledger's counterparties, by name. */
+  public record Listing(List<Counterparty> counterparties) {}
+
+  /** Of its cards up to this generation. */
+  public record Revocation(String name, Integer generation) {}
+}

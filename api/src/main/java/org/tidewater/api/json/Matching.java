@@ -1,0 +1,7 @@
+package org.tidewater.api.json;
+
+/** Whether a trade by name has met its counterparty's instruction. It stands beside its status. */
+public enum Matching {
+  UNMATCHED,
+  MATCHED
+}

@@ -1,0 +1,71 @@
+package org.tidewater.cli.client;
+
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.InstructionField;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.server.translate.FileRules;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "amend",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    description = "Changes the terms of an unmatched trade by name. Those not given stay.")
+public final class AmendCommand extends LedgerCommand {
+  private final TermOptions terms = new TermOptions();
+
+  @Parameters(paramLabel = "REFERENCE", description = "The instruction's reference.")
+  private String reference = "";
+
+  @Spec
+  void addTerms(CommandSpec command) {
+    Set<InstructionField> fields =
+        EnumSet.range(InstructionField.SIDE, InstructionField.CASH_ALLOCATIONS);
+    fields.addAll(
+        List.of(
+            InstructionField.SETTLEMENT_DATE,
+            InstructionField.COUNTERPARTY,
+            InstructionField.COMMON_ID,
+            InstructionField.TRADE_DATE));
+    terms.addTo(command, fields);
+  }
+
+  @Override
+  protected boolean run(LedgerClient client) {
+    require(
+        Stream.of(InstructionField.values()).anyMatch(field -> terms.value(field) != null),
+        "give the terms to change");
+    InstructionRequest current =
+        client.desk().lookUp(reference, Consistency.AS_IT_STANDS).join().instruction();
+    if (current == null || !current.goesByName()) {
+      note("Only a trade by name can be amended. Cancel this one, and instruct another.");
+      return false;
+    }
+    // A second run finds its own change made, and only repeats it.
+    InstructionRequest wanted = new FileRules().plainest(fromNow(terms.over(current)));
+    InstructionRequest request = wanted.equals(current) ? current : wanted.amended();
+    Receipt receipt = client.instructAfresh(() -> request).join();
+    print(receipt, DocumentText.of(receipt));
+    return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
+  }
+
+  private InstructionRequest fromNow(InstructionRequest request) {
+    RelativeDeadline term =
+        RelativeDeadline.parse(Objects.toString(terms.text(InstructionField.DEADLINE), ""));
+    return term == null
+        ? request
+        : request.with(InstructionField.DEADLINE, term.from(Instant.now()).toString());
+  }
+}

@@ -1,0 +1,232 @@
+package org.tidewater.cli.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Counterparty;
+import org.tidewater.api.json.CounterpartyCard;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.cli.command.Subcommand;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.network.client.Introductions;
+import org.tidewater.network.topology.TopologyFile;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "counterparty",
+    description = "Exchanges the cards with which ledgers trade by name, and changes their keys.",
+    subcommands = {
+      CounterpartyCommand.Own.class,
+      CounterpartyCommand.Add.class,
+      CounterpartyCommand.Exchange.class,
+      CounterpartyCommand.Listing.class,
+      CounterpartyCommand.Rotate.class,
+      CounterpartyCommand.Retire.class,
+      CounterpartyCommand.Revoke.class
+    })
+public final class CounterpartyCommand {
+  @Command(name = "card", description = "Prints this ledger's card, which holds no secret.")
+  static final class Own extends LedgerCommand {
+    @Option(
+        names = "--name",
+        paramLabel = "NAME",
+        description = "What others are to call it (default: the ledger's name).")
+    private @Nullable String name;
+
+    @Option(
+        names = {"--alias", "--bic", "--lei"},
+        paramLabel = "CODE",
+        description = "Another name for it. Give it once for each.")
+    private List<String> aliases = new ArrayList<>();
+
+    @Override
+    protected boolean run(LedgerClient client) {
+      CounterpartyCard card = client.counterparties().card(name, aliases).join();
+      print(card, PublicFiles.toJson(card).strip());
+      return true;
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = "Adds counterparties' cards, or newer ones. This ledger's own is passed over.")
+  static final class Add extends LedgerCommand {
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "CARD",
+        description = "A card, or a directory of .json cards.")
+    private List<Path> given = new ArrayList<>();
+
+    @Override
+    protected boolean run(LedgerClient client) throws IOException {
+      List<CounterpartyCard> cards = new ArrayList<>();
+      for (Path path : given) {
+        for (Path file : filesAt(path)) {
+          cards.add(PublicFiles.read(file, CounterpartyCard.class, "a counterparty's card"));
+        }
+      }
+      String ownKey = client.counterparties().card().join().publicKey();
+      List<ItemResult<Done>> results = client.counterparties().add(cards).join();
+      for (int i = 0; i < cards.size(); i++) {
+        ApiError error = results.get(i).error();
+        String done = cards.get(i).publicKey().equals(ownKey) ? "is this ledger" : "added";
+        print(
+            results.get(i),
+            cards.get(i).name()
+                + "  "
+                + (error == null ? done : DocumentText.verdict(error) + ": " + error));
+      }
+      return results.stream().allMatch(result -> result.error() == null);
+    }
+
+    private static List<Path> filesAt(Path path) throws IOException {
+      if (!Files.isDirectory(path)) {
+        return List.of(path);
+      }
+      try (Stream<Path> all = Files.list(path)) {
+        List<Path> cards = all.filter(file -> file.toString().endsWith(".json")).sorted().toList();
+        if (cards.isEmpty()) {
+          throw new IOException(path + " holds no .json file");
+        }
+        return cards;
+      }
+    }
+  }
+
+  @Command(
+      name = "exchange",
+      description =
+          "Gives all the institutions of a running network's folder each other's cards, funds aside.")
+  static final class Exchange extends Subcommand {
+    @Option(
+        names = "--dir",
+        paramLabel = "DIR",
+        description = "The network's folder (default: ${DEFAULT-VALUE}).")
+    private Path dir = Path.of(NetworkFolder.DEFAULT);
+
+    @Override
+    public Integer call() throws IOException {
+      NetworkFolder folder = new NetworkFolder(dir);
+      Map<LedgerName, ClientProfile> profiles = new LinkedHashMap<>();
+      for (LedgerName name : Introductions.traders(TopologyFile.read(folder.topologyFile()))) {
+        profiles.put(name, folder.readProfile(name));
+      }
+      Introductions.exchange(profiles.keySet(), name -> requireNonNull(profiles.get(name)));
+      out().println(profiles.size() + " institutions have each other's cards");
+      return 0;
+    }
+  }
+
+  @Command(name = "list", description = "Lists the counterparties whose cards this ledger has.")
+  static final class Listing extends LedgerCommand {
+    private static final List<String> HEADINGS =
+        List.of("NAME", "ALIASES", "STATE", "GENERATION", "UNANSWERED");
+
+    @Override
+    protected boolean run(LedgerClient client) {
+      Counterparty.Listing all = client.counterparties().list().join();
+      print(
+          all,
+          DocumentText.table(
+              HEADINGS, all.counterparties().stream().map(Listing::row).toList(), 3));
+      return true;
+    }
+
+    private static List<String> row(Counterparty one) {
+      CounterpartyCard card = one.card();
+      return List.of(
+          one.name(),
+          card == null ? "" : String.join(" ", card.aliases()),
+          Json.name(one.state()),
+          card == null ? "" : card.generation().toString(),
+          String.valueOf(one.unacknowledged()));
+    }
+  }
+
+  @Command(
+      name = "rotate",
+      description = "Gives this ledger a new key. Its old cards work until they are retired.")
+  static final class Rotate extends LedgerCommand {
+    @Override
+    protected boolean run(LedgerClient client) {
+      int old = client.counterparties().card().join().generation();
+      print(
+          client.counterparties().rotate(old).join(),
+          "The card is now of generation %d. Print it with 'counterparty card', and have your counterparties add it."
+              .formatted(old + 1));
+      return true;
+    }
+  }
+
+  @Command(
+      name = "retire",
+      description =
+          "Ends this ledger's old cards. Whoever lacks the newest can no longer trade with it by name.")
+  static final class Retire extends LedgerCommand {
+    @Override
+    protected boolean run(LedgerClient client) {
+      int newest = client.counterparties().card().join().generation();
+      if (newest == 1) {
+        note("This ledger has had only one card. Run 'counterparty rotate' first.");
+        return false;
+      }
+      print(
+          client.counterparties().retire(newest - 1).join(),
+          "Only the card of generation " + newest + " counts now.");
+      return true;
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Stops trusting a counterparty's cards. Its open trades are put on hold.")
+  static final class Revoke extends LedgerCommand {
+    @Parameters(paramLabel = "NAME", description = "Its name, or an alias.")
+    private String name = "";
+
+    @Option(
+        names = "--generation",
+        paramLabel = "N",
+        description = "Only its cards up to this one (default: all that were added).")
+    private @Nullable Integer generation;
+
+    @Override
+    protected boolean run(LedgerClient client) {
+      int last = generation != null ? generation : newest(client);
+      print(
+          client.counterparties().revoke(name, last).join(),
+          "%s is revoked, up to generation %d.".formatted(name, last));
+      return true;
+    }
+
+    /** The ledger itself refuses a name that it does not know. */
+    private int newest(LedgerClient client) {
+      return client.counterparties().list().join().counterparties().stream()
+          .flatMap(one -> Stream.ofNullable(one.card()))
+          .filter(card ->
+              Stream.concat(Stream.of(card.name()), card.aliases().stream())
+                  .anyMatch(known -> PartyName.areSame(known, name)))
+          .mapToInt(CounterpartyCard::generation)
+          .max()
+          .orElse(1);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.tidewater.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.BIRCH;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.json.Allegement;
+import org.tidewater.api.json.Matching;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Matching as the commands and the Java client show it, on real processes. */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ByNameTest {
+  @TempDir static Path folder;
+  @AutoClose static LiveNetwork live;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    live = LiveNetwork.start(folder.resolve("network"));
+    live.succeed("counterparty exchange --dir " + live.network().folder().path());
+  }
+
+  @Test
+  void anUnknownCounterpartyIsRefusedAndAMereNameGetsATicket() {
+    assertThat(live.fail(sell("stranger", 1, "10").replace("birch", "cedar")))
+        .contains("unknown_counterparty", "card");
+    assertThat(live.succeed(sell("old-way", 1, "10").replace(" --by-name", "")))
+        .contains("ticket tw");
+  }
+
+  @Test
+  void theBuyerGoesFirstAndPaysTheSellersAmount() {
+    assertThat(live.succeed(buy("close", 2, "200.01"))).contains("unmatched");
+    assertThat(live.succeed(sell("close", 2, "200.00") + " --wait")).doesNotContain("ticket");
+    assertThat(live.client(BIRCH).lookUp("close").join().matchedAmount()).isEqualTo("200.00");
+    assertThat(live.client(BIRCH).files().confirmation("close").join().text()).contains(">200.00<");
+    assertThat(live.client(BIRCH).events(0, 100).join().events())
+        .filteredOn(event -> event.reference().equals("close"))
+        .map(Outcome::matching)
+        .containsExactly(Matching.MATCHED);
+  }
+
+  @Test
+  void bothSeeADifferenceUntilOneAmendsIt() throws InterruptedException {
+    live.succeed(sell("near", 3, "300") + " --hold");
+    live.succeed(buy("near", 3, "350"));
+    awaitAdvice(ALDER, "near", "DMON</Cd></Cd><AddtlRsnInf>amount is 300.00 here and 350.00 there");
+    awaitAdvice(BIRCH, "near", "amount is 350.00 here and 300.00 there");
+
+    live.succeed("amend near --ledger alder --amount 350");
+    awaitAdvice(ALDER, "near", "<Mtchd");
+    assertThat(live.succeed("amend near --ledger alder --amount 350"))
+        .contains("held matched", "sent before");
+    assertThat(live.fail("amend near --ledger alder --amount 360")).contains("already_matched");
+
+    assertThat(live.fail("cancel near --ledger birch"))
+        .contains("until the counterparty cancels too");
+    awaitAdvice(ALDER, "near", "<CxlReqd>");
+    live.succeed("cancel near --ledger alder --timeout 120");
+    awaitAdvice(BIRCH, "near", "CANI");
+  }
+
+  @Test
+  void anAmendmentUndoesNoHold() {
+    live.succeed(sell("kept", 4, "4000"));
+    live.succeed("hold kept --ledger alder");
+    assertThat(live.succeed("amend kept --ledger alder --quantity 44")).contains("held unmatched");
+    live.succeed("cancel kept --ledger alder");
+  }
+
+  @Test
+  void aPaymentIsAllegedAndAcceptedOnce() throws InterruptedException {
+    live.succeed(
+        "transfer --ledger alder --reference fee --counterparty birch --asset USD --amount 5.55 --from "
+            + ACCOUNT);
+    Supplier<Optional<Allegement>> alleged =
+        () ->
+            live.client(BIRCH).desk().allegements(null, 100).join().allegements().stream()
+                .filter(one -> "5.55".equals(one.amount()))
+                .findAny();
+    LiveNetwork.await("it is alleged", () -> alleged.get().isPresent());
+    String accept =
+        "accept "
+            + alleged.get().orElseThrow().id()
+            + " --ledger birch --wait --account "
+            + ACCOUNT;
+    assertThat(live.succeed(accept)).contains("settled");
+    assertThat(live.succeed(accept)).contains("sent before");
+    assertThat(live.fail(accept + " --reference twice")).contains("unknown_allegement");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aRevokedCounterpartyTradesAgainWithItsNextCard() throws IOException {
+    Path card =
+        Files.writeString(
+            folder.resolve("birch.json"), live.succeed("counterparty card --ledger birch"));
+    live.succeed("counterparty revoke Birch --ledger alder");
+    assertThat(live.fail(sell("later", 6, "60000"))).contains("counterparty_revoked");
+    assertThat(live.fail("counterparty add --ledger alder " + card)).contains("revoked");
+
+    live.succeed("counterparty rotate --ledger birch");
+    live.client(BIRCH).counterparties().rotate(1).join();
+    assertThat(live.client(BIRCH).counterparties().card().join().generation()).isEqualTo(2);
+    Files.writeString(card, live.succeed("counterparty card --ledger birch"));
+    live.succeed("counterparty add --ledger alder " + card);
+    live.succeed("counterparty retire --ledger birch");
+    live.succeed(sell("later", 6, "60000"));
+    live.succeed(buy("later", 6, "60000") + " --wait");
+  }
+
+  private static void awaitAdvice(LedgerName ledger, String reference, String text)
+      throws InterruptedException {
+    LiveNetwork.await(
+        ledger + " advises " + text,
+        () -> live.client(ledger).files().advice(reference).join().text().contains(text));
+  }
+
+  private static String sell(String reference, int shares, String amount) {
+    return "instruct --ledger alder --side sell --counterparty birch"
+        + terms(reference, shares, amount);
+  }
+
+  private static String buy(String reference, int shares, String amount) {
+    return "instruct --ledger birch --side buy --counterparty alder"
+        + terms(reference, shares, amount);
+  }
+
+  private static String terms(String reference, int shares, String amount) {
+    return " --by-name --reference %s --isin %s --quantity %d --currency USD --amount %s --account %s"
+        .formatted(reference, LiveNetwork.SHARES, shares, amount, ACCOUNT);
+  }
+}

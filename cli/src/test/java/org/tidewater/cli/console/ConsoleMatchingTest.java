@@ -1,0 +1,150 @@
+package org.tidewater.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.BIRCH;
+import static org.tidewater.cli.live.LiveNetwork.CASH;
+import static org.tidewater.cli.live.LiveNetwork.SHARES;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.cli.live.LiveNetwork;
+
+/** Trades by name in the console. Birch's side is played by its order system. */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleMatchingTest extends ConsoleFixture {
+
+  @Test
+  @Order(1)
+  void anOperatorExchangesCards() throws IOException {
+    openCounterparties();
+    browser.sees("#counterparties", "generation 1", "No card has been added.");
+    browser.fill("#counterparties", "aliases", "ALDRGB2L");
+    browser.click("#counterparties", "Download your card");
+    Path own = Files.writeString(folder.resolve("own.json"), browser.downloaded("alder.json"));
+    live.succeed("counterparty add --ledger birch " + own);
+    assertThat(live.succeed("counterparty list --ledger birch")).contains("ALDRGB2L");
+
+    add(Files.writeString(folder.resolve("junk.json"), "hello"));
+    browser.sees("#counterparties", "junk.json is not a card");
+    add(
+        Files.writeString(
+            folder.resolve("birch.json"), live.succeed("counterparty card --ledger birch")));
+    browser.sees("#counterparties tbody", "birch", "Revoke");
+    browser.photograph("counterparties");
+  }
+
+  @Test
+  void aTraderAcceptsAnAllegement() throws IOException {
+    birchBuys("alleged", 7);
+    fund(ALDER, "taker/main");
+    signIn(ALDER, live.network().profile(ALDER).token());
+    browser.sees("#allegements", "birch", "Sell", "7", "2,500.00");
+    browser.photograph("allegements");
+    browser.click("#allegements", "Accept");
+    browser.fill("#instruct", "securities_account", "taker/main");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "Settled", "Matched", "birch");
+    browser.eventually(() -> assertThat(browser.find("#allegements").isDisplayed()).isFalse());
+  }
+
+  @Test
+  void aDeskSeesBothValuesAndAmendsItsOwn() throws IOException {
+    birchBuys("disputed", 110);
+    desk("amending");
+    sellByName("disputed", "amending/main");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "Unmatched", "Ours", "Theirs", "quantity", "100", "110");
+    browser.click("#filters", "Unmatched");
+    browser.sees("#instructions", "disputed", "Agreement on quantity");
+    browser.photograph("near-miss");
+
+    browser.click("#detail", "Amend");
+    browser.fill("#instruct", "quantity", "110");
+    browser.photograph("amend");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "Settled", "Matched", "110");
+    browser.click("header", "New instruction");
+    browser.sees("#instruct", "New instruction");
+  }
+
+  @Test
+  void aMatchedTradeEndsOnlyWhenBothCancel() {
+    birchBuys("undone", 100);
+    desk("undoing");
+    sellByName("undone", "undoing/main");
+    browser.find("#instruct [name=hold]").click();
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "Held", "Matched");
+    live.client(BIRCH).cancel("undone").join();
+    browser.sees("#instructions", "Matched", "They ask to cancel");
+    cancel();
+    browser.sees("#detail", "Cancelled");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void anOperatorRotatesAndRevokes() {
+    introduce();
+    openCounterparties();
+    browser.sees("#counterparties", "generation 1");
+    confirm("Rotate your key");
+    browser.sees("#counterparties", "generation 2");
+    confirm("Retire old cards");
+    confirm("Revoke");
+    browser.sees("#counterparties tbody", "birch", "Revoked");
+  }
+
+  private static void confirm(String button) {
+    browser.eventually(
+        () -> assertThat(browser.button("#counterparties", button).isEnabled()).isTrue());
+    browser.click("#counterparties", button);
+    browser.driver.switchTo().alert().accept();
+  }
+
+  private static void openCounterparties() {
+    signIn(ALDER, live.network().profile(ALDER).token());
+    browser.click("header", "Counterparties");
+  }
+
+  private static void add(Path card) {
+    browser.eventually(
+        () -> assertThat(browser.button("#counterparties", "Add").isEnabled()).isTrue());
+    browser.fill("#counterparties", "cards", card.toString());
+    browser.click("#counterparties", "Add");
+  }
+
+  private static void introduce() {
+    if (live.client(ALDER).counterparties().list().join().counterparties().isEmpty()) {
+      live.succeed("counterparty exchange --dir " + live.network().folder().path());
+    }
+  }
+
+  private static void birchBuys(String id, long shares) {
+    introduce();
+    live.client(BIRCH)
+        .instruct(
+            InstructionRequest.receive(id, Instant.now().plusSeconds(3_600))
+                .leg(SHARES, shares, LiveNetwork.ACCOUNT)
+                .against(CASH, 2_500_00)
+                .byName("alder")
+                .commonId(id)
+                .build())
+        .join();
+  }
+
+  private static void sellByName(String id, String account) {
+    startInstruction("Sell", id, account);
+    browser.find("#instruct [name=by_name]").click();
+    browser.fill("#instruct", "counterparty", "birch", "common_id", id);
+  }
+}

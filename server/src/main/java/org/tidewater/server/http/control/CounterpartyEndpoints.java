@@ -1,0 +1,176 @@
+package org.tidewater.server.http.control;
+
+import io.netty.buffer.ByteBuf;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.Counterparty;
+import org.tidewater.api.json.CounterpartyCard;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.seal.CardKeys;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.http.write.Write;
+import org.tidewater.server.translate.CardViews;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.Refusals;
+import tools.jackson.databind.ObjectReader;
+
+/**
+ * Shows a ledger's card, and changes whom it trades with by name. Keys are worked out off the loop.
+ */
+public final class CounterpartyEndpoints {
+  private static final ObjectReader BATCH = Documents.batchReaderFor(CounterpartyCard.class);
+  private static final ItemResult<Done> DONE = ItemResult.of(new Done(true));
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int CHANGES_IN_AN_ENTRY = 100;
+
+  private final Caller caller;
+  private final CardKeys keys;
+  private final Reply reply;
+  private final SideJob job;
+
+  public CounterpartyEndpoints(Caller caller, CardKeys keys, Reply reply) {
+    this.caller = caller;
+    this.keys = keys;
+    this.reply = reply;
+    this.job = new SideJob(caller, reply);
+  }
+
+  /** The body is lent for this call only. */
+  public void serve(Request request, ByteBuf body) {
+    switch (request.endpoint()) {
+      case COUNTERPARTIES -> answer(CardViews::view);
+      case OWN_CARD -> answer(directory -> ownCard(request, directory));
+      case ADD_CARD -> {
+        CounterpartyCard card = Documents.read(CounterpartyCard.class, body);
+        answer(directory -> add(List.of(card), directory).getFirst().orThrow());
+      }
+      case ADD_CARDS -> {
+        List<?> cards = Documents.items(BATCH, body);
+        answer(directory -> new Batch.Reply<>(add(cards, directory)));
+      }
+      case REVOKE_CARDS -> {
+        Counterparty.Revocation asked = Documents.read(Counterparty.Revocation.class, body);
+        Write.submit(
+            caller,
+            new Carding.Revoke(
+                CardViews.name("name", asked.name()), CardViews.generation(asked.generation())),
+            reply);
+      }
+      case ROTATE_CARD -> {
+        int seen = generationIn(body);
+        answer(directory -> rotate(seen, directory));
+      }
+      case RETIRE_CARDS -> {
+        int last = generationIn(body);
+        answer(directory -> retire(last, directory));
+      }
+      default -> throw new IllegalArgumentException(request.endpoint() + " is not about cards");
+    }
+  }
+
+  private static int generationIn(ByteBuf body) {
+    return CardViews.generation(
+        Documents.read(CounterpartyCard.Generation.class, body).generation());
+  }
+
+  private void answer(Function<Directory, Object> work) {
+    var _ =
+        job.start(() -> {
+          Object document = work.apply(job.read(LedgerReader::directory));
+          return () -> reply.ok(document);
+        });
+  }
+
+  private CounterpartyCard ownCard(Request request, Directory directory) {
+    return CardViews.view(
+        CardViews.card(
+            Objects.requireNonNullElse(
+                request.parameter("name", Function.identity()), caller.replica().name().value()),
+            request.parameter("aliases", names -> List.of(names.split(",", -1))),
+            directory.generation(),
+            keys.publicKey(directory.generation())));
+  }
+
+  /** A directory that all ledgers share has this one's card too, which is passed over. */
+  private List<ItemResult<Done>> add(List<?> cards, Directory directory) {
+    List<Carding> changes = new ArrayList<>();
+    Map<Integer, ItemResult<Done>> unsent = new TreeMap<>();
+    for (int place = 0; place < cards.size(); place++) {
+      try {
+        Card card =
+            CardViews.card(
+                Fields.required("items", cards.get(place), CounterpartyCard.class::cast));
+        if (card.key().equals(keys.publicKey(card.generation()))) {
+          unsent.put(place, DONE);
+        } else {
+          changes.add(
+              Fields.required("public_key", card, theirs -> keys.add(theirs, directory, RANDOM)));
+        }
+      } catch (ApiException e) {
+        unsent.put(place, ItemResult.failed(e.error()));
+      }
+    }
+    List<ItemResult<Done>> results = submit(changes);
+    unsent.forEach(results::add);
+    return results;
+  }
+
+  private Done rotate(int seen, Directory directory) {
+    if (seen > directory.generation()) {
+      throw Fields.invalid(
+          "generation", "this ledger's card is of generation " + directory.generation());
+    }
+    if (seen == directory.generation()) {
+      submit(keys.rotate(directory, RANDOM)).getLast().orThrow();
+    }
+    return DONE.orThrow();
+  }
+
+  private Done retire(int last, Directory directory) {
+    if (last >= directory.generation()) {
+      throw Fields.invalid(
+          "generation",
+          "the newest card, of generation " + directory.generation() + ", stays; rotate first");
+    }
+    return submit(List.of(new Carding.Retire(last))).getFirst().orThrow();
+  }
+
+  private List<ItemResult<Done>> submit(List<Carding> changes) {
+    List<ItemResult<Done>> results = new ArrayList<>();
+    for (List<Carding> some :
+        changes.stream().gather(Gatherers.windowFixed(CHANGES_IN_AN_ENTRY)).toList()) {
+      switch (job.<List<Result>>visit(done -> caller.submit(some, job::isAwaited, done)).join()) {
+        case Answer.Ok<List<Result>>(var answers) ->
+            answers.forEach(answer ->
+                results.add(
+                    answer instanceof Result.Refused refused
+                        ? ItemResult.failed(Refusals.of(refused))
+                        : DONE));
+        case Answer.Failed<List<Result>>(var failure) ->
+            throw new ApiException(
+                Refusals.of(results.isEmpty() ? failure : Failure.UNKNOWN_OUTCOME));
+      }
+    }
+    return results;
+  }
+}

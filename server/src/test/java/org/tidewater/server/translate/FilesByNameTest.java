@@ -1,0 +1,112 @@
+package org.tidewater.server.translate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.tidewater.files.instruct.Conventions;
+import org.tidewater.files.instruct.Declared;
+import org.tidewater.files.instruct.InstructionFile;
+
+/** Which rows go by name. One that got a ticket from 0.3.0 must get one still. */
+class FilesByNameTest {
+  private static final String HEADER =
+      "reference,side,isin,quantity,amount,currency,settlement_date,account,Counterparty,Trade ID,Trade Date";
+  private static final String SALE =
+      "a,sell,US0378331005,10,100.00,USD,2030-01-31,f/a,Birch,77,29-Jan-2030";
+  private static final String MESSAGE =
+      """
+      <SctiesSttlmTxInstr>
+        <TxId>a</TxId>
+        <SttlmTpAndAddtlParams><SctiesMvmntTp>DELI</SctiesMvmntTp><Pmt>APMT</Pmt><CmonId>X-1</CmonId></SttlmTpAndAddtlParams>
+        <TradDtls>
+          <TradDt><Dt><DtTm>2030-01-29T23:30:00</DtTm></Dt></TradDt>
+          <SttlmDt><Dt><Dt>2030-01-31</Dt></Dt></SttlmDt>
+          <SttlmInstrPrcgAddtlDtls>NOTES</SttlmInstrPrcgAddtlDtls>
+        </TradDtls>
+        <FinInstrmId><ISIN>US0378331005</ISIN></FinInstrmId>
+        <QtyAndAcctDtls><SttlmQty><Qty><Unit>10</Unit></Qty></SttlmQty><SfkpgAcct><Id>f/a</Id></SfkpgAcct></QtyAndAcctDtls>
+        <SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp></SttlmParams>
+        <RcvgSttlmPties><Pty1><Id><AnyBIC>BRCHGB2L</AnyBIC></Id></Pty1></RcvgSttlmPties>
+        <SttlmAmt><Amt Ccy="USD">100</Amt><CdtDbtInd>CRDT</CdtDbtInd></SttlmAmt>
+      </SctiesSttlmTxInstr>
+      """;
+
+  @Test
+  void aSaleThatOnlyNamesItsCounterpartyGoesByTicketWhateverDescribesIt() {
+    for (String file :
+        List.of(
+            csv(HEADER, SALE.replace("29-Jan-2030", "last week")),
+            MESSAGE.replace("NOTES", "AMENDMENT/2"))) {
+      assertThat(read(file, false))
+          .containsKey("counterparty")
+          .doesNotContainKeys("by_name", "common_id", "trade_date", "amendment");
+    }
+  }
+
+  @Test
+  void theOptionAColumnOrAPurchaseWithNoTicketSelectsIt() {
+    assertThat(
+            List.of(
+                read(csv(HEADER, SALE), true),
+                read(csv(HEADER + ",common_id", SALE + ","), false),
+                read(csv(HEADER + ",By Name", SALE + ",Y"), false),
+                read(csv(HEADER, SALE.replace("sell", "buy")), false)))
+        .allSatisfy(row ->
+            assertThat(row)
+                .containsEntry("by_name", "true")
+                .containsEntry("trade_date", "2030-01-29")
+                .doesNotContainKey("common_id"));
+    assertThat(read(csv(HEADER + ",Common Trade ID", SALE + ",X-1"), false))
+        .containsEntry("by_name", "true")
+        .containsEntry("common_id", "X-1");
+    assertThat(read(csv(HEADER + ",by_name", SALE + ",no"), true)).doesNotContainKey("by_name");
+  }
+
+  @Test
+  void aMessageByNameGivesItsIdItsTradeDateAndItsMarks() {
+    assertThat(read(MESSAGE.replace("NOTES", "RUSH MATCH/NAME"), false))
+        .isEqualTo(read(MESSAGE, true))
+        .containsEntry("common_id", "X-1")
+        .containsEntry("trade_date", "2030-01-29");
+    assertThat(
+            read(
+                MESSAGE.replace("NOTES", "AMENDMENT/2\n ALLEGEMENT/15").replace("X-1", "NONREF"),
+                true))
+        .containsEntry("amendment", "2")
+        .containsEntry("allegement", "15")
+        .doesNotContainKey("common_id");
+  }
+
+  @Test
+  void aRowThatCouldNeverMatchIsRefusedByItsField() {
+    assertThatThrownBy(() -> read(csv(HEADER, SALE.replace("Birch", "N/A")), true))
+        .hasMessageContaining("counterparty");
+    assertThatThrownBy(() -> read(csv(HEADER, SALE.replace("29-Jan-2030", "last week")), true))
+        .hasMessageContaining("trade_date");
+    assertThatThrownBy(() -> read(csv(HEADER + ",common_id", SALE + ",1.23457E+11"), true))
+        .hasMessageContaining("common_id");
+    assertThatThrownBy(() -> read(HEADER + ",common_id\n" + SALE + ",X-1", true))
+        .hasMessageContaining("cut off");
+  }
+
+  private static String csv(String header, String row) {
+    return header + "\n" + row + "\n";
+  }
+
+  private static Map<String, String> read(String text, boolean byName) {
+    return InstructionFile.read(
+            "day",
+            text.getBytes(UTF_8),
+            new Conventions(null, null, ZoneOffset.UTC, List.of(), List.of(), byName),
+            Declared.NOTHING,
+            new FileRules(),
+            10)
+        .getFirst()
+        .columns();
+  }
+}
