@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.harness.replay.Pairing;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
@@ -22,12 +23,13 @@ import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 
 /** The ledgers whose parties one driver speaks for, and how many drivers there are. */
-record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers) {
+record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers, Pairing pairing) {
   /** A busy ledger fits more instructions into each request, so each costs its driver less. */
   private static final double WORK_EXPONENT = 0.8;
 
   /** Gives each ledger to one driver, and each driver about as much to do. */
-  static List<Assignment> divide(Topology topology, List<Trade> trades, int drivers) {
+  static List<Assignment> divide(
+      Topology topology, List<Trade> trades, int drivers, Pairing pairing) {
     Map<LedgerName, int[]> counts = new HashMap<>();
     topology.names().forEach(name -> counts.put(name, new int[1]));
     for (Trade trade : trades) {
@@ -38,7 +40,7 @@ record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers) {
     busiestFirst.sort(comparingDouble(name -> -requireNonNull(counts.get(name))[0]));
     List<Assignment> all =
         IntStream.range(0, drivers)
-            .mapToObj(_ -> new Assignment(topology, new HashSet<>(), drivers))
+            .mapToObj(_ -> new Assignment(topology, new HashSet<>(), drivers, pairing))
             .toList();
     double[] work = new double[drivers];
     for (LedgerName ledger : busiestFirst) {
@@ -64,6 +66,7 @@ record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers) {
       out.writeBoolean(ledgers.contains(member.name()));
     }
     out.writeInt(drivers);
+    out.writeUTF(pairing.name());
   }
 
   static Assignment read(DataInputStream in) throws IOException {
@@ -76,7 +79,7 @@ record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers) {
         own.add(name);
       }
     }
-    return new Assignment(new Topology(members), own, in.readInt());
+    return new Assignment(new Topology(members), own, in.readInt(), Pairing.valueOf(in.readUTF()));
   }
 
   private static @Nullable LedgerName parent(DataInputStream in) throws IOException {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tidewater.harness.replay.Pairing;
 import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
@@ -24,9 +25,10 @@ public final class Drivers implements AutoCloseable {
   private final Map<LedgerName, DriverConnection> lineOfLedger = new HashMap<>();
 
   /** Divides the ledgers among the drivers by how busy the workload makes them. */
-  public Drivers(List<String> names, Dialler dialler, Workload workload) throws IOException {
+  public Drivers(List<String> names, Dialler dialler, Workload workload, Pairing pairing)
+      throws IOException {
     List<Assignment> assignments =
-        Assignment.divide(workload.topology(), workload.trades(), names.size());
+        Assignment.divide(workload.topology(), workload.trades(), names.size(), pairing);
     for (String name : names) {
       Assignment assignment = assignments.get(remotes.size());
       try {

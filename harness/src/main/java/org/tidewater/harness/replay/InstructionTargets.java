@@ -63,14 +63,22 @@ final class InstructionTargets {
 
   Scope scope(int instruction) {
     Desk own = of(instruction);
-    Desk other = of(TradeSide.of(instruction).other().instruction(TradeSide.tradeOf(instruction)));
+    Desk other = opposite(instruction);
     return own.group().equals(other.group())
         ? topology.scope(own.sendQueue().ledger, other.sendQueue().ledger)
         : Scope.NETWORK;
   }
 
+  LedgerName counterparty(int instruction) {
+    return opposite(instruction).sendQueue().ledger;
+  }
+
   Collection<LedgerName> driven() {
     return targets.stream().filter(Desk::driven).map(desk -> desk.sendQueue().ledger).toList();
+  }
+
+  private Desk opposite(int instruction) {
+    return of(TradeSide.of(instruction).other().instruction(TradeSide.tradeOf(instruction)));
   }
 
   private long position(int instruction) {

@@ -88,6 +88,7 @@ public final class Replay implements PreparedReplay {
   private int datedTrades;
   private long dateMillis;
   private int heldTrades;
+  private Pairing pairing = Pairing.BY_TICKET;
   private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
   private long startEpochMillis;
@@ -130,6 +131,11 @@ public final class Replay implements PreparedReplay {
   public Replay keepingOpen(int trades, long millis) {
     mostOpen = 2 * trades;
     lastStartMillis = millis;
+    return this;
+  }
+
+  public Replay paired(Pairing how) {
+    pairing = how;
     return this;
   }
 
@@ -221,7 +227,7 @@ public final class Replay implements PreparedReplay {
     }
     while (schedule.isDue(nowMillis) && schedule.released() - answers.count() < mostOpen) {
       int instruction = schedule.release();
-      if (TradeSide.of(instruction) == TradeSide.SELLER) {
+      if (TradeSide.of(instruction) == TradeSide.SELLER || goesByName(instruction)) {
         enqueue(instruction);
       } else {
         buyersWaiting[TradeSide.tradeOf(instruction)] = true;
@@ -236,6 +242,10 @@ public final class Replay implements PreparedReplay {
       }
     }
     stirred.removeIf(SendQueue::isIdle);
+  }
+
+  private boolean goesByName(int instruction) {
+    return pairing == Pairing.BY_NAME && !targets.scope(instruction).isInternal();
   }
 
   private void giveUp(int trade, long nowMillis) {
@@ -304,6 +314,9 @@ public final class Replay implements PreparedReplay {
             ? InstructionRequest.deliver(reference, deadline)
             : InstructionRequest.receive(reference, deadline).ticket(ticket);
     builder.hold(trade < heldTrades && TradeSide.of(instruction) == TradeSide.SELLER);
+    if (goesByName(instruction)) {
+      builder.byName(targets.counterparty(instruction).value()).commonId(trades.id(trade));
+    }
     if (trade < datedTrades) {
       builder.settlementDate(Instant.ofEpochMilli(startEpochMillis + dateMillis).toString());
     }
@@ -351,7 +364,9 @@ public final class Replay implements PreparedReplay {
     int trade = TradeSide.tradeOf(instruction);
     TradeSide party = TradeSide.of(instruction);
     ApiError error = result.error();
-    if (error == null && !targets.of(TradeSide.BUYER.instruction(trade)).driven()) {
+    if (error == null && goesByName(instruction)) {
+      return;
+    } else if (error == null && !targets.of(TradeSide.BUYER.instruction(trade)).driven()) {
       share.passTicket(trade, requireNonNull(result.orThrow().ticket()));
     } else if (error == null) {
       // Once the buyer is accepted, the ticket need not be kept.

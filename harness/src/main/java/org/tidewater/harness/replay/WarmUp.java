@@ -67,6 +67,7 @@ public final class WarmUp {
   private final Asset currency;
   private final RandomGenerator random = new SplittableRandom(0);
   private final Map<AssetPosition, Long> balances = new LinkedHashMap<>();
+  private int drawn;
 
   public WarmUp(Workload workload, Clients clients, Function<List<Trade>, PreparedReplay> prepare) {
     this.prepare = prepare;
@@ -163,7 +164,7 @@ public final class WarmUp {
     boolean doomed = atMillis < ROUND_MILLIS / 2 && random.nextInt(ONE_FAILS_IN) == 0;
     int cause = doomed ? random.nextInt(3) : -1;
     return new Trade(
-        "warm-up",
+        "warm-up-" + ++drawn,
         atMillis,
         cause == 0 ? Trade.ABSENT : atMillis + random.nextInt(20),
         accountAt(model.seller().ledger()),

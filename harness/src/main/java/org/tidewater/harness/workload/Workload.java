@@ -1,11 +1,19 @@
 package org.tidewater.harness.workload;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Holdings;
+import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TrafficSample;
+import org.tidewater.protocol.value.LedgerName;
 
 /** A network, what it holds at the start, and the trades to replay on it. */
 public record Workload(Topology topology, Holdings holdings, Trades trades) {
@@ -28,6 +36,18 @@ public record Workload(Topology topology, Holdings holdings, Trades trades) {
     trades.forEach(trade ->
         sample.add(trade.sellerAtMillis(), trade.seller().ledger(), trade.buyer().ledger()));
     return sample;
+  }
+
+  /** The institutions to which each institution sells. */
+  public Map<LedgerName, Set<LedgerName>> buyersBySeller() {
+    Set<LedgerName> firms = Set.copyOf(topology.names(LedgerKind.INSTITUTION));
+    return trades.parallelStream()
+        .filter(trade -> firms.contains(trade.seller().ledger()))
+        .filter(trade -> firms.contains(trade.buyer().ledger()))
+        .collect(
+            groupingBy(
+                trade -> trade.seller().ledger(),
+                mapping(trade -> trade.buyer().ledger(), toSet())));
   }
 
   public String describe() {

@@ -39,6 +39,7 @@ import org.tidewater.harness.audit.ResultFiles;
 import org.tidewater.harness.audit.TimedRead;
 import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.Pairing;
 import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.WarmUp;
@@ -46,6 +47,7 @@ import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.network.client.Clients;
+import org.tidewater.network.client.Introductions;
 import org.tidewater.network.funding.Funding;
 import org.tidewater.network.holding.Holdings;
 import org.tidewater.protocol.value.LedgerName;
@@ -84,6 +86,7 @@ public final class Bench {
   private final List<String> setUp = new ArrayList<>();
   private Sender sender;
   private long dueMillis;
+  private Pairing pairing = Pairing.BY_TICKET;
   private Instant stepStart = Instant.now();
 
   public Bench(Workload workload, ResultFiles results, Duration warmUp, Consumer<String> out) {
@@ -104,6 +107,10 @@ public final class Bench {
     sender = this::prepareHere;
   }
 
+  void pair(Pairing how) {
+    pairing = how;
+  }
+
   /** Gives every trade of the workload a settlement date at this time, from which its wait runs. */
   void dueAt(Duration time) {
     dueMillis = time.toMillis();
@@ -113,6 +120,7 @@ public final class Bench {
   private PreparedReplay prepareHere(List<Trade> trades, Clients clients) {
     boolean dated = dueMillis > 0 && trades == workload.trades();
     return new Replay(workload.topology(), trades, clients)
+        .paired(pairing)
         .datingFirst(dated ? trades.size() : 0, dueMillis);
   }
 
@@ -174,6 +182,10 @@ public final class Bench {
           beside("prepare", () -> sender.prepare(workload.trades(), clients));
       new Funding(workload.topology(), clients, out).fund(workload.holdings());
       setUp.add(done("Funded"));
+      if (pairing == Pairing.BY_NAME) {
+        Introductions.exchange(clients, workload.buyersBySeller());
+        setUp.add(done("Exchanged cards"));
+      }
       PreparedReplay replay = result(prepared);
       Replayed replayed;
       try (NodeFigures nodeFigures =

@@ -15,6 +15,7 @@ import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
 import org.tidewater.harness.audit.ResultFiles;
 import org.tidewater.harness.drivers.Drivers;
+import org.tidewater.harness.replay.Pairing;
 import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Trade;
@@ -51,6 +52,11 @@ public final class BenchCommand extends Subcommand {
       required = true,
       description = "Gets outcomes.csv, balances.csv and omnibus.csv.")
   Path outFolder;
+
+  @Option(
+      names = "--by-name",
+      description = "Each side names the other and gives the trade's id, in place of a ticket.")
+  boolean byName;
 
   @Option(names = "--unpacked", description = "Gives each replica its own process.")
   boolean unpacked;
@@ -140,6 +146,7 @@ public final class BenchCommand extends Subcommand {
     Probes probes =
         new Probes(readsPerSecond, everySeconds == null ? null : Duration.ofSeconds(everySeconds));
     Bench bench = new Bench(workload, results, warmUp, probes, out::println);
+    bench.pair(pairing());
     bench.dueAt(Duration.ofSeconds(dueSeconds));
     Summary summary =
         running != null
@@ -154,7 +161,7 @@ public final class BenchCommand extends Subcommand {
     if (drivers.isEmpty()) {
       return bench.runOn(network);
     }
-    try (Drivers others = new Drivers(drivers, new DriverTls(network)::dial, workload)) {
+    try (Drivers others = new Drivers(drivers, new DriverTls(network)::dial, workload, pairing())) {
       bench.sendThrough(
           new Bench.Sender() {
             @Override
@@ -170,6 +177,10 @@ public final class BenchCommand extends Subcommand {
           });
       return bench.runOn(network);
     }
+  }
+
+  private Pairing pairing() {
+    return byName ? Pairing.BY_NAME : Pairing.BY_TICKET;
   }
 
   private void checkOptions() {

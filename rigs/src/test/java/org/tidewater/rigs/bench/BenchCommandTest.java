@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +20,6 @@ import org.tidewater.harness.workload.WorkloadFiles;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Instruments;
 import org.tidewater.network.holding.LedgerAccount;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
 class BenchCommandTest {
@@ -107,23 +107,44 @@ class BenchCommandTest {
     assertThat(Long.parseLong(told.substring(told.lastIndexOf(',') + 1))).isGreaterThan(7_999);
   }
 
-  private String benchOneLateTrade(String fault) throws IOException {
+  @Test
+  void aBuyerByNameInstructsWhateverBecameOfItsSeller() throws IOException {
+    assertThat(benchOneLateTrade("--by-name", sale("hurried", 0, 1_000)))
+        .contains("Refused:  {deadline_too_near=2}");
+  }
+
+  private static Trade sale(String id, long buyerAtMillis, long deadlineMillis) {
     LedgerAccount seller = new LedgerAccount(new LedgerName("alder"), "desk");
     LedgerAccount buyer = new LedgerAccount(new LedgerName("birch"), "desk");
-    Asset isin = Instruments.isin(1);
-    Asset cash = Instruments.CURRENCY;
+    return new Trade(
+        id,
+        0,
+        buyerAtMillis,
+        seller,
+        buyer,
+        Instruments.isin(1),
+        1,
+        Instruments.CURRENCY,
+        1,
+        deadlineMillis);
+  }
+
+  private String benchOneLateTrade(String fault, Trade... doomed) throws IOException {
+    Trade late = sale("late", 5_000, 120_000);
     WorkloadFiles.write(
         new Workload(
             Networks.tiny(),
-            List.of(new Holding(seller, isin, 1), new Holding(buyer, cash, 1)),
-            List.of(new Trade("late", 0, 5_000, seller, buyer, isin, 1, cash, 1, 120_000))),
+            List.of(
+                new Holding(late.seller(), late.isin(), 1),
+                new Holding(late.buyer(), late.currency(), 1)),
+            Stream.concat(Stream.of(late), Stream.of(doomed)).toList()),
         folder);
     String path = folder.toString();
 
     int exit = run("bench", "--workload", path, "--out", path, fault, "--warm-up", "0");
 
     assertThat(exit).as(printed.toString()).isZero();
-    assertThat(printed.toString()).contains("Settled:  1 of 1 trades");
+    assertThat(printed.toString()).contains("Settled:  1 of " + (1 + doomed.length) + " trades");
     return printed.toString();
   }
 
