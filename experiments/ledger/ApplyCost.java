@@ -40,6 +40,7 @@ public final class ApplyCost {
   private final com.sun.management.ThreadMXBean threads =
       (com.sun.management.ThreadMXBean) java.lang.management.ManagementFactory.getThreadMXBean();
   private final Random random = new Random(1);
+  private final Workload workload;
   private final Topology topology;
   private long nowMillis = ZERO - 20_000;
   private long references;
@@ -134,13 +135,15 @@ public final class ApplyCost {
     }
   }
 
-  private ApplyCost(Topology topology) {
-    this.topology = topology;
+  private ApplyCost(Workload workload) {
+    this.workload = workload;
+    this.topology = workload.topology();
     var configs = new LedgerConfigs(topology);
     for (LedgerName name : topology.names()) {
       nodes.put(name, new Node(configs.of(name)));
       nodes.get(name).request(new Command.Open(ISSUER), _ -> {});
     }
+    NamedTrades.introduce(workload, (ledger, card) -> nodes.get(ledger).request(card, _ -> {}));
   }
 
   private void step() {
@@ -184,20 +187,21 @@ public final class ApplyCost {
         side, cash ? null : split, cash ? split : null, new Deadline(ZERO), Scope.NETWORK, 0, ticket);
   }
 
-  private void instruct(Trade trade, Ticket ticket, java.util.function.Consumer<Ticket> then) {
-    LedgerAccount own = ticket == null ? trade.seller() : trade.buyer();
-    LedgerAccount other = ticket == null ? trade.buyer() : trade.seller();
+  private void instruct(Trade trade, boolean sells, Ticket ticket, java.util.function.Consumer<Ticket> then) {
+    LedgerAccount own = sells ? trade.seller() : trade.buyer();
+    LedgerAccount other = sells ? trade.buyer() : trade.seller();
     var account = new AccountPath(own.path());
-    nodes.get(own.ledger()).instruct(
+    var order =
         new Order.Settle(
-            ticket == null ? Side.DELIVER : Side.RECEIVE,
+            sells ? Side.DELIVER : Side.RECEIVE,
             Split.of(trade.isin(), new Amount(trade.quantity()), account),
             Split.of(trade.currency(), new Amount(trade.amount()), account),
             new Deadline(ZERO + trade.deadlineMillis()),
             topology.scope(own.ledger(), other.ledger()),
             0,
-            ticket),
-        then);
+            ticket);
+    boolean byName = NamedTrades.goesByName(workload, trade);
+    nodes.get(own.ledger()).instruct(byName ? NamedTrades.named(order, trade, other.ledger()) : order, then);
   }
 
   /** The first half only warms up. */
@@ -251,10 +255,10 @@ public final class ApplyCost {
     for (int next = 0; next < trades.size(); stepWith(buyers)) {
       for (; next < trades.size() && ZERO + trades.get(next).sellerAtMillis() <= nowMillis; next++) {
         Trade trade = trades.get(next);
-        instruct(trade, null, ticket -> {
+        instruct(trade, true, null, ticket -> {
           if (trade.hasBuyer()) {
             buyers.computeIfAbsent(ZERO + trade.buyerAtMillis(), _ -> new ArrayList<>())
-                .add(() -> instruct(trade, ticket, _ -> {}));
+                .add(() -> instruct(trade, false, ticket, _ -> {}));
           }
         });
       }
@@ -293,7 +297,7 @@ public final class ApplyCost {
   public static void main(String[] args) {
     Load load = new Load(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
     Workload workload = Recipe.named(args[0]).generate(Long.parseLong(args[1]), load);
-    ApplyCost run = new ApplyCost(workload.topology());
+    ApplyCost run = new ApplyCost(workload);
     run.fund(workload.holdings());
     run.replay(workload.trades());
     run.printDigest();

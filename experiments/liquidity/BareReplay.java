@@ -174,17 +174,20 @@ public final class BareReplay {
     Trade trade = workload.trades().get(index);
     LedgerAccount own = party.account(trade);
     var account = new AccountPath(own.path());
-    return instruct(
-        own.ledger(),
-        party.name().substring(0, 1) + index,
+    LedgerName other = party.other().account(trade).ledger();
+    var order =
         new Order.Settle(
             party == TradeSide.SELLER ? Side.DELIVER : Side.RECEIVE,
             Split.of(trade.isin(), new Amount(trade.quantity()), account),
             Split.of(trade.currency(), new Amount(trade.amount()), account),
             new Deadline(ZERO + trade.deadlineMillis()),
-            topology.scope(own.ledger(), party.other().account(trade).ledger()),
+            topology.scope(own.ledger(), other),
             0,
-            ticket));
+            ticket);
+    return instruct(
+        own.ledger(),
+        party.name().substring(0, 1) + index,
+        NamedTrades.goesByName(workload, trade) ? NamedTrades.named(order, trade, other) : order);
   }
 
   private void tell(Instruction outcome) {
@@ -200,6 +203,7 @@ public final class BareReplay {
 
   private BareReplay run() {
     workload.holdings().forEach(this::fund);
+    NamedTrades.introduce(workload, (ledger, card) -> nodes.get(ledger).apply(card));
     runUntil(ZERO);
     long endMillis = ZERO;
     for (int next = 0; next < workload.trades().size(); next++) {

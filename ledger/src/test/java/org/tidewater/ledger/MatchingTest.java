@@ -164,6 +164,19 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
+  void amongEqualTradesOneWithTheSameDeadlineComesFirst() {
+    Handle sooner = sale().with(draft -> draft.until = net.in(30_000)).send();
+    Handle same = sale().send();
+    talk();
+    purchase().cents(10_001).send();
+    talk();
+
+    assertThat(List.of(sooner, same))
+        .extracting(NamedDesks::isMatched)
+        .containsExactly(false, true);
+  }
+
+  @Test
   void aBlocksLargestAllocationAbsorbsTheDifference() {
     List<AccountPath> desks = Orders.open(net, "beta", "desk%d", 2);
     Orders.fund(net, "beta", Orders.spread(EURO, desks, 7_000));

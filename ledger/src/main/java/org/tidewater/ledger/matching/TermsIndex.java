@@ -1,8 +1,7 @@
 package org.tidewater.ledger.matching;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -44,6 +43,7 @@ final class TermsIndex {
       long day,
       int tradeDay,
       long amount,
+      long deadline,
       long number)
       implements Comparable<Key> {
     private static final Comparator<Key> GOODS =
@@ -58,6 +58,7 @@ final class TermsIndex {
             .thenComparingLong(Key::day)
             .thenComparingInt(Key::tradeDay)
             .thenComparingLong(Key::amount)
+            .thenComparingLong(Key::deadline)
             .thenComparingLong(Key::number);
 
     static Key of(int pair, long id, MatchTerms terms, Side side, long number) {
@@ -72,12 +73,23 @@ final class TermsIndex {
           terms.date().epochDay(),
           terms.tradeDay(),
           terms.cashUnits(),
+          terms.deadline().epochMillis(),
           number);
     }
 
-    Key at(long otherDay, long otherAmount, long otherNumber) {
+    Key at(long otherDay, long otherAmount, long otherDeadline) {
       return new Key(
-          pair, id, isin, quantity, currency, side, otherDay, tradeDay, otherAmount, otherNumber);
+          pair,
+          id,
+          isin,
+          quantity,
+          currency,
+          side,
+          otherDay,
+          tradeDay,
+          otherAmount,
+          otherDeadline,
+          0);
     }
 
     Key firstWith(long otherAmount) {
@@ -127,7 +139,10 @@ final class TermsIndex {
     return Key.of(pair, id, terms, terms.side().opposite(), 0);
   }
 
-  /** The best that fits: one with the same id, then the closest amount, then the oldest. */
+  /**
+   * The best that fits: one with the same id, then the closest amount, then the same deadline or
+   * else the earliest, then the oldest.
+   */
   @Nullable Listing best(int pair, MatchTerms terms, Predicate<Listing> fits) {
     List<Listing> found = new ArrayList<>();
     collect(mirror(pair, terms.commonId(), terms), fits, found);
@@ -142,6 +157,10 @@ final class TermsIndex {
   static Comparator<Listing> closestTo(MatchTerms terms) {
     return Comparator.<Listing>comparingLong(
             one -> Math.abs(one.terms().cashUnits() - terms.cashUnits()))
+        .thenComparingLong(one ->
+            one.terms().deadline().equals(terms.deadline())
+                ? 0
+                : one.terms().deadline().epochMillis())
         .thenComparingLong(Listing::number);
   }
 
@@ -153,10 +172,12 @@ final class TermsIndex {
         left--) {
       if (first.mayHaveDatesOf(wanted)) {
         Key middle = first.firstWith(wanted.amount);
-        collect(middle, first.lastOfItsDates(), fits, found);
-        if (first.amount < wanted.amount) {
-          collect(
-              first.firstWith(requireNonNull(slots.lowerKey(middle)).amount), middle, fits, found);
+        Key last = first.lastOfItsDates();
+        for (Key closest : Arrays.asList(slots.ceilingKey(middle), slots.lowerKey(middle))) {
+          if (closest != null && closest.lastOfItsDates().equals(last)) {
+            collect(closest.firstWith(closest.amount), last, fits, found);
+            collect(closest.at(closest.day, closest.amount, wanted.deadline), last, fits, found);
+          }
         }
       }
       first = slots.higherKey(first.lastOfItsDates());
