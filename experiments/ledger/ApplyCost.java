@@ -74,7 +74,7 @@ public final class ApplyCost {
 
     void instruct(Order order, java.util.function.Consumer<Ticket> then) {
       var settle = order instanceof Order.Settle it ? it : null;
-      var secret = settle != null && settle.holdsSecret() ? new Secret(random.nextLong(), random.nextLong(), 0, 0) : null;
+      var secret = settle != null && settle.needsSecret() ? new Secret(random.nextLong(), random.nextLong(), 0, 0) : null;
       var tag = settle != null && settle.mayBid() ? new Tag(random.nextLong()) : Tag.NONE;
       request(new Command.Instruct(CLIENT, new Reference("T" + references++), order, secret, random.nextLong(), tag), then);
     }

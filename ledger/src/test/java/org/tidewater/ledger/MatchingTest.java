@@ -177,6 +177,19 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
+  void aCloseAmountIsNotTakenWhileTheExactOneIsOnItsWay() {
+    Handle close = sale().cents(10_100).send();
+    talk();
+    Handle exact = sale().send();
+    purchase().send();
+    talk();
+
+    assertThat(List.of(close, exact))
+        .extracting(NamedDesks::isMatched)
+        .containsExactly(false, true);
+  }
+
+  @Test
   void aBlocksLargestAllocationAbsorbsTheDifference() {
     List<AccountPath> desks = Orders.open(net, "beta", "desk%d", 2);
     Orders.fund(net, "beta", Orders.spread(EURO, desks, 7_000));

@@ -3,6 +3,7 @@ package org.tidewater.ledger.matching;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
@@ -42,6 +43,12 @@ record Fit(Ladder ladder) {
   boolean leavesTime(Match.Agreed agreed, long nowMillis) {
     return Math.max(nowMillis, agreed.date().notBeforeMillis())
         < ladder.expiryMillis(agreed.deadline());
+  }
+
+  /** Whether no other instruction could fit better than one that matches. */
+  static boolean isSure(MatchTerms one, MatchTerms other) {
+    return (one.cashUnits() == other.cashUnits() && one.deadline().equals(other.deadline()))
+        || (one.commonId() == other.commonId() && one.commonId() != CommonId.NONE);
   }
 
   static boolean differ(long stated, long other) {

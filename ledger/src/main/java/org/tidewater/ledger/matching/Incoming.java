@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.Owed;
@@ -75,19 +74,13 @@ final class Incoming implements Counterparties.Listener {
     Listing theirs = listings.blank(pair, offer.hash());
     theirs.setTerms(offer.terms());
     listings.add(theirs, State.ALLEGED);
-    Listing taker = theirs.isIssuer() ? takerOf(theirs, offer.answers()) : null;
-    if (taker != null) {
-      matching.take(taker, theirs);
-    } else if (!matching.hasFit(listings.open(), pair, offer.terms())) {
+    Listing meant = listings.findOpenTaker(pair, offer.answers());
+    if (meant != null && matching.mayTake(meant, theirs)) {
+      matching.take(meant, theirs);
+    } else if (!(theirs.isIssuer() && matching.seek(theirs, true))
+        && !matching.hasFit(listings.open(), pair, offer.terms())) {
       principals.endGuessAgainst(from, offer.terms());
     }
-  }
-
-  private @Nullable Listing takerOf(Listing ticket, long answers) {
-    Listing meant = listings.findOpenTaker(ticket.pair(), answers);
-    return meant != null && matching.mayTake(meant, ticket)
-        ? meant
-        : listings.open().best(ticket.pair(), ticket.terms(), one -> matching.mayTake(one, ticket));
   }
 
   /** Only an issuer that thinks itself matched cancels, and this ledger has no such trade now. */

@@ -78,6 +78,7 @@ final class Listing extends Row {
   private static final Field OFFERED = LAYOUT.flag();
   private static final Field CANCELS = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
+  private static final Field SECOND_LOOK = LAYOUT.moment();
 
   static final int WIDTH = LAYOUT.words();
 
@@ -216,6 +217,15 @@ final class Listing extends Row {
     set(OFFERED, offered);
   }
 
+  /** When it will settle for a fit that is only close, or 0. */
+  long secondLookMillis() {
+    return get(SECOND_LOOK);
+  }
+
+  void setSecondLook(long millis) {
+    set(SECOND_LOOK, millis);
+  }
+
   boolean cancels() {
     return is(CANCELS);
   }
@@ -258,7 +268,7 @@ final class Listing extends Row {
     hash().write(out.writeEnum(state()));
     out.writeNullable(hasTerms() ? terms() : null, MatchTerms::write);
     agreed().write(0, out);
-    out.writeVarint(get(ANSWERS)).writeVarint(get(OWED));
+    out.writeVarint(get(ANSWERS)).writeVarint(get(OWED)).writeVarint(secondLookMillis());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }
 
@@ -272,6 +282,7 @@ final class Listing extends Row {
     setAgreed(Match.Agreed.read(0, in));
     set(ANSWERS, in.readVarint());
     set(OWED, in.readVarint());
+    setSecondLook(in.readVarint());
     set(OFFERED, in.readBoolean());
     set(CANCELS, in.readBoolean());
     set(COUNTERPARTY_CANCELS, in.readBoolean());

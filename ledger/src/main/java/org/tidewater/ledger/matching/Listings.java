@@ -33,7 +33,7 @@ final class Listings {
   private final TermsIndex open = new TermsIndex(rows);
   private final TermsIndex alleged = new TermsIndex(rows);
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
-  private final Timers lapses = new Timers();
+  private final Timers timers = new Timers();
 
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
@@ -63,6 +63,7 @@ final class Listings {
   void change(Listing listing, State state, HashLock hash) {
     unfile(listing);
     listing.setState(state, hash);
+    listing.setSecondLook(0);
     file(listing);
   }
 
@@ -83,11 +84,24 @@ final class Listings {
     } else if (listing.state() == State.ALLEGED) {
       alleged.add(listing);
       allegedByNumber.put(listing.number(), listing.slot());
-      lapses.set(
-          listing.slot(),
-          context.ladder().expiryMillis(listing.terms().deadline()),
-          listing.number());
     }
+    setTimer(listing);
+  }
+
+  void setSecondLook(Listing listing, long millis) {
+    listing.setSecondLook(millis);
+    setTimer(listing);
+  }
+
+  private void setTimer(Listing listing) {
+    long millis =
+        listing.state() == State.ALLEGED
+            ? context.ladder().expiryMillis(listing.terms().deadline())
+            : Timers.NEVER;
+    timers.set(
+        listing.slot(),
+        listing.secondLookMillis() == 0 ? millis : listing.secondLookMillis(),
+        listing.number());
   }
 
   private void unfile(Listing listing) {
@@ -102,8 +116,8 @@ final class Listings {
     } else if (listing.state() == State.ALLEGED) {
       alleged.remove(listing);
       allegedByNumber.remove(listing.number());
-      lapses.clear(listing.slot());
     }
+    timers.clear(listing.slot());
   }
 
   /** No note names an open taker, except by the first word of its hash. */
@@ -185,9 +199,9 @@ final class Listings {
         .toList();
   }
 
-  /** When each allegement has no time left to settle. */
-  Timers lapses() {
-    return lapses;
+  /** For each second look, and for when an allegement has no time left to settle. */
+  Timers timers() {
+    return timers;
   }
 
   long heapBytes() {

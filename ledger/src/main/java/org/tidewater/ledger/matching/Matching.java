@@ -29,6 +29,8 @@ public final class Matching {
    */
   public static final int MOST_ALLEGEMENTS = 20_000;
 
+  private static final long MARGINS_TO_A_SECOND_LOOK = 4;
+
   final Listings listings;
   final Outgoing outgoing;
   final Fit fit;
@@ -37,7 +39,7 @@ public final class Matching {
   private final Counterparties counterparties;
   private final Principals principals;
   private final NearMisses nearMisses;
-  private final TidyingPace lapsing = new TidyingPace();
+  private final TidyingPace pace = new TidyingPace();
 
   public Matching(Context context, Counterparties counterparties, Principals principals) {
     this.context = context;
@@ -73,15 +75,31 @@ public final class Matching {
   }
 
   private void takeOrOffer(Listing own) {
-    Listing ticket =
-        own.isIssuer()
-            ? null
-            : listings.alleged().best(own.pair(), own.terms(), one -> mayTake(own, one));
-    if (ticket != null) {
-      take(own, ticket);
-    } else if (!own.isOffered()) {
+    if ((own.isIssuer() || !seek(own, true)) && !own.isOffered()) {
       outgoing.owe(own, Owed.OFFER);
     }
+  }
+
+  /**
+   * Pairs a taker with its best ticket, or a ticket with its best taker, and says whether it did.
+   * One that is only close is passed over at first, since the exact one may be on its way.
+   */
+  boolean seek(Listing seeker, boolean isFirstLook) {
+    MatchTerms terms = seeker.terms();
+    boolean isTicket = terms.holdsSecret();
+    Listing found =
+        isTicket
+            ? listings.open().best(seeker.pair(), terms, one -> mayTake(one, seeker))
+            : listings.alleged().best(seeker.pair(), terms, one -> mayTake(seeker, one));
+    if (found == null) {
+      return false;
+    } else if (isFirstLook && !Fit.isSure(terms, found.terms())) {
+      listings.setSecondLook(
+          seeker, context.nowMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis());
+      return false;
+    }
+    take(isTicket ? found : seeker, isTicket ? seeker : found);
+    return true;
   }
 
   boolean mayTake(Listing taker, Listing ticket) {
@@ -179,13 +197,20 @@ public final class Matching {
 
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
-    while (listings.lapses().isDue(context.nowMillis()) && lapsing.step(context.nowMillis())) {
-      listings.remove(listings.at(listings.lapses().poll()));
+    while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
+      Listing due = listings.at(listings.timers().poll());
+      if (due.secondLookMillis() == 0) {
+        listings.remove(due);
+      } else {
+        listings.setSecondLook(due, 0);
+        seek(due, false);
+        outgoing.send(due.pair());
+      }
     }
   }
 
   public long nextTimerMillis() {
-    return lapsing.nextMillis(listings.lapses().nextMillis(), context.nowMillis());
+    return pace.nextMillis(listings.timers().nextMillis(), context.nowMillis());
   }
 
   public long heapBytes() {
@@ -195,9 +220,9 @@ public final class Matching {
   public Section section() {
     return new Section(
         "matching",
-        () -> Frozen.inOrder(Frozen.copyOf(lapsing::write), listings.freeze()),
+        () -> Frozen.inOrder(Frozen.copyOf(pace::write), listings.freeze()),
         in -> {
-          lapsing.restore(in);
+          pace.restore(in);
           listings.restore(in, outgoing::restored);
         });
   }
