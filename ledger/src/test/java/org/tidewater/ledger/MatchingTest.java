@@ -300,6 +300,16 @@ class MatchingTest extends NamedDesks {
         .isEqualTo(field == Field.COMMON_ID);
   }
 
+  @ParameterizedTest
+  @CsvSource({"11,true", "1000,true", "86,false"})
+  void anotherQuantityAndAmountIsNearOnlyIfItCouldBeASlip(long shares, boolean isNear) {
+    Handle sale = sale().send();
+    purchase().shares(shares).cents(1_000 * shares).send();
+    talk();
+
+    assertThat(sale.now().match().nearest() != null).isEqualTo(isNear);
+  }
+
   private List<Instruction> unmatched(Subtree viewer) {
     var query =
         new OpenInstructions.Query(

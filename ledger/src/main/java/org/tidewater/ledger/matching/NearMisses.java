@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 
 /** Finds the allegement that an unmatched instruction was probably meant to match. */
@@ -34,7 +35,7 @@ public final class NearMisses {
     List<Listing> candidates = alleged.namesakes(pair, own);
     if (candidates.isEmpty() && viewer.isWhole()) {
       candidates = alleged.neighbours(pair, own);
-      candidates.removeIf(one -> !isNear(fit.differences(own, one.terms())));
+      candidates.removeIf(one -> !isNear(own, one.terms()));
     }
     return candidates.stream()
         .sorted(TermsIndex.closestTo(own))
@@ -44,10 +45,28 @@ public final class NearMisses {
         .orElse(null);
   }
 
-  /** Another ISIN or id means another trade, unless all else agrees. */
-  private static boolean isNear(List<Field> differences) {
-    boolean isOther = differences.contains(Field.ISIN) || differences.contains(Field.COMMON_ID);
+  /** Another ISIN, id or size means another trade, unless all else agrees. */
+  private boolean isNear(MatchTerms own, MatchTerms theirs) {
+    List<Field> differences = fit.differences(own, theirs);
+    boolean isOther =
+        differences.contains(Field.ISIN)
+            || differences.contains(Field.COMMON_ID)
+            || !isSlip(own.securities(), theirs.securities());
     return differences.size() <= (isOther ? 1 : MOST_DIFFERENCES);
+  }
+
+  /** Whether two quantities are within a tenth, or differ only by zeros. */
+  private static boolean isSlip(@Nullable Leg one, @Nullable Leg other) {
+    if (one == null || other == null) {
+      return true;
+    }
+    long less = Math.min(one.amount().units(), other.amount().units());
+    long more = Math.max(one.amount().units(), other.amount().units());
+    long stripped = more;
+    while (stripped > less && stripped % 10 == 0) {
+      stripped /= 10;
+    }
+    return more - less <= more / 10 || stripped == less;
   }
 
   Allegement allegementOf(Listing listing) {
