@@ -57,6 +57,7 @@ import org.tidewater.cli.operate.RequireTotalsCommand;
 import org.tidewater.cli.operate.RestartCommand;
 import org.tidewater.cli.operate.RestoreCommand;
 import org.tidewater.cli.operate.ResumeCommand;
+import org.tidewater.cli.operate.StageCommand;
 import org.tidewater.cli.operate.SuspendCommand;
 import org.tidewater.cli.operate.UpgradeCommand;
 import org.tidewater.cli.operate.VouchCommand;
@@ -149,6 +150,7 @@ final class Commands {
                   ProvisionCommand.class,
                   HostCommand.class,
                   UpgradeCommand.class,
+                  StageCommand.class,
                   NodeCommand.class,
                   KeeperCommand.class)));
 

@@ -189,7 +189,7 @@ final class ClientCalls {
   }
 
   private @Nullable Failure whyNotServing() {
-    return member.fitness().refusal();
+    return member.departure().isUnderWay() ? Failure.UNAVAILABLE : member.fitness().refusal();
   }
 
   long agreedMillis() {

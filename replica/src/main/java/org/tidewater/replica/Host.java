@@ -49,6 +49,7 @@ public final class Host implements AutoCloseable {
   private static final int SLOW_TURN_MILLIS = 500;
 
   private final HostContext loop;
+  private final Switchover switchover;
   private final List<HostedReplica> replicas = new ArrayList<>();
   private final Map<LedgerName, HostedReplica> byName = new HashMap<>();
   private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
@@ -90,6 +91,7 @@ public final class Host implements AutoCloseable {
       replicas.add(replica);
       byName.put(replica.name(), replica);
     }
+    switchover = new Switchover(store, replicas);
   }
 
   /** Recovers from the disk, which may be empty. Nothing is sent before the first turn. */
@@ -111,6 +113,10 @@ public final class Host implements AutoCloseable {
 
   public HostId id() {
     return loop.config().id();
+  }
+
+  public Switchover switchover() {
+    return switchover;
   }
 
   /** In the order of the configuration. */

@@ -110,6 +110,10 @@ final class HostedReplica implements Replica {
     }
   }
 
+  boolean hasPeerAt(HostId host) {
+    return config.members().contains(host);
+  }
+
   void replaced(HostId host) {
     int peer = config.members().indexOf(host);
     if (peer >= 0) {
@@ -284,6 +288,20 @@ final class HostedReplica implements Replica {
             }
           });
     }
+  }
+
+  GroupMember member() {
+    return member;
+  }
+
+  /** Returns false unless it leads. */
+  boolean stop(long next) {
+    Leadership leading = leadership();
+    if (leading != null) {
+      wake();
+      leading.stop(next);
+    }
+    return leading != null;
   }
 
   boolean hasUnapplied() {

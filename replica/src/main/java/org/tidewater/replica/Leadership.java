@@ -81,6 +81,8 @@ final class Leadership {
   /** The entry that says that work was lost. Nothing is done before it is applied. */
   private long haltIndex;
 
+  private boolean stopProposed;
+
   private final Set<LedgerName> forgotten = new HashSet<>();
   private long rollCallMillis;
 
@@ -305,7 +307,7 @@ final class Leadership {
       guard.prove();
     }
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
-    if (guard.needsEntry() && isIdle() && confirmation.isWhole()) {
+    if (guard.needsEntry() && !isStopping() && isIdle() && confirmation.isWhole()) {
       logFindings();
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
@@ -325,6 +327,7 @@ final class Leadership {
             due, links.step(member.appliedIndex(), gate.clearedIndex(), gate.index(), nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
     if (turns.isStarted()
+        && !isStopping()
         && !handover.isUnderWay()
         && !guard.needsEntry()
         && member.appliedIndex() >= findingsIndex) {
@@ -368,7 +371,22 @@ final class Leadership {
     findingsIndex = raft.last().index();
   }
 
-  private long log(Command.Recovering command) {
+  /** Ends these rules, for those with that stamp. */
+  void stop(long next) {
+    log(new Command.Stop(ledger.config().rules().stamp(), next, term, raft.last().index() + 1));
+    stopProposed = true;
+    raft.followerVitals().forEach(follower -> raft.attend(follower.replica()));
+  }
+
+  private boolean isStopping() {
+    return stopProposed || member.departure().isUnderWay();
+  }
+
+  /** Returns its index, or after a Stop one that is never reached. */
+  private long log(Command command) {
+    if (isStopping()) {
+      return Long.MAX_VALUE;
+    }
     body.begin(ledger.config().rules(), ledger.nowMillis());
     body.add(command);
     raft.propose(body.finish());

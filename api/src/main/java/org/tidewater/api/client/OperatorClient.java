@@ -13,6 +13,7 @@ import org.tidewater.api.json.Done;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.Procedure;
+import org.tidewater.api.json.UpgradeState;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -24,6 +25,7 @@ import tools.jackson.databind.ObjectReader;
 public final class OperatorClient {
   private static final ObjectReader DONE = Json.MAPPER.readerFor(Done.class);
   private static final ObjectReader CONDITION = Json.MAPPER.readerFor(Condition.class);
+  private static final ObjectReader UPGRADE = Json.MAPPER.readerFor(UpgradeState.class);
   private static final ObjectReader PAUSE = Json.MAPPER.readerFor(PauseSettings.class);
 
   private final LedgerClient ledger;
@@ -45,6 +47,21 @@ public final class OperatorClient {
    */
   public CompletableFuture<Done> handOver(int replica) {
     return ledger.post("hand-over", new Procedure.HandOver(replica), DONE);
+  }
+
+  /** That of whichever replica answers. */
+  public CompletableFuture<UpgradeState> upgradeState() {
+    return ledger.get(Session.Lane.LOOKUPS, "upgrade", UPGRADE);
+  }
+
+  /** Has the leader try once to log the switch to the staged release. There is no way back. */
+  public CompletableFuture<Done> switchTo(String rules) {
+    return ledger.post("upgrade/switch", new UpgradeState.Switch(rules), DONE);
+  }
+
+  /** Withdraws what is staged at whichever replica answers. */
+  public CompletableFuture<UpgradeState> cancelUpgrade() {
+    return ledger.post("upgrade/cancel", Map.of(), UPGRADE);
   }
 
   /** Refuses the child's new work. Its claims and outcomes still flow. */

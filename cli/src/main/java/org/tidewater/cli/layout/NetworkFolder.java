@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ import org.tidewater.server.disk.Folders;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
+import org.tidewater.server.upgrade.Releases;
 
 /** Where everything lies in the folder of a whole network. */
 public record NetworkFolder(Path path) {
@@ -182,6 +184,30 @@ public record NetworkFolder(Path path) {
   private static long size(File file) {
     File[] inside = file.listFiles();
     return inside == null ? file.length() : Stream.of(inside).mapToLong(NetworkFolder::size).sum();
+  }
+
+  /** The jar that last started a process of this folder. */
+  public Path keptJar() {
+    return path.resolve("tidewater.jar");
+  }
+
+  public Releases releases() {
+    return Releases.in(path);
+  }
+
+  /** In {@link #releases}: names the rules under which that operator's keeper can be read. */
+  public static String firstRulesOf(String operator) {
+    return operator + "." + Releases.FIRST;
+  }
+
+  /** Gives a new process all that it needs to follow its ledgers across an upgrade. */
+  public void giveReleases(ProcessPlan process) throws IOException {
+    Releases its = Releases.in(node(process));
+    its.addAll(releases());
+    Optional<String> first = releases().named(firstRulesOf(process.operator()));
+    if (first.isPresent()) {
+      its.name(Releases.FIRST, first.get());
+    }
   }
 
   public Path planFile() {

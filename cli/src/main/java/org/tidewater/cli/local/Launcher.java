@@ -91,7 +91,7 @@ final class Launcher implements Closeable {
     if (hasOldData()) {
       throw new IOException(
           "another release wrote this network; stop it, and run: tidewater upgrade --dir %s --from %s"
-              .formatted(folder.path(), keptJar()));
+              .formatted(folder.path(), folder.keptJar()));
     }
   }
 
@@ -108,10 +108,6 @@ final class Launcher implements Closeable {
     }
   }
 
-  private Path keptJar() {
-    return folder.path().resolve("tidewater.jar");
-  }
-
   /** A copy of the node's jar, so that a node that restarts after a rebuild runs the same code. */
   private String pinnedClassPath() throws IOException {
     String own = System.getProperty("java.class.path");
@@ -125,9 +121,9 @@ final class Launcher implements Closeable {
       // The folder's copy may be the only jar that can replay those logs.
       return jar.toString();
     }
-    if (!Files.exists(keptJar()) || Files.mismatch(jar, keptJar()) >= 0) {
-      var _ = WholeFile.save(keptJar(), out -> Files.copy(jar, out));
+    if (!Files.exists(folder.keptJar()) || Files.mismatch(jar, folder.keptJar()) >= 0) {
+      var _ = WholeFile.save(folder.keptJar(), out -> Files.copy(jar, out));
     }
-    return keptJar().toString();
+    return folder.keptJar().toString();
   }
 }

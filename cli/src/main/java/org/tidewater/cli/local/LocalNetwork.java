@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class LocalNetwork implements AutoCloseable {
   private final Launcher launcher;
   private volatile List<NodeProcess> processes;
   private volatile Duration cpuOfReplaced = Duration.ZERO;
-  private final List<KeeperProcess> keepers;
+  private volatile List<KeeperProcess> keepers;
   private final Map<LedgerName, ClientProfile> profiles = new LinkedHashMap<>();
   private final Survey survey = new Survey(profiles);
   private volatile boolean owned;
@@ -173,7 +174,11 @@ public final class LocalNetwork implements AutoCloseable {
 
   /** Waits until each ledger's keeper has all that it acknowledges. */
   public void awaitCovered() throws IOException {
-    List<LedgerName> waiting = new ArrayList<>(profiles.keySet());
+    awaitCovered(profiles.keySet());
+  }
+
+  public void awaitCovered(Collection<LedgerName> ledgers) throws IOException {
+    List<LedgerName> waiting = new ArrayList<>(ledgers);
     new Polling(START_TIMEOUT, POLL)
         .await(() -> {
           Map<LedgerName, GroupStatus> groups = survey.ask(waiting);
@@ -284,6 +289,23 @@ public final class LocalNetwork implements AutoCloseable {
       }
     }
     processes = now;
+  }
+
+  /** Takes over the keepers that a command has restarted. */
+  public synchronized void adoptKeepers() throws IOException {
+    List<KeeperProcess> now = new ArrayList<>(keepers);
+    for (KeeperProcess found : KeeperProcess.allOf(folder, launcher)) {
+      for (KeeperProcess before : keepers) {
+        if (before.name().equals(found.name())
+            && before.pid().isEmpty()
+            && found.pid().isPresent()) {
+          cpuOfReplaced = cpuOfReplaced.plus(before.cpuTime());
+          found.pid().flatMap(ProcessHandle::of).ifPresent(launcher::adopt);
+          now.set(now.indexOf(before), found);
+        }
+      }
+    }
+    keepers = now;
   }
 
   /** Pauses every process that holds one of the ledger's replicas. */

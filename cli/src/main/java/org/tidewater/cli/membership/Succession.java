@@ -87,6 +87,7 @@ final class Succession {
       // So that nothing starts there, or is restored there.
       keyring.hand(step.old());
       new NodeFolder(folder.node(step.old())).copyTo(folder.node(step.successor()), step.config());
+      folder.giveReleases(step.successor());
       keyring.issue(step.successor(), Authority.PROCESS_LIFE);
       Sync.tree(folder.node(step.successor()));
       readdressProfiles(step.successor());

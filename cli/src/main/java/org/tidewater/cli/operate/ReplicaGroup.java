@@ -115,10 +115,14 @@ public final class ReplicaGroup implements AutoCloseable {
     return profile.addresses().get(replica);
   }
 
-  /** A replica that is away gives nothing, but a refusal is thrown. */
   private <T> Optional<T> ask(int replica, Function<OperatorClient, CompletableFuture<T>> call) {
+    return answerOf(call.apply(survey.client(name, replica).operator()));
+  }
+
+  /** A replica that is away gives nothing, but a refusal is thrown. */
+  static <T> Optional<T> answerOf(CompletableFuture<T> call) {
     try {
-      return Optional.of(call.apply(survey.client(name, replica).operator()).join());
+      return Optional.of(call.join());
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error != null && error.retry()) {

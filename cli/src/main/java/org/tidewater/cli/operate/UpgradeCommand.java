@@ -4,20 +4,24 @@ import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Plan;
 import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.local.Polling;
 import org.tidewater.cli.local.PortLease;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.LedgerKeys;
+import org.tidewater.server.config.RunningRules;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.upgrade.EarlierRelease;
 import org.tidewater.server.upgrade.Upgrade;
@@ -28,28 +32,55 @@ import picocli.CommandLine.Option;
 @Command(
     name = "upgrade",
     description = {
-      "Brings stopped replicas that an earlier release wrote up to this one.",
-      "That release replays their logs. The old data is kept, unchanged, beside the new.",
-      "If the folders are copies, send each machine only its data/*.upgrade-* files."
+      "Brings running ledgers up to this release, one operator at a time, while they serve.",
+      "If it is cut short, run it again.",
+      "With --from, converts the stopped replicas of 0.3.0 or earlier instead."
     })
 public final class UpgradeCommand extends Subcommand {
   @Option(
+      names = "--ledger",
+      paramLabel = "NAME",
+      description = "Only this ledger, and those that share its processes.")
+  private @Nullable String ledger;
+
+  @Option(
+      names = "--with",
+      paramLabel = "COMMAND",
+      description =
+          "A shell command that runs 'tidewater stage' for $$PROCESS at $$HOST. A local network needs none.")
+  private @Nullable String command;
+
+  @Option(
+      names = "--stage-only",
+      description = "Stages and warms this release, and does not switch.")
+  private boolean stageOnly;
+
+  @Option(names = "--cancel", description = "Withdraws a staged release.")
+  private boolean cancel;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "The longest wait for each step (default: ${DEFAULT-VALUE}).")
+  private int waitSeconds = 300;
+
+  @Option(
       names = "--from",
       paramLabel = "RELEASE",
-      required = true,
       description = "The folder where the release that wrote the data is unpacked, or its jar.")
   private Path release = Path.of("");
 
   @Option(
       names = "--dir",
       paramLabel = "DIR",
-      description = "A local network's folder (default: ${DEFAULT-VALUE}).")
+      description = "A local network's folder, or an operator's (default: ${DEFAULT-VALUE}).")
   private Path directory = Path.of(NetworkFolder.DEFAULT);
 
   @Option(
       names = "--config",
       paramLabel = "FILE",
-      description = "In place of --dir: a node.json. Repeat it for every replica of its ledgers.")
+      description =
+          "With --from: a gathered node.json. Repeat it for every replica. With --dir too, a keeper is placed.")
   private List<Path> configs = new ArrayList<>();
 
   @Option(
@@ -61,6 +92,11 @@ public final class UpgradeCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!isGiven("--from")) {
+      refuseIdle("without --from", "--config", "--adopt");
+      return upgradeLive() ? 0 : 1;
+    }
+    refuseIdle("with --from", "--ledger", "--with", "--stage-only", "--cancel", "--wait");
     require(configs.isEmpty() || !isGiven("--dir"), "give either --dir or --config");
     if (configs.isEmpty()) {
       NetworkFolder folder = new NetworkFolder(directory);
@@ -74,6 +110,61 @@ public final class UpgradeCommand extends Subcommand {
       upgrade(configs);
     }
     return 0;
+  }
+
+  private boolean upgradeLive() throws IOException {
+    requireWithin("--wait", waitSeconds, 1, Integer.MAX_VALUE);
+    if (cancel) {
+      refuseIdle("with --cancel", "--stage-only", "--with");
+    }
+    NetworkFolder folder = new NetworkFolder(directory);
+    Polling polling = new Polling(Duration.ofSeconds(waitSeconds));
+    LiveUpgrade live =
+        new LiveUpgrade(
+            folder,
+            command == null ? null : new ShellRestarter(command, polling),
+            polling,
+            this::note);
+    List<ProcessPlan> missed = new ArrayList<>();
+    int ledgers = 0;
+    for (List<ProcessPlan> group : chosen(folder.readPlan())) {
+      ledgers += group.getFirst().ledgers().size();
+      if (cancel) {
+        live.cancel(group);
+      } else {
+        missed.addAll(live.upgrade(group, !stageOnly));
+      }
+    }
+    if (!cancel && !stageOnly && command == null) {
+      live.upgradeKeepers();
+    }
+    String which = ledgers == 1 ? "1 ledger" : ledgers + " ledgers";
+    out()
+        .println(
+            cancel
+                ? "nothing is staged for " + which
+                : "the rules %s %s %s"
+                    .formatted(
+                        RunningRules.RULES, stageOnly ? "are staged for" : "now serve", which));
+    missed.forEach(process ->
+        out()
+            .println(
+                process.name() + " lacks this release; run this again when its machine is back"));
+    out().flush();
+    return missed.isEmpty();
+  }
+
+  private List<List<ProcessPlan>> chosen(Plan plan) throws IOException {
+    LedgerName name = Fields.optional("--ledger", ledger, LedgerName::new);
+    List<List<ProcessPlan>> groups =
+        plan.byOperator().values().stream()
+            .filter(group -> name == null || group.getFirst().ledgers().contains(name))
+            .toList();
+    if (groups.isEmpty()) {
+      throw new IOException(
+          "the network has no ledger " + name + "; 'tidewater status' lists them");
+    }
+    return groups;
   }
 
   private static void keepKeys(NetworkFolder folder, Plan plan) throws IOException {

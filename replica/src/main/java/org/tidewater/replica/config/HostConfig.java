@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.HostId;
@@ -22,11 +23,12 @@ public record HostConfig(
     Tuning tuning,
     String owner,
     boolean firstStart,
-    Map<LedgerName, Position> marks) {
+    Map<LedgerName, Position> marks,
+    Arrival arrival) {
   public static final String NO_OWNER = "";
 
   public HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning) {
-    this(id, replicas, tuning, NO_OWNER, false, Map.of());
+    this(id, replicas, tuning, NO_OWNER, false, Map.of(), Arrival.NONE);
   }
 
   public HostConfig {
@@ -42,14 +44,30 @@ public record HostConfig(
   }
 
   public HostConfig ownedBy(String other) {
-    return new HostConfig(id, replicas, tuning, other, firstStart, marks);
+    return new HostConfig(id, replicas, tuning, other, firstStart, marks, arrival);
   }
 
   public HostConfig withFirstStart(boolean first) {
-    return new HostConfig(id, replicas, tuning, owner, first, marks);
+    return new HostConfig(id, replicas, tuning, owner, first, marks, arrival);
   }
 
   public HostConfig withMarks(Map<LedgerName, Position> kept) {
-    return new HostConfig(id, replicas, tuning, owner, firstStart, kept);
+    return new HostConfig(id, replicas, tuning, owner, firstStart, kept, arrival);
+  }
+
+  public HostConfig after(Arrival last) {
+    return new HostConfig(id, replicas, tuning, owner, firstStart, marks, last);
+  }
+
+  /** For a test, which runs several releases' rules in one program. */
+  public HostConfig under(Rules rules) {
+    return new HostConfig(
+        id,
+        replicas.stream().map(replica -> replica.under(rules)).toList(),
+        tuning,
+        owner,
+        firstStart,
+        marks,
+        arrival);
   }
 }

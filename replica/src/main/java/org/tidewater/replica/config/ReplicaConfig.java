@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 
@@ -41,6 +42,10 @@ public record ReplicaConfig(
 
   public ReplicaConfig keptBy(KeeperConfig other) {
     return new ReplicaConfig(ledger, members, neighbours, other);
+  }
+
+  ReplicaConfig under(Rules rules) {
+    return new ReplicaConfig(ledger.under(rules), members, neighbours, keeper);
   }
 
   public LedgerName name() {

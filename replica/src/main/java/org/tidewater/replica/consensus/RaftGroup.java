@@ -551,6 +551,15 @@ public final class RaftGroup {
     return followers + (currency.isAssured() ? 1 : 0) >= context.majority();
   }
 
+  public boolean isAssured() {
+    return currency.isAssured();
+  }
+
+  /** It was assured under the last rules, and its process has not stopped since. */
+  public void carryOn() {
+    currency.assure();
+  }
+
   /** Hears that this leader's log is current, or says itself which parents are yet to tell. */
   public void assure() {
     currency.assure();

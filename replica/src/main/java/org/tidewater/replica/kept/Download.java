@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.wire.ByteReader;
@@ -48,6 +49,10 @@ final class Download {
     this.run = run;
     this.reached = replica.applied();
     this.nonce = line.nonce();
+    Command.Stop stop = line.stopBefore(run);
+    if (stop != null && stop.index() > reached.index()) {
+      beginBase(); // The entries before it are of other rules.
+    }
   }
 
   /** Asks for what comes next, and returns when it will again. */

@@ -135,6 +135,7 @@ public final class Feed {
         BaseContents done = upload == null ? null : upload.receive(stored);
         if (done != null) {
           base = done;
+          line.adopted(null);
           upload = null;
           sinceBaseBytes = 0;
           baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
@@ -178,10 +179,15 @@ public final class Feed {
   /** Takes that run's base and entries for its own, if this log follows on from them. */
   private boolean adopt(KeptRun from) {
     KeptRun.Base itsBase = from.base();
+    // After a switch the log begins at a Stop, which the keeper may hold and not know is committed.
+    Position known =
+        opens || raft.continuesFrom(from.committed()) || from.last().isAfter(books.applied())
+            ? from.committed()
+            : from.last();
     if (itsBase == null
         || from.status() == KeptRun.Status.BROKEN
         || line.obstacleTo(from) != null
-        || !raft.continuesFrom(from.committed())) {
+        || !raft.continuesFrom(known)) {
       return false;
     }
     try {
@@ -189,7 +195,8 @@ public final class Feed {
     } catch (MalformedException e) {
       return false;
     }
-    startFrom(from.committed());
+    line.adopted(from);
+    startFrom(known);
     return true;
   }
 
@@ -346,6 +353,7 @@ public final class Feed {
   /** Bases are then at most a third of what is sent, and a restore replays little. */
   private boolean needsBase() {
     return base == null
+        || line.isBaseEarlier()
         || (named && sinceBaseBytes > Math.max(books.baseGapBytes(), 2 * base.stateBytes()));
   }
 

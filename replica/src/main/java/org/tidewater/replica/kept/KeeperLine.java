@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.wire.ByteReader;
@@ -30,6 +32,16 @@ public final class KeeperLine {
     CONTENTS
   }
 
+  /**
+   * The rules that wrote a base, and the last Stop before it. It begins the base's contents in
+   * every release, since a run goes on across a switch.
+   */
+  private record Origin(long rules, Command.@Nullable Stop stop) {
+    static Origin read(ByteReader in) {
+      return new Origin(in.readLong(), in.readNullable(Command.Stop::read));
+    }
+  }
+
   /** An older reading of the keeper's clock is dropped, since that may have been put right. */
   private static final int TIME_FRESH_MILLIS = 3_000;
 
@@ -37,6 +49,8 @@ public final class KeeperLine {
   private final Sealer sealer;
   private final Rules rules;
   private final RandomGenerator random;
+  private Supplier<Command.@Nullable Stop> lastStop = () -> null;
+  private boolean baseIsEarlier;
   private long timeOffsetMillis;
   private long timeFreshUntilMillis;
 
@@ -82,7 +96,46 @@ public final class KeeperLine {
     if (stamp.isEmpty()) {
       return Obstacle.WRONG_KEY;
     }
-    return new ByteReader(stamp.get()).readLong() == rules.stamp() ? null : Obstacle.OTHER_RULES;
+    Origin origin = originOf(run);
+    long written = origin != null ? origin.rules() : new ByteReader(stamp.get()).readLong();
+    Command.Stop passed = lastStop.get();
+    // Books that are past a Stop need no entry from before it.
+    boolean isPassed = passed != null && passed.from() == written && passed.to() == rules.stamp();
+    return written == rules.stamp() || isPassed ? null : Obstacle.OTHER_RULES;
+  }
+
+  /** Lets it see the last Stop that the replica has applied. */
+  public void follow(Supplier<Command.@Nullable Stop> applied) {
+    lastStop = applied;
+  }
+
+  private @Nullable Origin originOf(KeptRun run) {
+    KeptRun.Base base = run.base();
+    return base == null
+        ? null
+        : sealer
+            .open(context(base.position()), base.contents())
+            .map(plain -> Origin.read(new ByteReader(plain)))
+            .orElse(null);
+  }
+
+  /** The Stop that began the rules of that run's base, or null. */
+  public Command.@Nullable Stop stopBefore(KeptRun run) {
+    Origin origin = originOf(run);
+    return origin != null && origin.stop() != null && origin.stop().to() == origin.rules()
+        ? origin.stop()
+        : null;
+  }
+
+  /** Hears whose base the leader is going on from, or null once it has sent its own. */
+  void adopted(@Nullable KeptRun run) {
+    Origin origin = run == null ? null : originOf(run);
+    baseIsEarlier = origin != null && origin.rules() != rules.stamp();
+  }
+
+  /** Whether a restore would have to begin under the rules before these. */
+  public boolean isBaseEarlier() {
+    return baseIsEarlier;
   }
 
   EntryRun seal(EntryRun run) {
@@ -111,13 +164,20 @@ public final class KeeperLine {
   }
 
   KeptRun.Base seal(Position position, BaseContents contents) {
-    byte[] context = context(Use.CONTENTS, position.index(), position.term());
-    return new KeptRun.Base(position, contents.bundles(), sealer.seal(context, contents.toBytes()));
+    ByteWriter out = new ByteWriter().writeLong(rules.stamp());
+    out.writeNullable(lastStop.get(), Command.Stop::write).writeBytes(contents.toBytes());
+    return new KeptRun.Base(
+        position, contents.bundles(), sealer.seal(context(position), out.toArray()));
   }
 
   BaseContents open(KeptRun.Base base) {
-    byte[] context = context(Use.CONTENTS, base.position().index(), base.position().term());
-    return new ByteReader(open(context, base.contents())).read(BaseContents::read);
+    ByteReader in = new ByteReader(open(context(base.position()), base.contents()));
+    var _ = Origin.read(in);
+    return new ByteReader(in.readBytes()).read(BaseContents::read);
+  }
+
+  private static byte[] context(Position base) {
+    return context(Use.CONTENTS, base.index(), base.term());
   }
 
   private byte[] open(byte[] context, byte[] sealed) {

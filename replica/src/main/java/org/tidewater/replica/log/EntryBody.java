@@ -90,6 +90,29 @@ public final class EntryBody {
     }
   }
 
+  /** The entries before the first that other rules wrote. */
+  public static EntryRun beforeOtherRules(EntryRun run, Rules own) {
+    return new EntryRun(
+        run.previous(), run.entries().stream().takeWhile(entry -> !isForeign(entry, own)).toList());
+  }
+
+  /** The entries after the last that other rules wrote. */
+  public static EntryRun afterOtherRules(EntryRun run, Rules own) {
+    List<Entry> entries = run.entries();
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      if (isForeign(entries.get(i), own)) {
+        return new EntryRun(entries.get(i).position(), entries.subList(i + 1, entries.size()));
+      }
+    }
+    return run;
+  }
+
+  /** Every release begins an entry with its version and its rules. */
+  private static boolean isForeign(Entry entry, Rules own) {
+    byte[] body = entry.body();
+    return body.length > 0 && new ByteReader(body, 1, body.length - 1).readLong() != own.stamp();
+  }
+
   /** The change of protection that this entry is, or null. Each has a small entry to itself. */
   public static @Nullable Protecting protectingIn(byte[] body, LedgerReader ledger) {
     if (body.length == 0 || body.length > TURN_BYTES) {

@@ -1,5 +1,6 @@
 package org.tidewater.replica.log;
 
+import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -31,5 +32,9 @@ public record Position(int term, long index) implements Comparable<Position> {
 
   public static Position read(ByteReader in) {
     return new Position(in.readInt(), in.readLong());
+  }
+
+  public static Position of(Command.Stop stop) {
+    return new Position(stop.term(), stop.index());
   }
 }

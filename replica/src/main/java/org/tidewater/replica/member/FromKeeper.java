@@ -118,8 +118,9 @@ final class FromKeeper implements Comeback.Replica {
 
   @Override
   public boolean absorb(EntryRun entries, long committed) {
-    EntryBody.checkRules(entries, log.ledger());
-    boolean joined = log.raft().absorb(entries, committed);
+    // The rest follow a Stop, and are for the next rules to load.
+    EntryRun own = EntryBody.beforeOtherRules(entries, log.ledger().config().rules());
+    boolean joined = log.raft().absorb(own, committed);
     log.applyCommitted();
     return joined;
   }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.member;
 
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -45,6 +46,9 @@ public final class GroupMember {
   /** After a start, the others give the preferred leader this long to stand alone. */
   private static final int HEAD_START_MILLIS = 750;
 
+  /** Clients are waiting after a switch, and the replicas start nearly together. */
+  private static final int SHORT_HEAD_START_MILLIS = 150;
+
   /** The most of its log that a replica keeps in memory for one that lags. */
   private static final long RETAINED_BYTES = 64 << 20;
 
@@ -75,6 +79,8 @@ public final class GroupMember {
   private final Confirmation confirmation;
   private final Copies copies;
   private final Gate gate;
+  private final Departure departure;
+  private final int headStartMillis;
   private final Books books;
   private final @Nullable KeeperLine keeper;
   private final @Nullable Comeback comeback;
@@ -133,7 +139,17 @@ public final class GroupMember {
     gate = new Gate(context, log, confirmation, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
+    departure = new Departure(context, log, gate, host.arrival(), observer, wake);
+    boolean unbroken = host.arrival().unbroken().contains(config.name()) && !store.isDoubted();
+    headStartMillis = unbroken ? SHORT_HEAD_START_MILLIS : HEAD_START_MILLIS;
+    if (unbroken) {
+      rejoin.carryOn();
+      log.raft().carryOn();
+    }
     this.keeper = keeper;
+    if (keeper != null) {
+      keeper.follow(() -> log.ledger().lastStop());
+    }
     var loader =
         new FromKeeper(
             context, log, rejoin, sessions, host.firstStart(), this::diverge, neighbours, wake);
@@ -155,7 +171,7 @@ public final class GroupMember {
   }
 
   public boolean admits(int peer, Frame.Peer frame) {
-    return !isDiverged() && sessions.admits(peer, frame);
+    return !isDiverged() && !departure.isLeftBehind() && sessions.admits(peer, frame);
   }
 
   public void receive(int peer, PeerMessage.Raft message) {
@@ -213,8 +229,11 @@ public final class GroupMember {
   public void receive(KeeperFrame.Reply reply) {
     if (keeper != null && reply instanceof KeeperFrame.Holdings holdings) {
       keeper.hearTime(holdings.wallMillis(), now());
+      if (stage == Stage.PROBING && !standing().restored()) {
+        Optional.ofNullable(holdings.named()).map(keeper::stopBefore).ifPresent(departure::hear);
+      }
     }
-    if (comeback != null && stage == Stage.PROBING) {
+    if (comeback != null && mayLoad()) {
       comeback.receive(reply, now());
     }
   }
@@ -267,8 +286,7 @@ public final class GroupMember {
       return;
     }
     copies.beginTurn(nowMillis);
-    comebackDueMillis =
-        comeback != null && stage == Stage.PROBING ? comeback.step(nowMillis) : Long.MAX_VALUE;
+    comebackDueMillis = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
     reviewRejoin();
     if (stage != Stage.RUNNING) {
       confirmation.expire(nowMillis); // A copy may be waiting.
@@ -339,6 +357,7 @@ public final class GroupMember {
       due = Math.min(due, nextProbeMillis);
     }
     due = Math.min(due, Math.min(gate.dueMillis(), comebackDueMillis));
+    due = Math.min(due, departure.step(nowMillis));
     due = nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
     return Math.min(due, Math.min(log.dueMillis(nowMillis), copies.endTurn(nowMillis)));
   }
@@ -356,7 +375,7 @@ public final class GroupMember {
       if (comeback != null) {
         comeback.end();
       }
-      standsFromMillis = context.self() == config.preferredLeader() ? 0 : now() + HEAD_START_MILLIS;
+      standsFromMillis = context.self() == config.preferredLeader() ? 0 : now() + headStartMillis;
 
       raft().start(rejoin.highestTerm());
     }
@@ -561,6 +580,19 @@ public final class GroupMember {
 
   public Confirmation confirmation() {
     return confirmation;
+  }
+
+  public Departure departure() {
+    return departure;
+  }
+
+  private boolean mayLoad() {
+    return stage == Stage.PROBING && !departure.isUnderWay();
+  }
+
+  /** Whether it votes, and knows that its group has not gone back to old disks. */
+  public boolean isEstablished() {
+    return stage == Stage.RUNNING && rejoin.isVoting() && raft().isAssured();
   }
 
   public Gate gate() {

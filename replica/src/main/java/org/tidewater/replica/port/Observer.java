@@ -10,4 +10,7 @@ public interface Observer {
 
   /** The disk failed or an invariant broke. The host does nothing more: end its process. */
   void halted(Exception cause);
+
+  /** A ledger is leaving these rules, so the driver must see to the rest of the switch. */
+  default void switching() {}
 }

@@ -250,6 +250,11 @@ public final class Rejoin {
     return unreachedMark();
   }
 
+  /** Its process voted until a moment ago, on this very disk. */
+  public void carryOn() {
+    voting = true;
+  }
+
   public boolean isVoting() {
     return voting;
   }

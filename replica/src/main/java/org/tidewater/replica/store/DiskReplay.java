@@ -11,6 +11,7 @@ import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
@@ -45,7 +46,7 @@ record DiskReplay(Disk disk, LedgerConfig config, DiskShelf shelf, Salt salt) {
     }
   }
 
-  private LogReplay fromSnapshot() throws IOException {
+  LogReplay fromSnapshot() throws IOException {
     Shelf readOnly =
         new Shelf() {
           @Override
@@ -78,7 +79,8 @@ record DiskReplay(Disk disk, LedgerConfig config, DiskShelf shelf, Salt salt) {
         (ledger, record) -> {
           if (ledger.equals(config.name())
               && record instanceof LogRecord.Entries(long committed, EntryRun run)) {
-            replay.add(run, Math.min(committed, lastIndex));
+            replay.add(
+                EntryBody.afterOtherRules(run, config.rules()), Math.min(committed, lastIndex));
           }
         });
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
@@ -38,6 +39,7 @@ public final class ReplicaStore {
   private @Nullable Supplier<LedgerImage> source;
   private Vote vote = Vote.NONE;
   private boolean doubted;
+  private int snapshotsUnderWay;
   private long timeMillis;
   private Position snapshot = Position.START;
   private long snapshotBytes;
@@ -77,8 +79,10 @@ public final class ReplicaStore {
    *
    * @throws PageLostException if a page is damaged that an entry is likely to need
    */
-  void startFrom(LedgerImage saved) throws IOException {
-    shelf.checkLikelyPages(saved.state().extents());
+  void startFrom(LedgerImage saved, boolean checksPages) throws IOException {
+    if (checksPages) {
+      shelf.checkLikelyPages(saved.state().extents());
+    }
     replay = thaw(saved);
     snapshot = saved.position();
     snapshotBytes = saved.state().chunks().stream().mapToLong(chunk -> chunk.length).sum();
@@ -186,6 +190,7 @@ public final class ReplicaStore {
    * hands over the result.
    */
   public void install(LedgerImage image, Consumer<LogReplay> done) {
+    snapshotsUnderWay++;
     snapshots.write(
         config.name(),
         image,
@@ -216,6 +221,16 @@ public final class ReplicaStore {
 
   /** Frees every earlier segment of this replica's records, even of uncommitted entries. */
   void compact() {
+    snapshot(() -> {});
+  }
+
+  public boolean isWritingSnapshot() {
+    return snapshotsUnderWay > 0;
+  }
+
+  /** The same, and only while none is being written. {@code done} runs once it is durable. */
+  public void snapshot(Runnable done) {
+    snapshotsUnderWay++;
     LedgerImage image = Objects.requireNonNull(source).get();
     oldestNeededNext = NO_SEGMENT;
     save(image.tail(), image.position().index());
@@ -224,16 +239,27 @@ public final class ReplicaStore {
         image,
         shelf,
         () -> image,
-        (_, bytes) -> noteSnapshot(image, bytes, oldestNeededNext));
+        (_, bytes) -> {
+          noteSnapshot(image, bytes, oldestNeededNext);
+          done.run();
+        });
   }
 
   /** Acknowledging the snapshot and letting segments go both wait for the record's sync. */
   private void noteSnapshot(LedgerImage image, long bytes, long oldestSegment) {
+    snapshotsUnderWay--;
     snapshot = image.position();
     snapshotBytes = bytes;
     oldestNeeded = oldestSegment;
     shelf.closeFiles();
     saveNeeds();
+  }
+
+  /** What earlier rules wrote is in the snapshot, or must come from a peer. */
+  LogRecord withoutEarlierRules(LogRecord record) {
+    return record instanceof LogRecord.Entries(long committed, EntryRun run)
+        ? new LogRecord.Entries(committed, EntryBody.afterOtherRules(run, config.rules()))
+        : record;
   }
 
   void recover(LogRecord record) {

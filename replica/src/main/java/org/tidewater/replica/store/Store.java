@@ -10,10 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.config.Arrival;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.config.Tuning;
@@ -49,6 +52,7 @@ public final class Store implements Closeable {
   private final String owner;
   private final @Nullable Manifest manifest;
   private final Tuning tuning;
+  private final Arrival arrival;
   private final Syncs syncs;
   private final BackgroundDiskWork diskWork;
   private final Snapshots snapshots;
@@ -74,6 +78,7 @@ public final class Store implements Closeable {
     disk = ports.disk();
     owner = config.owner();
     tuning = config.tuning();
+    arrival = config.arrival();
     diskWork = new BackgroundDiskWork(ports.background());
     int busyBytes = Math.min(BUSY_BATCH_BYTES, tuning.segmentBytes() / SEGMENT_PER_BUSY_BATCH);
     syncs =
@@ -146,7 +151,7 @@ public final class Store implements Closeable {
       } else if (replica.lostEntries()) {
         replica.doubt();
         observer.warn(name + ": part of the log is lost, and must come from peers");
-      } else if (replica.lostHistory()) {
+      } else if (!arrival.synced() && replica.lostHistory()) {
         replica.doubt();
         observer.warn(name + ": a file of history is missing or short, and must come from peers");
       }
@@ -169,9 +174,9 @@ public final class Store implements Closeable {
    * What a killed process wrote, or an operator copied in, can be readable yet not durable. A spare
    * is synced when it is used.
    */
-  private static void syncFound(Disk disk) throws IOException {
+  private void syncFound(Disk disk) throws IOException {
     for (String name : disk.list()) {
-      if (!SpareSegments.isSpare(name)) {
+      if (arrival.synced() ? name.startsWith(WriteAheadLog.PREFIX) : !SpareSegments.isSpare(name)) {
         try (Disk.File file = disk.open(name)) {
           file.sync();
         }
@@ -189,7 +194,7 @@ public final class Store implements Closeable {
       return false;
     }
     try {
-      of(ledger).startFrom(saved);
+      of(ledger).startFrom(saved, !arrival.synced());
       return true;
     } catch (PageLostException e) {
       refuseSnapshot(ledger, e, observer);
@@ -222,6 +227,11 @@ public final class Store implements Closeable {
     }
   }
 
+  /** Opens a ledger's snapshot, and changes nothing. A host may be running on the disk. */
+  public static LedgerReader peek(Disk disk, LedgerConfig ledger, Salt salt) throws IOException {
+    return new DiskReplay(disk, ledger, new DiskShelf(disk, ledger), salt).fromSnapshot().ledger();
+  }
+
   /** Whether no host has run on this disk, and it does not hold that ledger. */
   public static boolean isUnused(Disk disk, LedgerName ledger) throws IOException {
     return !WriteAheadLog.isOn(disk) && !disk.list().contains(SnapshotFile.name(ledger));
@@ -246,7 +256,7 @@ public final class Store implements Closeable {
     if (replica == null) {
       throw new MalformedException("it holds " + name + ", which is not configured on this host");
     }
-    replica.recover(record);
+    replica.recover(arrival.stops().isEmpty() ? record : replica.withoutEarlierRules(record));
   }
 
   public ReplicaStore of(LedgerName ledger) {

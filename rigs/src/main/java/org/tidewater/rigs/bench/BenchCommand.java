@@ -2,6 +2,7 @@ package org.tidewater.rigs.bench;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.harness.workload.WorkloadFiles;
 import org.tidewater.network.client.Clients;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.config.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,7 +37,8 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand extends Subcommand {
   private static final List<String> LOCAL_OPTIONS =
-      List.of("--unpacked", "--faults", "--kill-leader", "--wipe", "--replicas", "--keep");
+      List.of(
+          "--unpacked", "--faults", "--kill-leader", "--wipe", "--roll", "--replicas", "--keep");
 
   private static final int MOST_READS = 20_000;
 
@@ -83,6 +86,13 @@ public final class BenchCommand extends Subcommand {
           "A third of the way through, destroys its machines and runs 'tidewater recover'."
               + " Named as for --kill-leader. Outcomes may then be late.")
   @Nullable String wiped;
+
+  @Option(
+      names = "--roll",
+      paramLabel = "RELEASE",
+      description =
+          "During the replay, upgrades each operator to the release that is unpacked there.")
+  @Nullable Path rolledTo;
 
   @Option(
       names = "--due",
@@ -191,6 +201,10 @@ public final class BenchCommand extends Subcommand {
       require(running == null || !isGiven(option), option + " does not go with --running");
     }
     require(warmUpSeconds == null || warmUpSeconds >= 0, "--warm-up must be 0 or more");
+    require(rolledTo == null || wiped == null, "--roll does not go with --wipe");
+    require(
+        rolledTo == null || Files.isExecutable(Roll.launcherOf(rolledTo)),
+        "--roll: " + rolledTo + " is not an unpacked release, since it has no bin/tidewater");
     require(dueSeconds >= 0, "--due must be 0 or more");
     require(dueSeconds == 0 || drivers.isEmpty(), "--due does not go with --drivers");
     require(everySeconds == null || everySeconds > 0, "--every must be 1 or more");
@@ -210,10 +224,18 @@ public final class BenchCommand extends Subcommand {
     int cores = Runtime.getRuntime().availableProcessors();
     Traffic traffic = Traffic.of(workload.topology(), workload.traffic());
     Packing packing = Packing.toFit(workload.topology(), replicas, cores, traffic);
+    if (rolledTo != null && packing.operators().size() == 1) {
+      // Or no two neighbours would ever be of different releases.
+      return packing.withOwnProcesses(workload.topology().root(Tree.CASH));
+    }
     return wiped == null ? packing : packing.withOwnProcesses(LeaderKills.find(workload, wiped));
   }
 
   private Scenario scenario(Workload workload) {
+    return rolledTo == null ? faults(workload) : new Roll(workload, rolledTo, faults(workload));
+  }
+
+  private Scenario faults(Workload workload) {
     if (wiped != null) {
       return new Wipe(workload, LeaderKills.find(workload, wiped));
     } else if (!killed.isEmpty()) {

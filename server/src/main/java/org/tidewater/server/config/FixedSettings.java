@@ -49,6 +49,10 @@ public record FixedSettings(
     return ConfigFiles.read(file, FixedSettings.class, VERSION);
   }
 
+  public FixedSettings under(String other) {
+    return new FixedSettings(version, other, ladder, limits, ledgers);
+  }
+
   public boolean hasRunningRules() {
     return RunningRules.RULES.toString().equals(rules);
   }

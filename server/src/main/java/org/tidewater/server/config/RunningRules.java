@@ -33,6 +33,15 @@ public final class RunningRules {
 
   private RunningRules() {}
 
+  public static Rules ofJar(Path jar) {
+    return of(List.of(jar));
+  }
+
+  /** This program's jar, or in a test a folder of classes. */
+  public static Path place() {
+    return placeOf(RunningRules.class);
+  }
+
   /** Each place is a jar or a folder of classes. The same classes give the same rules in either. */
   static Rules of(List<Path> places) {
     SortedMap<String, Long> checksums = new TreeMap<>();

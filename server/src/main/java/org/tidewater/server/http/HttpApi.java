@@ -37,6 +37,8 @@ import org.tidewater.server.http.control.LimitEndpoints;
 import org.tidewater.server.http.control.MembershipEndpoints;
 import org.tidewater.server.http.control.PauseEndpoints;
 import org.tidewater.server.http.control.ProcedureEndpoints;
+import org.tidewater.server.http.control.UpgradeEndpoints;
+import org.tidewater.server.http.control.Upgrades;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
 import org.tidewater.server.http.read.LookUps;
@@ -69,6 +71,7 @@ public final class HttpApi {
   private final byte[] openApi = readOpenApi();
   private final ProcedureEndpoints procedures = new ProcedureEndpoints();
   private final ConnectionRoom room;
+  private final UpgradeEndpoints upgrade;
 
   /**
    * Call it on the replicas' loop, or before that loop's first turn.
@@ -83,7 +86,9 @@ public final class HttpApi {
       Function<LedgerName, String> metrics,
       KnownOperators knownOperators,
       Function<LedgerName, LedgerKey> keys,
+      Upgrades upgrades,
       long descriptors) {
+    this.upgrade = new UpgradeEndpoints(upgrades);
     this.writes = new Writes(keys);
     this.room = new ConnectionRoom(Math.clamp(descriptors, 1, MAX_CONNECTIONS));
     this.membership = new MembershipEndpoints(knownOperators);
@@ -168,6 +173,9 @@ public final class HttpApi {
       case REVOKE_CREDENTIAL -> CredentialEndpoints.revoke(caller, body, reply);
       case CONDITION -> procedures.condition(request, reply);
       case BACKUP -> membership.backUp(request, reply);
+      case UPGRADE -> upgrade.show(caller, reply);
+      case SWITCH -> upgrade.begin(caller, body, reply);
+      case UNSTAGE -> upgrade.cancel(caller, reply);
       case HAND_OVER -> ProcedureEndpoints.handOver(caller, body, reply);
       case SUSPEND -> ProcedureEndpoints.suspend(request, body, reply);
       case DRAIN -> ProcedureEndpoints.drain(request, reply);

@@ -132,6 +132,7 @@ final class Connections implements KnownOperators {
 
   void listen(Address address, Host recovered) throws IOException {
     loop.executor().execute(() -> host = recovered);
+    network.exchangeStops(recovered.switchover());
     network.listen(address, recovered::receive);
     var _ = loop.executor().scheduleWithFixedDelay(() -> noteTokens(recovered), 0, 1, SECONDS);
   }

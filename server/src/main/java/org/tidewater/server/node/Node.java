@@ -5,8 +5,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.config.Arrival;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
@@ -22,16 +32,24 @@ import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.trust.Known;
 import org.tidewater.server.upgrade.FirstKeys;
+import org.tidewater.server.upgrade.LastSwitch;
 import org.tidewater.server.upgrade.Upgrade;
 
 /** Everything that one configuration file describes, running. */
 public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
   private final DataDirectory data;
   private final KeyWatch keys;
   private final DiskWatch diskWatch;
   private final List<RunningHost> hosts = new ArrayList<>();
 
-  private Node(DataDirectory data, KeyWatch keys, Consumer<Throwable> onHalt) {
+  private final Path configFile;
+  private final Standby standby;
+
+  private Node(Path configFile, DataDirectory data, KeyWatch keys, Consumer<Throwable> onHalt) {
+    this.configFile = configFile;
+    standby = new Standby(configFile, hosts);
     diskWatch = new DiskWatch(data, onHalt);
     this.keys = keys;
     this.data = data;
@@ -43,6 +61,13 @@ public final class Node implements AutoCloseable {
    * @param onHalt told that a disk failed or an invariant broke; it should end the process
    */
   public static Node start(Path configFile, Consumer<Throwable> onHalt) throws IOException {
+    return start(configFile, Set.of(), false, onHalt);
+  }
+
+  /** The same, with what {@link Arrival} says that only the process which switched can know. */
+  static Node start(
+      Path configFile, Set<LedgerName> unbroken, boolean synced, Consumer<Throwable> onHalt)
+      throws IOException {
     NodeConfig config = ConfigFiles.readNode(configFile);
     NamedFiles.check(config, configFile);
     ListenNames.check(config, configFile);
@@ -54,11 +79,14 @@ public final class Node implements AutoCloseable {
     Path folder = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
     CredentialList credentials = CredentialList.read(folder.resolve(config.credentials()));
     KeyWatch keys = new KeyWatch(config, folder);
-    Node node = new Node(DataDirectory.lock(folder.resolve(config.dataDirectory())), keys, onHalt);
+    Node node =
+        new Node(
+            configFile, DataDirectory.lock(folder.resolve(config.dataDirectory())), keys, onHalt);
 
     try {
       node.data.checkIsOf(config.loops().stream().map(LoopConfig::host).toList());
       FirstKeys.adopt(configFile, config);
+      Arrival arrival = new Arrival(LastSwitch.finish(config, node.data), unbroken, synced);
       for (LoopConfig loop : config.loops()) {
         Upgrade.adopt(config.hostConfig(loop), node.data);
         if (Files.exists(node.data.file(settingsOf(loop)))) {
@@ -75,7 +103,7 @@ public final class Node implements AutoCloseable {
               KeptBy.beside(configFile, config.ledgerNames()),
               node.data);
       for (LoopConfig loop : config.loops()) {
-        node.hosts.add(new RunningHost(files, loop, onHalt));
+        node.hosts.add(new RunningHost(files, loop, arrival, node.standby, onHalt));
       }
       long memoryMib = 0;
       for (RunningHost host : node.hosts) {
@@ -107,20 +135,44 @@ public final class Node implements AutoCloseable {
     return loop.host() + ".json";
   }
 
-  private static void requireHeap(Path configFile, long memoryMib) throws ConfigException {
+  static void requireHeap(Path configFile, long memoryMib) throws ConfigException {
     if (!Heap.holds(memoryMib)) {
       throw new ConfigException(configFile, "limits: " + Heap.whyTooSmall(memoryMib), null);
     }
   }
 
-  @Override
-  public void close() throws IOException {
+  /** Serves until its ledgers switch. It then closes, and returns what starts the next release. */
+  Callable<?> serveUntilSwitch() throws IOException, InterruptedException {
+    OtherRelease next = standby.awaitSuccessor();
+    Map<LedgerName, Command.Stop> stops = new TreeMap<>();
+    Set<String> unbroken = new TreeSet<>();
+    boolean synced = true;
+    try (data) {
+      closeHosts();
+      for (RunningHost host : hosts) {
+        Arrival part = host.switchover().arrival();
+        stops.putAll(part.stops());
+        part.unbroken().forEach(ledger -> unbroken.add(ledger.value()));
+        synced &= part.synced();
+      }
+      new LastSwitch(next.rules(), stops).commit(data);
+    }
+    LOG.info("the release with the rules {} takes over", next.rules());
+    return next.takingOver(configFile, unbroken, synced);
+  }
+
+  private void closeHosts() throws IOException {
     keys.close();
     diskWatch.close();
+    for (RunningHost host : hosts) {
+      host.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
     try (data) {
-      for (RunningHost host : hosts) {
-        host.close();
-      }
+      closeHosts();
     }
   }
 }

@@ -1,12 +1,20 @@
 package org.tidewater.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.CountDownLatch;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.RunningRules;
 import org.tidewater.server.disk.DiskFailedException;
 import org.tidewater.server.loop.Errors;
+import org.tidewater.server.upgrade.LastSwitch;
+import org.tidewater.server.upgrade.Releases;
 
 /**
  * Runs a node as the whole process. It has no orderly shutdown: all that it acknowledged is already
@@ -33,14 +41,46 @@ public final class NodeMain {
   /** Never returns, unless the node cannot start for another reason than a failed disk. */
   public static void run(Path configFile) throws IOException, InterruptedException {
     haltOnAnyError();
-    try (Node _ = Node.start(configFile, NodeMain::halt)) {
-      new CountDownLatch(1).await();
+    String own = RunningRules.RULES.toString();
+    String rules = LastSwitch.stagedRulesOf(configFile).orElse(own);
+    Callable<?> release =
+        rules.equals(own)
+            ? () -> takeOver(configFile, Set.of(), false)
+            : new OtherRelease(Releases.beside(configFile), rules)
+                .takingOver(configFile, Set.of(), false);
+    while (true) {
+      try {
+        release = (Callable<?>) requireNonNull(release.call());
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        throw e;
+      } catch (Exception e) {
+        throw new IOException(e);
+      }
+    }
+  }
+
+  /**
+   * Serves until the next switch, and returns what does the same under the next release. Other
+   * releases call this and {@link #rehearse} by reflection, so keep both as they are.
+   */
+  public static Callable<?> takeOver(Path configFile, Set<String> unbroken, boolean synced)
+      throws IOException, InterruptedException {
+    haltOnAnyError();
+    Set<LedgerName> names = unbroken.stream().map(LedgerName::new).collect(Collectors.toSet());
+    try {
+      return Node.start(configFile, names, synced, NodeMain::halt).serveUntilSwitch();
     } catch (IOException | RuntimeException e) {
       if (DiskFailedException.isBehind(e)) {
         halt(e);
       }
       throw e;
     }
+  }
+
+  /** Throws if this release could not take over from the one that is serving in this process. */
+  public static void rehearse(Path configFile) throws IOException {
+    Errors.escalateWhatNettyLogs();
+    Rehearsal.run(configFile);
   }
 
   public static void haltOnAnyError() {

@@ -14,13 +14,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Certificates;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.Switchover;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.config.Arrival;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.KeeperConfig;
 import org.tidewater.replica.config.ReplicaConfig;
@@ -59,6 +62,7 @@ final class RunningHost implements AutoCloseable {
   private final HostConfig hostConfig;
   private final Marks marks;
   private final LedgerKeys keys;
+  private final Standby standby;
   private final File dataFolder;
   private final int number;
   private final long descriptors;
@@ -71,7 +75,14 @@ final class RunningHost implements AutoCloseable {
   private Future<Host> ready;
 
   /** Starts to recover on the loop's thread, so that a process's hosts recover side by side. */
-  RunningHost(NodeFiles files, LoopConfig config, Consumer<Throwable> onHalt) throws IOException {
+  RunningHost(
+      NodeFiles files,
+      LoopConfig config,
+      Arrival arrival,
+      Standby standby,
+      Consumer<Throwable> onHalt)
+      throws IOException {
+    this.standby = standby;
     this.config = config;
     number = files.config().loops().indexOf(config);
     descriptors = descriptorsForClients() / files.config().loops().size();
@@ -82,6 +93,7 @@ final class RunningHost implements AutoCloseable {
         withKeeper(files.config().hostConfig(config), files)
             .ownedBy(owner(files))
             .withMarks(marks.read())
+            .after(arrival)
             .withFirstStart(new Known(files.folder()).isFirstStart());
     Disk disk = files.data().watchedDisk(id);
     dataFolder = files.data().file(id.value()).toFile();
@@ -103,7 +115,7 @@ final class RunningHost implements AutoCloseable {
             disk,
             new SystemRandomness(),
             background,
-            new LoggingObserver(LOG, onHalt));
+            new LoggingObserver(LOG, onHalt, standby::wake));
     recovery = loop.executor().submit(() -> Host.recover(hostConfig, ports));
     ready = recovery;
   }
@@ -220,6 +232,27 @@ final class RunningHost implements AutoCloseable {
     return limit;
   }
 
+  <T> CompletableFuture<T> ask(Function<Switchover, T> question) {
+    return CompletableFuture.supplyAsync(() -> question.apply(switchover()), loop.executor());
+  }
+
+  void prepareSwitch() {
+    loop.post(switchover()::prepare);
+  }
+
+  /** Has every ledger that it leads stop, and says whether the next rules may have the disk. */
+  CompletableFuture<Boolean> leave(long next) {
+    return ask(switchover -> {
+      switchover.follow(next);
+      return switchover.isReady(clock.monotonicMillis());
+    });
+  }
+
+  /** For use on the loop, or once that has closed. */
+  Switchover switchover() {
+    return recovery.getNow().switchover();
+  }
+
   private interface Port {
     void open() throws IOException;
   }
@@ -250,6 +283,7 @@ final class RunningHost implements AutoCloseable {
         metrics::scrape,
         connections,
         keys::of,
+        standby.seenFrom(host.switchover()),
         descriptors);
   }
 

@@ -13,5 +13,8 @@ final class FrameKind {
   /** The receiver's admission, sealed, for it to keep. */
   static final byte PASS = 4;
 
+  /** How each ledger that both hosts hold came under the sender's rules. See {@link Stops}. */
+  static final byte STOPS = 5;
+
   private FrameKind() {}
 }

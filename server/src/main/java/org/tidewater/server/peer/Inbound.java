@@ -25,7 +25,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable HostId from;
   private boolean refused;
 
-  /** A peer with other settings. Its cards count, and nothing else does. */
+  /** A peer with other settings. Its cards and Stops count, and nothing else does. */
   private @Nullable HostId estranged;
 
   private long nextReceiptMillis = Long.MIN_VALUE;
@@ -51,8 +51,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     if (refused) {
-      if (estranged != null && frame.readByte() == FrameKind.CARD) {
-        refuseIf(context, network.take(estranged, ByteBufUtil.getBytes(frame)));
+      if (estranged != null) {
+        takeFromEstranged(context, estranged, frame);
       }
       return;
     }
@@ -68,11 +68,20 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         network.keepPass(from, ByteBufUtil.getBytes(frame));
       } else if (kind == FrameKind.ADMISSION) {
         refuseIf(context, network.takeAdmission(from, ByteBufUtil.getBytes(frame)));
-      } else {
+      } else if (kind != FrameKind.STOPS) {
         refuse(context, "an unknown kind of frame; is it another release?");
       }
     }
     acknowledge(context);
+  }
+
+  private void takeFromEstranged(ChannelHandlerContext context, HostId peer, ByteBuf frame) {
+    int kind = frame.readByte();
+    if (kind == FrameKind.CARD) {
+      refuseIf(context, network.take(peer, ByteBufUtil.getBytes(frame)));
+    } else if (kind == FrameKind.STOPS) {
+      network.takeStops(peer, ByteBufUtil.getBytes(frame));
+    }
   }
 
   private void acknowledge(ChannelHandlerContext context) {

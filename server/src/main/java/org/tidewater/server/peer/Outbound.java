@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.JoinRequest;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.Errors;
 import org.tidewater.server.loop.EventLoop;
@@ -59,6 +62,8 @@ final class Outbound {
     Stream<JoinRequest> admissions();
 
     Passes passes();
+
+    Map<LedgerName, Command.Stop> stops();
   }
 
   private final Hello hello;
@@ -217,6 +222,9 @@ final class Outbound {
     receipts.sent(loop.nowMillis());
     writer.greet(hello);
     cards.forEach(card -> write(writer, card));
+    if (!peer.stops().isEmpty()) {
+      writer.write(FrameKind.STOPS, Stops.encode(peer.stops()));
+    }
     peer.admissions()
         .forEach(each -> writer.write(FrameKind.ADMISSION, Json.MAPPER.writeValueAsBytes(each)));
     peer.passes().issuedTo(hello.to()).forEach(pass -> writer.write(FrameKind.PASS, pass));

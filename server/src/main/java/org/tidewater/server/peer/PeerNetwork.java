@@ -22,8 +22,10 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Switchover;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Network;
 import org.tidewater.replica.wire.PacketCodec;
@@ -65,6 +67,7 @@ public final class PeerNetwork implements Network {
   private final SequencedSet<Channel> unidentified = new LinkedHashSet<>();
   private Consumer<HostId> lost = _ -> {};
   private final Map<String, Long> lastEditionNanos = new HashMap<>();
+  private @Nullable Switchover switchover;
   private long refusedConnections;
   private long unsoundCards;
   private volatile long passesDueMillis = Long.MAX_VALUE;
@@ -241,6 +244,17 @@ public final class PeerNetwork implements Network {
     lost = listener;
   }
 
+  /** Has replicas of different rules tell each other of the switch. Call it before listening. */
+  public void exchangeStops(Switchover own) {
+    switchover = own;
+  }
+
+  void takeStops(HostId from, byte[] frame) {
+    if (switchover != null) {
+      switchover.hear(from, Stops.decode(frame));
+    }
+  }
+
   /** Whether a connection to that host is up. */
   public boolean reaches(HostId host) {
     Outbound connection = outbound.get(host);
@@ -362,6 +376,11 @@ public final class PeerNetwork implements Network {
     @Override
     public Passes passes() {
       return passes;
+    }
+
+    @Override
+    public Map<LedgerName, Command.Stop> stops() {
+      return switchover == null ? Map.of() : switchover.newsFor(host);
     }
 
     @Override

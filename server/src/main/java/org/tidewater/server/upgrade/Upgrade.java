@@ -72,8 +72,11 @@ public final class Upgrade implements Closeable {
     }
   }
 
-  /** Whether this process has data that other rules wrote, and no draft that may replace it. */
+  /** Whether this process has data that other rules wrote, and neither their jar nor a draft. */
   public static boolean isNeeded(Path configFile) throws IOException {
+    if (LastSwitch.stagedRulesOf(configFile).isPresent()) {
+      return false;
+    }
     NodeConfig node = ConfigFiles.readNode(configFile);
     for (LoopConfig loop : node.loops()) {
       StoppedHost host = new StoppedHost(node.hostConfig(loop), dataOf(configFile, node));

@@ -195,6 +195,7 @@ final class ApiRig implements AutoCloseable {
         ledger -> "up{ledger=\"" + ledger + "\"} 1\n",
         knownOperators,
         ledger -> LedgerKey.draw(new SplittableRandom(ledger.hashCode())),
+        new StagedRelease(),
         descriptors);
   }
 

@@ -55,6 +55,7 @@ import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Timeline;
+import org.tidewater.api.json.UpgradeState;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.operator.Card;
@@ -276,6 +277,9 @@ class OpenApiTest {
     call(Endpoint.PREPARE_RAISE, "limits/prepare", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.RAISE_LIMIT, "limits/raise", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));
+    call(Endpoint.UPGRADE, "upgrade", null);
+    call(Endpoint.SWITCH, "upgrade/switch", new UpgradeState.Switch(StagedRelease.NEXT));
+    call(Endpoint.UNSTAGE, "upgrade/cancel", null);
     call(Endpoint.STATUS, "status?hash=true", null);
     call(Endpoint.REQUIRE_TOTALS, "totals/require?totals_revision=0", null);
     call(Endpoint.WAIVE_TOTALS, "totals/waive?totals_revision=1", null);

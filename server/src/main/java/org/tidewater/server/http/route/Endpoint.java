@@ -58,6 +58,9 @@ public enum Endpoint {
   CONDITION("GET", "condition"),
   BACKUP("GET", "backup"),
   HAND_OVER("POST", "hand-over"),
+  UPGRADE("GET", "upgrade"),
+  SWITCH("POST", "upgrade/switch"),
+  UNSTAGE("POST", "upgrade/cancel"),
   SUSPEND("POST", "suspend"),
   DRAIN("POST", "drain"),
   RESUME("POST", "resume"),
@@ -147,6 +150,7 @@ public enum Endpoint {
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
       case PAUSE, SET_PAUSE -> true;
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
+      case UPGRADE, SWITCH, UNSTAGE -> true;
       default -> false;
     };
   }
@@ -170,6 +174,7 @@ public enum Endpoint {
   /** Whether it is a POST whose path and query say everything. */
   public boolean takesNoFields() {
     return switch (this) {
+      case UNSTAGE -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
       default -> false;

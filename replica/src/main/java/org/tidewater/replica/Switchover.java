@@ -1,0 +1,122 @@
+package org.tidewater.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.config.Arrival;
+import org.tidewater.replica.kept.KeeperLine;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.store.Store;
+
+/**
+ * A host's change to other rules. A process has one set of rules for all its ledgers, so once any
+ * has stopped, its driver has the others {@linkplain #follow follow}. When all are {@linkplain
+ * #isReady ready}, it closes the host, and opens the same disk under the next rules.
+ */
+public final class Switchover {
+  private final Store store;
+  private final Map<LedgerName, HostedReplica> replicas = new LinkedHashMap<>();
+
+  Switchover(Store store, List<HostedReplica> hosted) {
+    this.store = store;
+    hosted.forEach(replica -> replicas.put(replica.name(), replica));
+  }
+
+  private Stream<GroupMember> members() {
+    return replicas.values().stream().map(HostedReplica::member);
+  }
+
+  /** Writes snapshots to rehearse on. Little history or log is then left for the switch itself. */
+  public void prepare() {
+    replicas.forEach((name, replica) -> {
+      if (replica.member().isEstablished() && !store.of(name).isWritingSnapshot()) {
+        store.of(name).snapshot(() -> {});
+      }
+    });
+  }
+
+  public boolean isPrepared() {
+    return replicas.keySet().stream().noneMatch(name -> store.of(name).isWritingSnapshot());
+  }
+
+  /** Proposes the Stop once. Returns false unless that ledger is led from here. */
+  public boolean begin(LedgerName ledger, long next) {
+    return requireNonNull(replicas.get(ledger)).stop(next);
+  }
+
+  /** Proposes it for each ledger that is led from here. Call it until the host is ready. */
+  public void follow(long next) {
+    replicas.values().forEach(replica -> replica.stop(next));
+  }
+
+  /** The rules that some ledger here is committed to. */
+  public Optional<Long> target() {
+    return members()
+        .map(member -> member.departure().stop())
+        .filter(Objects::nonNull)
+        .map(Command.Stop::to)
+        .findFirst();
+  }
+
+  /** What that host must be told, in case it is still under the rules before these. */
+  public Map<LedgerName, Command.Stop> newsFor(HostId peer) {
+    Map<LedgerName, Command.Stop> news = new TreeMap<>();
+    replicas.forEach((name, replica) -> {
+      LedgerReader books = replica.inspect();
+      Command.Stop last = books.lastStop();
+      if (replica.hasPeerAt(peer) && last != null && last.to() == books.config().rules().stamp()) {
+        news.put(name, last);
+      }
+    });
+    return news;
+  }
+
+  public void hear(HostId peer, Map<LedgerName, Command.Stop> news) {
+    news.forEach((name, stop) -> {
+      HostedReplica replica = replicas.get(name);
+      if (replica != null && replica.hasPeerAt(peer)) {
+        replica.member().departure().hear(stop);
+      }
+    });
+  }
+
+  /** Whether its leader here has yet to replace a base of earlier rules at the keeper. */
+  public boolean owesBase(LedgerName ledger) {
+    KeeperLine keeper = requireNonNull(replicas.get(ledger)).member().keeper();
+    return keeper != null && keeper.isBaseEarlier();
+  }
+
+  public boolean isReady(long nowMillis) {
+    return members()
+        .allMatch(member ->
+            member.isDiverged()
+                ? member.departure().isUnderWay()
+                : member.departure().isReady(nowMillis));
+  }
+
+  /** For the next rules, once the host is ready and will have no more turns. */
+  public Arrival arrival() {
+    Map<LedgerName, Command.Stop> stops = new TreeMap<>();
+    Set<LedgerName> unbroken = new TreeSet<>();
+    replicas.forEach((name, replica) -> {
+      stops.put(name, requireNonNull(replica.member().departure().stop()));
+      if (replica.member().isEstablished()) {
+        unbroken.add(name);
+      }
+    });
+    return new Arrival(
+        stops, unbroken, members().allMatch(member -> member.fitness().isCaughtUp()));
+  }
+}

@@ -1,0 +1,136 @@
+package org.tidewater.replica.member;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Rules;
+import org.tidewater.replica.config.Arrival;
+import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Observer;
+
+/**
+ * One replica's way out of its rules. It has either <em>stopped</em>, by applying a Stop, or been
+ * <em>left behind</em>, by hearing of one that its log lacks. Both end with a snapshot, since the
+ * next rules can replay nothing that these wrote.
+ *
+ * <p>One that is left behind thus loses the end of its log, and may vote all the same. A majority
+ * hold the Stop, so no replica that lacks it can be elected, and it covers all that was lost.
+ */
+public final class Departure {
+  /** Time for the last answers to leave, and for followers to hear of the commit. */
+  private static final int LEAST_STAY_MILLIS = 30;
+
+  /** A follower or a keeper that is slower than this will need a copy of the books. */
+  private static final int MOST_STAY_MILLIS = 400;
+
+  private static final int LOOK_MILLIS = 10;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final RaftContext context;
+  private final AppliedLog log;
+  private final Gate gate;
+  private final Observer observer;
+  private final Runnable wake;
+  private final long rules;
+
+  /** A ledger may come back to the same rules, so only a Stop after this counts. */
+  private final Position arrivedAt;
+
+  private Command.@Nullable Stop heard;
+  private long sinceMillis = NEVER;
+  private boolean savesStopped;
+  private boolean saving;
+  private boolean saved;
+
+  Departure(
+      RaftContext context,
+      AppliedLog log,
+      Gate gate,
+      Arrival arrival,
+      Observer observer,
+      Runnable wake) {
+    this.observer = observer;
+    this.context = context;
+    this.log = log;
+    this.gate = gate;
+    this.wake = wake;
+    this.rules = log.ledger().config().rules().stamp();
+    Command.Stop passed = arrival.stops().get(context.ledger());
+    this.arrivedAt = passed == null ? Position.START : Position.of(passed);
+  }
+
+  /** The Stop that ends these rules, once it is known to be committed. */
+  public Command.@Nullable Stop stop() {
+    return isStopped() ? log.ledger().lastStop() : heard;
+  }
+
+  public boolean isUnderWay() {
+    return stop() != null;
+  }
+
+  public boolean isStopped() {
+    Command.Stop last = log.ledger().lastStop();
+    return last != null && ends(last);
+  }
+
+  private boolean ends(Command.Stop stop) {
+    return stop.from() == rules && Position.of(stop).isAfter(arrivedAt);
+  }
+
+  /** It must then take no entry, since it could not keep one. */
+  boolean isLeftBehind() {
+    return heard != null && !isStopped() && !log.raft().continuesFrom(Position.of(heard));
+  }
+
+  /** Hears that a peer, or a base at the keeper, is under the rules that followed this Stop. */
+  public void hear(Command.Stop stop) {
+    if (!isUnderWay() && ends(stop) && Position.of(stop).isAfter(log.applied())) {
+      heard = stop;
+      wake.run();
+    }
+  }
+
+  /** Returns when more is due. */
+  long step(long nowMillis) {
+    Command.Stop stop = stop();
+    if (stop == null) {
+      return NEVER;
+    }
+    if (sinceMillis == NEVER) {
+      sinceMillis = nowMillis;
+      observer.notice(
+          "%s: its rules end at entry %d, and %s follow"
+              .formatted(context.ledger(), stop.index(), new Rules(stop.to())));
+      observer.switching();
+    }
+    if (!context.store().isWritingSnapshot()) {
+      log.raft().learnCommitted(Position.of(stop));
+      log.applyCommitted();
+      if (isStopped() ? !savesStopped : isLeftBehind() && !saving) {
+        saving = true;
+        saved = false;
+        savesStopped = isStopped();
+        context.store().snapshot(() -> saved = true);
+      }
+    }
+    return isReady(nowMillis) ? NEVER : nowMillis + LOOK_MILLIS;
+  }
+
+  /** Whether the next rules may take over the disk. */
+  public boolean isReady(long nowMillis) {
+    if (!saved || context.store().isWritingSnapshot()) {
+      return false;
+    }
+    if (!savesStopped) {
+      return isLeftBehind();
+    }
+    return nowMillis - sinceMillis >= (isKnownToAll() ? LEAST_STAY_MILLIS : MOST_STAY_MILLIS);
+  }
+
+  private boolean isKnownToAll() {
+    long index = log.applied().index();
+    return gate.clearedIndex() >= index
+        && (log.raft().leader() != context.self()
+            || log.raft().holders(index).count() == context.size() - 1);
+  }
+}
