@@ -2,6 +2,7 @@ package org.tidewater.replica.kept;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Snapshot;
@@ -146,7 +147,9 @@ final class Download {
   private void shelve(Extent pages, ByteReader in) {
     for (long page = pages.first(); page < pages.end(); page++) {
       byte[] bytes = in.readBytes();
-      if (isNeeded(pages.series(), page)) {
+      // Its own snapshot may name the page, and a crash would tear one that was written again.
+      if (isNeeded(pages.series(), page)
+          && !Arrays.equals(shelf.find(pages.series(), page), bytes)) {
         shelf.write(pages.series(), page, bytes);
       }
     }
