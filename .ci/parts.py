@@ -68,6 +68,7 @@ def all_parts(scratch: Path) -> list[Part]:
         tests(longest),
         Part("planted bugs", "planted/check", 10, after=READY),
         tests(second),
+        Part("live upgrade", ".ci/check-roll", 6, after=READY),
         *upgrades(scratch),
         *map(tests, long),
         *(tests(module) for module in MODULES[1:] if module not in CORES),

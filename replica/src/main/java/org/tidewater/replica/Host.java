@@ -91,7 +91,7 @@ public final class Host implements AutoCloseable {
       replicas.add(replica);
       byName.put(replica.name(), replica);
     }
-    switchover = new Switchover(store, replicas);
+    switchover = new Switchover(loop, replicas);
   }
 
   /** Recovers from the disk, which may be empty. Nothing is sent before the first turn. */

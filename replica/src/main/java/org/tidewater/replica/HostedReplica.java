@@ -218,6 +218,7 @@ final class HostedReplica implements Replica {
       case PeerMessage.OnDisk note -> member.receive(peer, note);
       case PeerMessage.Cleared news -> member.receive(peer, news);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
+      case PeerMessage.StopWanted(long next) -> stop(next);
       case PeerMessage.Gap gap -> submissions.receive(gap);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
       case PeerMessage.Outward outward ->
@@ -292,6 +293,13 @@ final class HostedReplica implements Replica {
 
   GroupMember member() {
     return member;
+  }
+
+  void askToStop(long next) {
+    int leader = member.readyLeader();
+    if (leader != Vote.NOBODY && !member.departure().isUnderWay()) {
+      send(leader, new PeerMessage.StopWanted(next));
+    }
   }
 
   /** Returns false unless it leads. */

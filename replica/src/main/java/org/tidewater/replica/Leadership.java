@@ -373,7 +373,10 @@ final class Leadership {
 
   /** Ends these rules, for those with that stamp. */
   void stop(long next) {
-    log(new Command.Stop(ledger.config().rules().stamp(), next, term, raft.last().index() + 1));
+    if (isStopping() || next == ledger.config().rules().stamp()) {
+      return;
+    }
+    log(member.departure().nextEntryFor(next));
     stopProposed = true;
     raft.followerVitals().forEach(follower -> raft.attend(follower.replica()));
   }

@@ -26,11 +26,13 @@ import org.tidewater.replica.store.Store;
  * #isReady ready}, it closes the host, and opens the same disk under the next rules.
  */
 public final class Switchover {
+  private final HostContext loop;
   private final Store store;
   private final Map<LedgerName, HostedReplica> replicas = new LinkedHashMap<>();
 
-  Switchover(Store store, List<HostedReplica> hosted) {
-    this.store = store;
+  Switchover(HostContext loop, List<HostedReplica> hosted) {
+    this.loop = loop;
+    this.store = loop.store();
     hosted.forEach(replica -> replicas.put(replica.name(), replica));
   }
 
@@ -56,9 +58,9 @@ public final class Switchover {
     return requireNonNull(replicas.get(ledger)).stop(next);
   }
 
-  /** Proposes it for each ledger that is led from here. Call it until the host is ready. */
+  /** Asks each ledger's leader for the same. Call it until the host is ready. */
   public void follow(long next) {
-    replicas.values().forEach(replica -> replica.stop(next));
+    replicas.values().forEach(replica -> replica.askToStop(next));
   }
 
   /** The rules that some ledger here is committed to. */
@@ -98,7 +100,8 @@ public final class Switchover {
     return keeper != null && keeper.isBaseEarlier();
   }
 
-  public boolean isReady(long nowMillis) {
+  public boolean isReady() {
+    long nowMillis = loop.nowMillis();
     return members()
         .allMatch(member ->
             member.isDiverged()

@@ -2,6 +2,7 @@ package org.tidewater.cli.layout;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,7 +50,17 @@ public final class KeeperPlacement {
 
   /** Writes the keeper of each operator that has none. */
   public void placeAll(NetworkFolder folder, @Nullable String listenHost) throws IOException {
-    for (List<ProcessPlan> group : plan.byOperator().values()) {
+    place(folder, plan.byOperator().values(), listenHost);
+  }
+
+  /** The same for some of them. */
+  public void place(
+      NetworkFolder folder, Collection<List<ProcessPlan>> operators, @Nullable String listenHost)
+      throws IOException {
+    folder
+        .keeperAddresses()
+        .forEach(taken -> nextPort.merge(taken.host(), taken.port() + 1, Math::max));
+    for (List<ProcessPlan> group : operators) {
       if (!folder.isKept(group)) {
         String operator = group.getFirst().operator();
         folder

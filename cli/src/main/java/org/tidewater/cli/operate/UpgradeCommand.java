@@ -1,13 +1,18 @@
 package org.tidewater.cli.operate;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +24,15 @@ import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.cli.local.PortLease;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
+import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.RunningRules;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.upgrade.EarlierRelease;
+import org.tidewater.server.upgrade.FirstKeys;
 import org.tidewater.server.upgrade.Upgrade;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -104,10 +113,16 @@ public final class UpgradeCommand extends Subcommand {
         Plan plan = folder.readPlan();
         upgrade(folder.configFiles(plan));
         keepKeys(folder, plan);
-        placeKeepers(folder, plan);
+        placeKeepers(folder, plan, plan.byOperator().values());
       }
+    } else if (isGiven("--dir")) {
+      upgradeGathered(new NetworkFolder(directory));
     } else {
       upgrade(configs);
+      if (!Files.exists(configs.getFirst().resolveSibling(KeptBy.FILE))) {
+        note(
+            "Warning: no keeper was placed. Run this again with --dir, naming the operator's folder.");
+      }
     }
     return 0;
   }
@@ -167,6 +182,47 @@ public final class UpgradeCommand extends Subcommand {
     return groups;
   }
 
+  /** Also puts their keys and a keeper in the operator's folder. */
+  private void upgradeGathered(NetworkFolder folder) throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      Plan plan = folder.readPlan();
+      Map<ProcessPlan, Path> gathered = new LinkedHashMap<>();
+      for (Path config : configs) {
+        HostId host = ConfigFiles.readNode(config).loops().getFirst().host();
+        gathered.put(
+            plan.processes().stream()
+                .filter(process -> process.loops().getFirst().host().equals(host))
+                .findFirst()
+                .orElseThrow(() ->
+                    new IOException(
+                        folder.path()
+                            + " has no process "
+                            + host
+                            + "; name its operator's folder")),
+            config);
+      }
+      upgrade(configs);
+      for (var each : gathered.entrySet()) {
+        LedgerKeys keys = LedgerKeys.read(each.getValue().resolveSibling(LedgerKeys.FILE));
+        keys.addTo(folder.ledgerKeysFile(each.getKey().operator()));
+        keys.addTo(folder.node(each.getKey()).resolve(LedgerKeys.FILE));
+      }
+      placeKeepers(
+          folder,
+          plan,
+          plan.byOperator().values().stream().filter(gathered.keySet()::containsAll).toList());
+      Set<String> steps = new LinkedHashSet<>();
+      for (var each : gathered.entrySet()) {
+        KeptBy keeper = requireNonNull(folder.keeperOf(each.getKey()));
+        FirstKeys.sendKeeper(each.getValue(), keeper);
+        steps.add(
+            "Copy %s to %s, and start it there."
+                .formatted(folder.keeper(keeper.keeper()).path(), keeper.address().host()));
+      }
+      steps.forEach(this::note);
+    }
+  }
+
   private static void keepKeys(NetworkFolder folder, Plan plan) throws IOException {
     for (ProcessPlan process : plan.processes()) {
       LedgerKeys.read(folder.node(process).resolve(LedgerKeys.FILE))
@@ -175,8 +231,9 @@ public final class UpgradeCommand extends Subcommand {
   }
 
   /** Earlier releases had none. */
-  private void placeKeepers(NetworkFolder folder, Plan plan) throws IOException {
-    if (folder.isKept(plan.processes())) {
+  private void placeKeepers(
+      NetworkFolder folder, Plan plan, Collection<List<ProcessPlan>> operators) throws IOException {
+    if (operators.stream().allMatch(folder::isKept)) {
       return;
     }
     SequencedMap<String, String> sites = new LinkedHashMap<>();
@@ -187,7 +244,7 @@ public final class UpgradeCommand extends Subcommand {
       }
     } else {
       KeeperPlacement keepers = new KeeperPlacement(plan, sites, 0);
-      keepers.placeAll(folder, null);
+      keepers.place(folder, operators, null);
       keepers.warning().ifPresent(this::note);
     }
     folder.updatePlansOf(sites.keySet(), plan);

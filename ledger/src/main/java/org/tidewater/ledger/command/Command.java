@@ -209,14 +209,32 @@ public sealed interface Command {
    * changes.
    *
    * @param term with {@code index}, its own place in the log
+   * @param earlier where the terms before its own ended. From those, a replica that lacks it can
+   *     tell which of its entries were committed
    */
-  record Stop(long from, long to, int term, long index) implements Command {
+  record Stop(long from, long to, int term, long index, List<TermEnd> earlier) implements Command {
+    /** The last entry of a term. */
+    public record TermEnd(int term, long index) {}
+
+    /** Whether that entry is this one, or comes before it in its log. */
+    public boolean covers(int itsTerm, long itsIndex) {
+      return itsTerm == term
+          ? itsIndex <= index
+          : earlier.stream().anyMatch(end -> end.term == itsTerm && itsIndex <= end.index);
+    }
+
     public void write(ByteWriter out) {
       out.writeLong(from).writeLong(to).writeInt(term).writeLong(index);
+      out.writeList(earlier, (end, list) -> list.writeInt(end.term).writeLong(end.index));
     }
 
     public static Stop read(ByteReader in) {
-      return new Stop(in.readLong(), in.readLong(), in.readInt(), in.readLong());
+      return new Stop(
+          in.readLong(),
+          in.readLong(),
+          in.readInt(),
+          in.readLong(),
+          in.readList(list -> new TermEnd(list.readInt(), list.readLong())));
     }
   }
 

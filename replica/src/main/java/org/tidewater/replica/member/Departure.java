@@ -1,5 +1,8 @@
 package org.tidewater.replica.member;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Rules;
@@ -13,8 +16,8 @@ import org.tidewater.replica.port.Observer;
  * <em>left behind</em>, by hearing of one that its log lacks. Both end with a snapshot, since the
  * next rules can replay nothing that these wrote.
  *
- * <p>One that is left behind thus loses the end of its log, and may vote all the same. A majority
- * hold the Stop, so no replica that lacks it can be elected, and it covers all that was lost.
+ * <p>One that is left behind first applies all of its log that leads up to the Stop. So it loses
+ * only entries that can never commit, and may go on voting.
  */
 public final class Departure {
   /** Time for the last answers to leave, and for followers to hear of the commit. */
@@ -22,6 +25,9 @@ public final class Departure {
 
   /** A follower or a keeper that is slower than this will need a copy of the books. */
   private static final int MOST_STAY_MILLIS = 400;
+
+  /** A log that ends in a term older still is only cut back further. A majority hold the rest. */
+  private static final int MOST_TERMS = 64;
 
   private static final int LOOK_MILLIS = 10;
   private static final long NEVER = Long.MAX_VALUE;
@@ -64,6 +70,16 @@ public final class Departure {
     return isStopped() ? log.ledger().lastStop() : heard;
   }
 
+  /** For a ready leader to propose. */
+  public Command.Stop nextEntryFor(long next) {
+    List<Command.Stop.TermEnd> ends =
+        log.books().lineage().termEnds().reversed().stream()
+            .limit(MOST_TERMS)
+            .map(end -> new Command.Stop.TermEnd(end.term(), end.index()))
+            .toList();
+    return new Command.Stop(rules, next, log.raft().term(), log.raft().last().index() + 1, ends);
+  }
+
   public boolean isUnderWay() {
     return stop() != null;
   }
@@ -104,9 +120,13 @@ public final class Departure {
       observer.switching();
     }
     if (!context.store().isWritingSnapshot()) {
-      log.raft().learnCommitted(Position.of(stop));
+      requireNonNull(log.raft().after(log.applied())).entries().stream()
+          .filter(entry -> stop.covers(entry.term(), entry.index()))
+          .forEach(entry -> log.raft().learnCommitted(entry.position()));
       log.applyCommitted();
-      if (isStopped() ? !savesStopped : isLeftBehind() && !saving) {
+      // A leader takes nobody's word for a commit, so one that is left behind first resigns.
+      boolean leads = log.raft().leader() == context.self();
+      if (isStopped() ? !savesStopped : isLeftBehind() && !saving && !leads) {
         saving = true;
         saved = false;
         savesStopped = isStopped();

@@ -45,6 +45,7 @@ final class PeerCodec {
       }
       case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
       case PeerMessage.Cleared m -> out.writeByte(43).writeLong(m.index()).writeBoolean(m.asks());
+      case PeerMessage.StopWanted m -> out.writeByte(70).writeLong(m.next());
       case PeerMessage.Gap m -> out.writeByte(21).writeInt(m.round());
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
       case PeerMessage.BarrierRequest m -> {
@@ -204,6 +205,7 @@ final class PeerCodec {
       case 14 -> new PeerMessage.Doubt(in.readInt());
       case 20 -> new PeerMessage.Invitation(in.readInt());
       case 21 -> new PeerMessage.Gap(in.readInt());
+      case 70 -> new PeerMessage.StopWanted(in.readLong());
       case 30 -> new PeerMessage.PageRequest(Extent.read(in));
       case 31 ->
           new PeerMessage.PageRun(

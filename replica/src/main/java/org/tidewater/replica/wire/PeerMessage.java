@@ -149,6 +149,9 @@ public sealed interface PeerMessage {
   /** That leader ignored a batch of that round, because it has not seen the one before. */
   record Gap(int round) implements PeerMessage {}
 
+  /** Another ledger in the sender's process has stopped for these rules, so this one must too. */
+  record StopWanted(long next) implements PeerMessage {}
+
   /** That leader will never propose the batch. */
   record Overloaded(int term, long id) implements PeerMessage {}
 

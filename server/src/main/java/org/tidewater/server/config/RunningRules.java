@@ -20,16 +20,22 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.wire.Sha256;
+import org.tidewater.replica.log.EntryBody;
 
 /**
- * The rules of this program: a digest of the classes in {@code ledger} and {@code protocol}. There
- * is no number for a developer to forget to raise.
+ * The rules of this program: a digest of the classes in {@code ledger} and {@code protocol}, and of
+ * those that encode entries and frames. There is no number for a developer to forget to raise.
  */
 public final class RunningRules {
   private static final List<String> PACKAGES =
-      List.of("org/tidewater/ledger/", "org/tidewater/protocol/");
+      List.of(
+          "org/tidewater/ledger/",
+          "org/tidewater/protocol/",
+          "org/tidewater/replica/log/",
+          "org/tidewater/replica/wire/");
 
-  public static final Rules RULES = of(List.of(placeOf(Ledger.class), placeOf(Message.class)));
+  public static final Rules RULES =
+      of(List.of(placeOf(Ledger.class), placeOf(Message.class), placeOf(EntryBody.class)));
 
   private RunningRules() {}
 

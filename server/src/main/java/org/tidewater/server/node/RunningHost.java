@@ -244,7 +244,7 @@ final class RunningHost implements AutoCloseable {
   CompletableFuture<Boolean> leave(long next) {
     return ask(switchover -> {
       switchover.follow(next);
-      return switchover.isReady(clock.monotonicMillis());
+      return switchover.isReady();
     });
   }
 

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.NodeConfig;
 
@@ -14,6 +16,8 @@ import org.tidewater.server.config.NodeConfig;
  */
 public final class FirstKeys {
   private static final String SENT = "ledger.upgrade-keys";
+
+  private static final String SENT_KEEPER = "ledger.upgrade-keeper";
 
   private FirstKeys() {}
 
@@ -36,10 +40,22 @@ public final class FirstKeys {
     }
   }
 
-  /** Takes up the keys that a starting process was sent, if any. */
+  /** Puts the name of its first keeper beside a gathered replica's drafts. */
+  public static void sendKeeper(Path configFile, KeptBy keeper) throws IOException {
+    WholeFile.save(
+        sentTo(configFile, ConfigFiles.readNode(configFile)).resolveSibling(SENT_KEEPER),
+        ConfigFiles.toJson(keeper));
+  }
+
+  /** Takes up the keys and the keeper that a starting process was sent, if any. */
   public static void adopt(Path configFile, NodeConfig node) throws IOException {
     LedgerKeys.read(sentTo(configFile, node)).addTo(configFile.resolveSibling(LedgerKeys.FILE));
     Files.deleteIfExists(sentTo(configFile, node));
+    Path keeper = sentTo(configFile, node).resolveSibling(SENT_KEEPER);
+    if (Files.exists(keeper)) {
+      WholeFile.save(configFile.resolveSibling(KeptBy.FILE), Files.readString(keeper));
+      Files.delete(keeper);
+    }
   }
 
   private static Path sentTo(Path configFile, NodeConfig node) {

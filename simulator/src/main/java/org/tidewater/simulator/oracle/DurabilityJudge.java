@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
@@ -21,7 +22,7 @@ final class DurabilityJudge implements ClientHistory.Listener {
 
   @Override
   public void telling(SimulatedParty party, Instruction now) {
-    if (!party.mayExist() || !now.order().equals(party.order())) {
+    if (!party.mayExist() || !now.order().equals(asTaken(party.order(), now.order()))) {
       throw Promise.SAVED_ON_A_MAJORITY.broken("no request that is still open asked for " + now);
     }
     if (party.known().isEmpty()) {
@@ -42,6 +43,13 @@ final class DurabilityJudge implements ClientHistory.Listener {
       throw Promise.SAVED_ON_A_MAJORITY.broken(
           party + " was " + before.status() + ", and a later look-up found " + found);
     }
+  }
+
+  /** A ledger adds its route's level, which no client states. */
+  private static Order asTaken(Order sent, Order told) {
+    return sent instanceof Order.Settle order && told instanceof Order.Settle taken
+        ? order.onRoute(taken.level())
+        : sent;
   }
 
   /** For the end of a run, when the books must hold exactly what the client knows. */

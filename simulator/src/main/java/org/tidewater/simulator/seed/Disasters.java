@@ -124,6 +124,15 @@ final class Disasters {
         });
   }
 
+  /** Returns whether it did. */
+  boolean wipe(LedgerName ledger) {
+    boolean may = mayStrike(ledger);
+    if (may) {
+      destroy(ledger, true);
+    }
+    return may;
+  }
+
   /** The cash root is spared, since its way back holds every open instruction for its operator. */
   private boolean mayStrike(LedgerName ledger) {
     Protection protection =
@@ -148,9 +157,12 @@ final class Disasters {
   }
 
   private void destroy(LedgerName ledger) {
+    destroy(ledger, dice.nextBoolean());
+  }
+
+  private void destroy(LedgerName ledger, boolean wipes) {
     comingBack.put(ledger, Objects.requireNonNull(lastTurn.get(ledger)));
-    Fault fault =
-        dice.nextBoolean() ? faults.wipe(ledger) : faults.rollBack(ledger, draws::momentOf);
+    Fault fault = wipes ? faults.wipe(ledger) : faults.rollBack(ledger, draws::momentOf);
     simulation.oracle().forgetWhatNeverLeft(ledger);
     cluster.group(ledger).forEach(draws::remember);
     long downMillis = dice.anyScale(1, 3_000);

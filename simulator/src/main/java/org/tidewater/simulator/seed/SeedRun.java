@@ -112,6 +112,11 @@ public final class SeedRun {
     if (minorityOnly) {
       BriefOutage.stage(simulation, traffic, dice.fork("brief outage"));
     }
+    Dice releases = dice.fork("releases");
+    if (!minorityOnly && cheatings.isEmpty() && releases.percent(40)) {
+      new Rolls(simulation, releases).stage(traffic, !simulation.cluster().keepers().isEmpty());
+      simulation.oracle().demandSettled(tradeAgain(traffic));
+    }
     simulation.finish();
     RunCounts counts = tally(deals);
     Dice lateness = dice.fork("late copies");

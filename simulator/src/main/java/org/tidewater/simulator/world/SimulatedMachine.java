@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.config.Arrival;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Disk;
@@ -29,10 +32,12 @@ public final class SimulatedMachine {
   }
 
   private final World world;
-  private final HostConfig config;
+
   private final Dice dice;
   private final Drive drive;
   private final List<Watcher> watchers = new ArrayList<>();
+  private HostConfig config;
+  private Predicate<HostId> understands = _ -> true;
   private @Nullable HostProcess process;
   private int starts;
   private int pauses;
@@ -75,6 +80,29 @@ public final class SimulatedMachine {
       process = new HostProcess(this, world, dice.fork("start " + ++starts));
       process.open();
     }
+  }
+
+  /** Its drive is now under those rules, and its next start will be. */
+  public void putUnder(Rules rules, Arrival arrival) {
+    config = config.under(rules).after(arrival);
+  }
+
+  /** Ends the host, and opens its drive under the next rules, as one process does in a switch. */
+  public void switchTo(Rules rules, Arrival arrival) {
+    kill();
+    putUnder(rules, arrival);
+    start();
+    putUnder(rules, Arrival.stored(arrival.stops()));
+  }
+
+  /** Drops any other host's packets, as a greeting that is refused would. */
+  public void understandOnly(Predicate<HostId> hosts) {
+    understands = hosts;
+  }
+
+  /** Runs on the host's loop, if it is running. */
+  public void onLoop(Consumer<Host> task) {
+    host().ifPresent(host -> input(() -> task.accept(host)));
   }
 
   /** The drive as an operator's tool sees it while no host runs. */
@@ -206,6 +234,9 @@ public final class SimulatedMachine {
   }
 
   void receive(HostId from, byte[] packet) {
+    if (!understands.test(from)) {
+      return;
+    }
     watchers.forEach(watcher -> watcher.received(this, from, packet));
     host().ifPresent(host -> input(() -> host.receive(from, packet)));
   }

@@ -1,0 +1,158 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.config.Rules;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus;
+import org.tidewater.replica.config.Arrival;
+
+/** A covered ledger goes over to other rules. The rig's machines stand in for processes. */
+class SwitchTest extends KeptNetwork {
+  private static final Rules FIRST = Rules.UNSTAMPED;
+  private static final Rules NEXT = new Rules(0xb2);
+
+  SwitchTest() {
+    rig.drop = SwitchTest::isBetweenRules;
+  }
+
+  private static boolean isBetweenRules(Rig.Sent sent) {
+    return sent.from().ledger().equals(sent.to().ledger())
+        && !rulesOf(sent.from()).equals(rulesOf(sent.to()));
+  }
+
+  private static Rules rulesOf(Machine machine) {
+    return machine.config.replicas().getFirst().ledger().rules();
+  }
+
+  private void begin(LedgerName ledger, Rules next) {
+    assertThat(rig.leader(ledger).host.switchover().begin(ledger, next.stamp())).isTrue();
+  }
+
+  /** One look by each process's standby. Returns whether all that run have switched. */
+  private boolean look(LedgerName ledger, Rules next) {
+    List<Machine> running = rig.group(ledger).stream().filter(Machine::isRunning).toList();
+    for (Machine machine : running) {
+      if (rulesOf(machine).equals(next)) {
+        continue;
+      }
+      var _ = machine.replica();
+      Switchover own = machine.host.switchover();
+      running.forEach(
+          peer -> own.hear(peer.config.id(), peer.host.switchover().newsFor(machine.config.id())));
+      if (own.isReady()) {
+        Arrival arrival = own.arrival();
+        machine.kill();
+        machine.config = machine.config.under(next).after(arrival);
+        machine.start();
+        machine.config = machine.config.after(Arrival.stored(arrival.stops()));
+      }
+    }
+    return running.stream().map(SwitchTest::rulesOf).allMatch(next::equals);
+  }
+
+  private void upgrade(LedgerName ledger, Rules next) {
+    begin(ledger, next);
+    rig.runUntil(() -> look(ledger, next));
+  }
+
+  private CoverTag tag(LedgerName ledger) {
+    return rig.leader(ledger).replica().inspect().recovery().protection().tag();
+  }
+
+  @Test
+  void eachLedgerGoesOnInTheSameRunAtItsKeeper() {
+    for (LedgerName ledger : ALL) {
+      CoverTag before = tag(ledger);
+      open(ledger, "before");
+      upgrade(ledger, NEXT);
+      open(ledger, "after");
+      assertHas(ledger, "before", "after");
+      assertThat(tag(ledger)).isEqualTo(before);
+      rig.runUntil(() -> !rig.leader(ledger).host.switchover().owesBase(ledger));
+    }
+    assertTrades("t");
+  }
+
+  @Test
+  void twoOfTheCashRootsThreeSwitchAndTheThirdFollowsWhenItIsBack() {
+    Machine down = rig.followers(Rig.RESERVE).getFirst();
+    open(Rig.RESERVE, "early");
+    down.cutPower();
+    open(Rig.RESERVE, "before");
+    upgrade(Rig.RESERVE, NEXT);
+    open(Rig.RESERVE, "after");
+
+    down.start();
+    rig.runUntil(() -> look(Rig.RESERVE, NEXT));
+    assertHas(Rig.RESERVE, "early", "before", "after");
+    restart(Rig.RESERVE);
+    assertHas(Rig.RESERVE, "early", "before", "after");
+  }
+
+  @Test
+  void aReplicaThatMissesTheWayBackDoesNotTakeTheFirstStopForANewOne() {
+    upgrade(Rig.SELLER, NEXT);
+    open(Rig.SELLER, "between");
+    Machine down = rig.followers(Rig.SELLER).getFirst();
+    down.cutPower();
+    upgrade(Rig.SELLER, FIRST);
+    open(Rig.SELLER, "after");
+    down.start();
+    rig.runUntil(() -> look(Rig.SELLER, FIRST));
+    assertThat(down.host.switchover().target()).isEmpty();
+    assertHas(Rig.SELLER, "between", "after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 6, 10, 30, 40, 50, 60, 100, 150, 200, 250, 300, 450, 1_000})
+  void aLedgerThatIsWipedAroundItsSwitchLosesNothing(int afterMillis) {
+    open(Rig.SELLER, "before");
+    begin(Rig.SELLER, NEXT);
+    List<String> acknowledged = new ArrayList<>(List.of("before"));
+    for (int millis = 0; millis < afterMillis; millis++) {
+      String account = "a" + millis;
+      rig.group(Rig.SELLER)
+          .get(millis % 3)
+          .replica()
+          .submit(
+              List.of(Orders.open(account)),
+              answer -> {
+                if (answer instanceof Answer.Ok) {
+                  acknowledged.add(account);
+                }
+              });
+      rig.run(1);
+      var _ = look(Rig.SELLER, NEXT);
+    }
+    assertComesBackWith(acknowledged.toArray(String[]::new));
+  }
+
+  @Test
+  void eachReleaseReplaysItsOwnPartOfARunThatHasNoNewBase() {
+    open(Rig.SELLER, "before");
+    upgrade(Rig.SELLER, NEXT);
+    rig.group(Rig.SELLER).forEach(machine -> machine.backgroundHeld = true);
+    open(Rig.SELLER, "after");
+    assertThat(rig.leader(Rig.SELLER).host.switchover().owesBase(Rig.SELLER)).isTrue();
+    rig.group(Rig.SELLER).forEach(machine -> machine.backgroundHeld = false);
+    assertComesBackWith("before", "after");
+  }
+
+  private void assertComesBackWith(String... accounts) {
+    rig.group(Rig.SELLER)
+        .forEach(machine -> machine.config = machine.config.under(FIRST).after(Arrival.NONE));
+    wipe(Rig.SELLER);
+    rig.runUntil(
+        () -> look(Rig.SELLER, NEXT) || status(Rig.SELLER).state() == KeeperStatus.State.COVERED);
+    assertHas(Rig.SELLER, accounts);
+    assertTrades("t");
+  }
+}
