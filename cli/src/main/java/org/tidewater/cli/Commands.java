@@ -13,6 +13,7 @@ import org.tidewater.cli.client.BalancesCommand;
 import org.tidewater.cli.client.CancelCommand;
 import org.tidewater.cli.client.CounterpartyCommand;
 import org.tidewater.cli.client.CredentialCommand;
+import org.tidewater.cli.client.FinishedCommand;
 import org.tidewater.cli.client.FollowCommand;
 import org.tidewater.cli.client.HoldCommand;
 import org.tidewater.cli.client.HoldingsCommand;
@@ -110,6 +111,7 @@ final class Commands {
               List.of(
                   BalancesCommand.class,
                   LocksCommand.class,
+                  FinishedCommand.class,
                   StatementCommand.class,
                   HoldingsCommand.class,
                   AliasCommand.class,

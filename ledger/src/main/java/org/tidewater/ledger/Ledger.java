@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.book.BalanceSheet;
 import org.tidewater.ledger.book.Shortfalls;
@@ -389,6 +390,11 @@ public final class Ledger implements StateMachine {
   @Override
   public long openWeight() {
     return parts.parties.weight();
+  }
+
+  @Override
+  public FinishedListing finished(FinishedListing.Query query) {
+    return parts.archive.finished(query);
   }
 
   @Override

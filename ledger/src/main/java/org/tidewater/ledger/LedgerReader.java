@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
@@ -227,4 +228,6 @@ public interface LedgerReader {
 
   /** Each tape as it is now, for any thread to read. */
   Map<Series, FrozenTape> tapes();
+
+  FinishedListing finished(FinishedListing.Query query);
 }

@@ -54,7 +54,7 @@ final class Parts {
     book = new Book(salt, this::changed, this::posted);
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, lag, counterparties.mailbox(), book, this::owner);
-    archive = new Archive(context, shelf);
+    archive = new Archive(context, book, shelf);
     parties =
         new Parties(context, book, archive, trees::relay, lag, counterparties, this::hasDesks);
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));

@@ -26,9 +26,6 @@ import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.table.Salt;
-import org.tidewater.ledger.tape.HeapShelf;
-import org.tidewater.ledger.tape.Series;
-import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.Notices.Notice;
@@ -46,24 +43,6 @@ class HistoryTest {
   private Ledger ledger = new Ledger(config, shelf, Salt.NONE);
   private long nowMillis = 1_800_000_000_000L;
   private int references;
-
-  private static final class CountingShelf implements Shelf {
-    private final Shelf pages = new HeapShelf();
-
-    /** Of history. The index reads its own pages to merge them. */
-    int reads;
-
-    @Override
-    public void write(Series series, long page, byte[] bytes) {
-      pages.write(series, page, bytes);
-    }
-
-    @Override
-    public byte[] read(Series series, long page) {
-      reads += series.level() == 0 ? 1 : 0;
-      return pages.read(series, page);
-    }
-  }
 
   private record Change(long timeMillis, AccountPath account, long amount) {}
 

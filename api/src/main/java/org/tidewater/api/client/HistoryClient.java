@@ -2,6 +2,7 @@ package org.tidewater.api.client;
 
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
 
 /**
@@ -24,6 +25,25 @@ public final class HistoryClient {
             .with("to", request.to())
             .with("format", request.format())
             .with("consistency", request.consistency());
+    return Download.start(session, query.toString());
+  }
+
+  /**
+   * The kept instructions on an account or a group, newest first, as one {@link
+   * org.tidewater.api.json.InstructionState} in JSON to a line. The arguments are as in a {@link
+   * StatementRequest}.
+   */
+  public CompletableFuture<InputStream> finished(
+      @Nullable String account,
+      @Nullable String from,
+      @Nullable String to,
+      Consistency consistency) {
+    Query query =
+        new Query("finished")
+            .with("account", account)
+            .with("from", from)
+            .with("to", to)
+            .with("consistency", consistency);
     return Download.start(session, query.toString());
   }
 

@@ -6,15 +6,12 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.StatementRequest;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Statement;
-import org.tidewater.server.statement.Period;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,17 +30,7 @@ public final class StatementCommand extends LedgerCommand {
   @Option(names = "--asset", paramLabel = "CODE", description = "Only this ISIN or currency.")
   private @Nullable String asset;
 
-  @Option(
-      names = "--from",
-      paramLabel = "WHEN",
-      description = "A UTC date, or a time with an offset (default: all that is kept).")
-  private @Nullable String from;
-
-  @Option(
-      names = "--to",
-      paramLabel = "WHEN",
-      description = "The last date, or the first time after the period (default: now).")
-  private @Nullable String to;
+  @Mixin private PeriodOptions period = new PeriodOptions();
 
   @Option(
       names = "--out",
@@ -56,11 +43,7 @@ public final class StatementCommand extends LedgerCommand {
 
   @Override
   protected void checkOptions() {
-    try {
-      Stream.of(from, to).filter(Objects::nonNull).forEach(Period::start);
-    } catch (IllegalArgumentException _) {
-      throw misuse("--from and --to are each a date, such as 2030-01-31, or a time with an offset");
-    }
+    period.check(this::misuse);
   }
 
   /** A start that is well spelt may only be waiting for its time to come. */
@@ -80,8 +63,8 @@ public final class StatementCommand extends LedgerCommand {
         new StatementRequest(
             account,
             asset,
-            from,
-            to,
+            period.from,
+            period.to,
             asJson ? Statement.Format.JSON : Statement.Format.CSV,
             freshness.consistency());
     try (InputStream statement = client.history().statement(request).join()) {

@@ -4,6 +4,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.tidewater.server.config.Heap;
 
@@ -56,17 +58,17 @@ public final class JvmOptions {
   private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
 
   private final Machine machine;
-  private final int processes;
+  private final List<ProcessPlan> processes;
   private final ToDoubleFunction<ProcessPlan> weight;
   private final double totalWeight;
-  private long leastHeapMib = LEAST_HEAP_MIB;
+  private ToLongFunction<ProcessPlan> leastHeapMib = _ -> LEAST_HEAP_MIB;
   private boolean large;
 
   /** {@code processes} are all that run on the machine. */
   public JvmOptions(
       Machine machine, List<ProcessPlan> processes, ToDoubleFunction<ProcessPlan> weight) {
     this.machine = machine;
-    this.processes = processes.size();
+    this.processes = processes;
     this.weight = weight;
     totalWeight = processes.stream().mapToDouble(weight).sum();
   }
@@ -87,14 +89,18 @@ public final class JvmOptions {
     return options;
   }
 
-  /** Gives every process a heap for at least this memory limit, or throws if they do not fit. */
-  public void makeRoomFor(int memoryMib) {
-    leastHeapMib = Math.max(LEAST_HEAP_MIB, Heap.neededMib(memoryMib));
-    if (processes * (OVERHEAD_MIB + leastHeapMib) > usableMib(machine)) {
+  /** Gives each process a heap for at least its memory limit, or throws if they do not fit. */
+  public void makeRoomFor(ToIntFunction<ProcessPlan> memoryMib) {
+    leastHeapMib =
+        process -> Math.max(LEAST_HEAP_MIB, Heap.neededMib(memoryMib.applyAsInt(process)));
+    if (spareMib() < 0) {
       throw new IllegalArgumentException(
-          "--memory-limit: the %d processes on %s would need %d MiB each, and it has %d to share; add machines or lower the limit"
+          "the %d processes on %s would need %d MiB, and it has %d to share; add machines or memory, or lower --memory-limit or --size"
               .formatted(
-                  processes, machine.name(), OVERHEAD_MIB + leastHeapMib, usableMib(machine)));
+                  processes.size(),
+                  machine.name(),
+                  usableMib(machine) - spareMib(),
+                  usableMib(machine)));
     }
   }
 
@@ -193,8 +199,13 @@ public final class JvmOptions {
   }
 
   private long heapMib(ProcessPlan process) {
-    long spareMib = usableMib(machine) - processes * (OVERHEAD_MIB + leastHeapMib);
-    return leastHeapMib + (long) (Math.max(0, spareMib) * share(process));
+    return leastHeapMib.applyAsLong(process) + (long) (Math.max(0, spareMib()) * share(process));
+  }
+
+  private long spareMib() {
+    return usableMib(machine)
+        - processes.size() * OVERHEAD_MIB
+        - processes.stream().mapToLong(leastHeapMib).sum();
   }
 
   private double share(ProcessPlan process) {

@@ -18,6 +18,7 @@ import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LedgerKeys;
+import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.pki.Authority;
 
 /** Writes a new network's folder: keys, a configuration for each process, and client profiles. */
@@ -35,6 +36,8 @@ public final class Provisioner {
   private final Map<String, LedgerKeys> keys = new HashMap<>();
   private final Map<LedgerName, Credential> credentials = new HashMap<>();
 
+  private Map<LedgerName, LedgerSize> sizes = Map.of();
+
   /** Each process will listen on {@code listenHost} or, if that is null, on its machine's name. */
   public Provisioner(
       NetworkFolder folder,
@@ -46,6 +49,12 @@ public final class Provisioner {
     this.topology = topology;
     this.plan = plan;
     configs = new NodeConfigs(topology, plan, settings, listenHost);
+  }
+
+  /** For ledgers that have their processes to themselves. */
+  public Provisioner sizing(Map<LedgerName, LedgerSize> told) {
+    sizes = told;
+    return this;
   }
 
   /**
@@ -91,9 +100,13 @@ public final class Provisioner {
   }
 
   private void writeNode(ProcessPlan process, int memoryMib) throws IOException {
+    NodeConfig config = configs.of(process).withMemoryAtLeast(memoryMib);
+    LedgerSize size = sizes.get(process.ledgers().getFirst());
     new NodeFolder(folder.node(process))
         .write(
-            configs.of(process).withMemoryAtLeast(memoryMib),
+            size == null
+                ? config
+                : config.withLimitsAtLeast(size.counts()).withMemoryAtLeast(size.memoryMib()),
             authority(process.operator()).issue(List.of(process.machine())),
             operator -> authority(operator).identity().certificate(),
             process.ledgers().stream()

@@ -15,6 +15,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.DriversKey;
 import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.KeeperPlacement;
+import org.tidewater.cli.layout.LedgerSize;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.Machine;
 import org.tidewater.cli.layout.MachinePlacement;
@@ -30,7 +31,9 @@ import org.tidewater.files.csv.CsvTable;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.network.topology.TrafficSample;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
+import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -111,10 +114,19 @@ public final class ProvisionCommand extends Subcommand {
           "Sizes every heap for a ledger of at least this much (default: each ledger's limit follows from its heaps).")
   @Nullable Integer memoryMib;
 
+  @Option(
+      names = "--size",
+      paramLabel = "LEDGER=ACCOUNTS,HOLDINGS,SIDES",
+      description =
+          "Sizes that ledger's limits and heaps for so many accounts, holdings, and sides of trades a day. May be repeated.")
+  Map<String, String> sizeTexts = new LinkedHashMap<>();
+
+  private final Map<LedgerName, LedgerSize> sizes = new HashMap<>();
+
   @Override
   public Integer call() throws IOException {
     if (cores != null) {
-      refuseIdle("with --pack, whose ledgers share their heaps", "--memory-limit");
+      refuseIdle("with --pack, whose ledgers share their heaps", "--memory-limit", "--size");
     }
     if (memoryMib != null && memoryMib < 1) {
       throw new IllegalArgumentException("--memory-limit must be 1 or more");
@@ -123,6 +135,12 @@ public final class ProvisionCommand extends Subcommand {
       refuseIdle("with --hosts-file, which says it of each host", "--host-cores", "--host-memory");
     }
     Topology topology = TopologyFile.read(network);
+    sizeTexts.forEach((name, text) -> {
+      if (topology.names().stream().noneMatch(ledger -> ledger.value().equals(name))) {
+        throw new IllegalArgumentException("--size: the network has no ledger " + name);
+      }
+      sizes.put(new LedgerName(name), Fields.required("--size", text, LedgerSize::parse));
+    });
     List<Machine> machines = machines();
     if (listen != null) {
       var _ = Address.parse(listen + ":" + firstPort);
@@ -151,6 +169,11 @@ public final class ProvisionCommand extends Subcommand {
     return 0;
   }
 
+  private int leastMemoryMib(ProcessPlan process) {
+    LedgerSize size = sizes.get(process.ledgers().getFirst());
+    return Math.max(memoryMib == null ? 0 : memoryMib, size == null ? 0 : size.memoryMib());
+  }
+
   private Settings settings() {
     return memoryMib == null ? Settings.DEFAULT : Settings.DEFAULT.withMemoryAtLeast(memoryMib);
   }
@@ -177,8 +200,8 @@ public final class ProvisionCommand extends Subcommand {
               own,
               each ->
                   each.loops().stream().map(LoopPlan::ledgers).mapToDouble(traffic::cost).sum());
-      if (memoryMib != null) {
-        jvm.makeRoomFor(memoryMib);
+      if (memoryMib != null || !sizes.isEmpty()) {
+        jvm.makeRoomFor(this::leastMemoryMib);
       }
       for (ProcessPlan each : own) {
         double steps = traffic.stepsASecond(each.ledgers().getFirst());
@@ -190,6 +213,7 @@ public final class ProvisionCommand extends Subcommand {
     machines.forEach(machine -> sites.put(machine.name(), machine.site()));
     KeeperPlacement keepers = new KeeperPlacement(plan, sites, firstPort);
     new Provisioner(folder, topology, plan, settings(), listen)
+        .sizing(sizes)
         .write(
             process -> requireNonNull(options.get(process)),
             () -> keepers.placeAll(folder, listen));

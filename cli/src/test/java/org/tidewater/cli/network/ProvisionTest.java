@@ -21,6 +21,7 @@ import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.harness.generate.Networks;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
@@ -149,6 +150,25 @@ class ProvisionTest {
         assertThat(memoryMib(home)).isGreaterThanOrEqualTo(110);
         assertThat(heapMib(home)).isGreaterThanOrEqualTo(Heap.neededMib(memoryMib(home)));
       }
+    }
+  }
+
+  @Test
+  void aLedgerThatIsGivenASizeGetsLimitsAndHeapsForIt() throws IOException {
+    String hosts = "a.example,b.example,c.example";
+    String large = Networks.small().names().getLast().value();
+    String size = "--size=" + large + "=40000000,40000000,500000000";
+    assertThat(provision(hosts, size, "--host-memory=16")).isOne();
+    assertThat(provision(hosts, "--size=" + large + "=many", "--host-memory=128")).isNotZero();
+    assertThat(folder.resolve("out")).doesNotExist();
+
+    assertThat(provision(hosts, size, "--host-memory=128")).isZero();
+    for (Path home : replicasOf(large)) {
+      Limits limits = ConfigFiles.readNode(home.resolve("node.json")).limits();
+      assertThat(limits.accounts()).isEqualTo(60_000_000);
+      assertThat(limits.keptInstructions()).isEqualTo(750_000_000);
+      assertThat(limits.memoryBytes()).isGreaterThan(40_000_000L * (128 + 56) * 4 / 3);
+      assertThat(heapMib(home)).isGreaterThanOrEqualTo(Heap.neededMib(limits.memoryMib()));
     }
   }
 

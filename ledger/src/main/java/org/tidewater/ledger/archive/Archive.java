@@ -16,6 +16,8 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
@@ -80,6 +82,7 @@ public final class Archive {
   private final Map<ClientId, Client> clients = new LinkedHashMap<>();
   private final NewestOutcomes newest = new NewestOutcomes();
   private final Outcomes recent;
+  private final OutcomeTrails trails;
 
   /** Second copies, so that one far deadline does not keep all the outcomes after it. */
   private final Outcomes lasting;
@@ -101,7 +104,7 @@ public final class Archive {
   /** The number after which events have gone on since the latest restore, or 0. */
   private long eventBase;
 
-  public Archive(Context context, Shelf shelf) {
+  public Archive(Context context, Book book, Shelf shelf) {
     this.context = context;
     this.clock = new RetentionClock(context.limits().keepMillis());
     int pageBytes = context.limits().pageBytes();
@@ -109,8 +112,11 @@ public final class Archive {
     Function<Series, Tape> tape = series -> new Tape(series, shelf, pageBytes);
     Function<Series, PageIndex> index =
         series -> new PageIndex(series, shelf, pageBytes, filters, keys::secret);
-    recent = new Outcomes(tape.apply(OUTCOMES), index.apply(OUTCOMES), clock, scratch);
-    lasting = new Outcomes(tape.apply(LASTING), index.apply(LASTING), clock, scratch);
+    Tape outcomes = tape.apply(OUTCOMES);
+    Tape copies = tape.apply(LASTING);
+    trails = new OutcomeTrails(book, outcomes);
+    recent = new Outcomes(outcomes, trails::append, index.apply(OUTCOMES), clock, scratch);
+    lasting = new Outcomes(copies, copies::append, index.apply(LASTING), clock, scratch);
     register = new Register(tape.apply(REGISTER), index.apply(REGISTER), keys, scratch);
     indexes = List.of(recent.index(), lasting.index(), register.index());
   }
@@ -131,7 +137,14 @@ public final class Archive {
   }
 
   /** Records an outcome as the client's next event. */
-  public void add(ClientId id, Ending ending) {
+  public void add(
+      ClientId id, Ending ending, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
+    trails.include(gives);
+    trails.include(gets);
+    add(id, ending);
+  }
+
+  private void add(ClientId id, Ending ending) {
     Client client = clientCalled(id);
     long nowMillis = context.nowMillis();
     long before = client.events.last();
@@ -195,6 +208,7 @@ public final class Archive {
 
   /** Records a move, an issue or a redemption, and returns it as its client sees it. */
   public Instruction addDone(ClientId id, Reference reference, Order order) {
+    trails.include(order);
     add(id, Ending.local(reference, order));
     long event = clientCalled(id).events.last();
     return new Instruction(
@@ -353,6 +367,10 @@ public final class Archive {
     return new Events(outcomes, false, last);
   }
 
+  public FinishedListing finished(FinishedListing.Query query) {
+    return trails.list(query, List.copyOf(clients.keySet()));
+  }
+
   /** Some events in brief, and cheaply for a caller that keeps up. */
   public Notices notices(ClientId id, long after, int limit) {
     Client client = known(id);
@@ -496,7 +514,8 @@ public final class Archive {
   public List<Section> sections() {
     return List.of(
         Section.flat("archive", this::write, this::restore),
-        Section.flat("indexes", this::writeIndexes, this::restoreIndexes));
+        Section.flat("indexes", this::writeIndexes, this::restoreIndexes),
+        trails.section());
   }
 
   private void write(ByteWriter out) {

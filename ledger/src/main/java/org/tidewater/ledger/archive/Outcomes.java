@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.context.RetentionClock;
@@ -29,13 +30,20 @@ final class Outcomes {
   private final SequencedMap<Place, StoredOutcome> briefBlocks = new LinkedHashMap<>();
 
   private final Tape tape;
+  private final ToLongFunction<ByteWriter> append;
   private final PageIndex index;
   private final RetentionClock clock;
   private final ByteWriter scratch;
   private final ExpirySpans spans = new ExpirySpans();
 
-  Outcomes(Tape tape, PageIndex index, RetentionClock clock, ByteWriter scratch) {
+  Outcomes(
+      Tape tape,
+      ToLongFunction<ByteWriter> append,
+      PageIndex index,
+      RetentionClock clock,
+      ByteWriter scratch) {
     this.tape = tape;
+    this.append = append;
     this.index = index;
     this.clock = clock;
     this.scratch = scratch;
@@ -45,7 +53,7 @@ final class Outcomes {
   long add(int client, long event, Ending ending, long nowMillis, long forgetAfterMillis) {
     scratch.clear();
     StoredOutcome.write(client, event, ending, nowMillis, scratch);
-    long page = tape.append(scratch);
+    long page = append.applyAsLong(scratch);
     spans.add(tape.end(), ending.weight(), clock.millis(), forgetAfterMillis);
     return page;
   }

@@ -62,4 +62,14 @@ public final class Account {
     long key = Figure.SINCE.of(asset);
     accounts.change(id, key, linkPosition - accounts.figures.first(accounts.table(id), key), 0);
   }
+
+  /** Where it last appears on a tape. See {@link Trails}. */
+  public int trailEnd(Trails.Kind kind) {
+    return accounts.trails.last(id, kind);
+  }
+
+  /** Notes that it appears at this place, and returns where it did before. */
+  public int extendTrail(Trails.Kind kind, int place) {
+    return accounts.trails.advance(id, kind, place);
+  }
 }

@@ -26,6 +26,7 @@ public final class Accounts {
   final AccountNames names;
   final PathOrder order;
   final Figures figures;
+  final Trails trails;
 
   /** By account. */
   private final Rows<long[]> tables;
@@ -43,6 +44,7 @@ public final class Accounts {
     this.order = order;
     this.figures = figures;
     this.tables = tables;
+    trails = new Trails(order);
   }
 
   static Accounts none(Salt salt) {
@@ -63,6 +65,7 @@ public final class Accounts {
   int add(AccountPath path, int place) {
     int account = names.add(path);
     order.insert(place, account);
+    trails.opened(account);
     heapBytes += ACCOUNT_BYTES + path.value().length();
     tables.attach(tables.add(), Figures.NONE);
     return account;

@@ -254,8 +254,15 @@ public final class Book {
     return accounts.freeze();
   }
 
+  /** As they are now, for any thread to read. */
+  public Trails frozenTrails() {
+    return accounts.trails.freeze(accounts.order.freeze(accounts.names.freeze()));
+  }
+
   public List<Section> sections() {
-    return List.of(new Section("book", this::freeze, this::restore));
+    return List.of(
+        new Section("book", this::freeze, this::restore),
+        new Section("trails", () -> frozenTrails()::write, accounts.trails::restore));
   }
 
   Frozen freeze() {

@@ -83,7 +83,10 @@ public final class HoldingLookahead {
   public long loadTables() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += accounts.table(ids[i]).length + accounts.names.touchName(ids[i]);
+      sum +=
+          accounts.table(ids[i]).length
+              + accounts.names.touchName(ids[i])
+              + accounts.trails.touch(ids[i]);
     }
     long[] whole = totals.whole();
     for (int i = 0; i < size; i++) {

@@ -23,4 +23,17 @@ public record FrozenTape(LongFunction<byte[]> pages, int pageBytes, long end) {
   public TapeReader readFrom(long address) {
     return new TapeReader(pages, pageBytes, address, end, end);
   }
+
+  /** Reads the records that start on one page, and not before the one at {@code start}. */
+  public TapeReader readPage(long number, long start) {
+    byte[] page = pages.apply(number);
+    int payloadBytes = Page.payloadBytes(pageBytes);
+    long base = number * payloadBytes;
+    return new TapeReader(
+        wanted -> wanted == number ? page : pages.apply(wanted),
+        pageBytes,
+        Math.max(start, base + Page.firstRecord(page)),
+        Math.min(end, base + payloadBytes),
+        end);
+  }
 }

@@ -52,7 +52,7 @@ public final class Tape {
     }
     length.clear();
     Compact.writeNumber(record.size(), length);
-    if (used > 0 && length.size() + record.size() > payloadBytes - used) {
+    if (pageFor(size) != tailPage) {
       put(ByteBuffer.allocate(payloadBytes - used));
     }
     long page = tailPage;
@@ -60,6 +60,13 @@ public final class Tape {
     put(length.view());
     put(record.view());
     return page;
+  }
+
+  /** The page on which a record of this size would start. */
+  public long pageFor(int size) {
+    int lengthBytes =
+        Math.max(1, Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(size), 7));
+    return used > 0 && lengthBytes + size > payloadBytes - used ? tailPage + 1 : tailPage;
   }
 
   private void put(ByteBuffer bytes) {
@@ -101,6 +108,11 @@ public final class Tape {
     return tail;
   }
 
+  /** The address of the first record that is kept. */
+  public long start() {
+    return start;
+  }
+
   /** The address of the next record. */
   public long end() {
     return tailPage * payloadBytes + used;
@@ -126,14 +138,7 @@ public final class Tape {
     if (number < start / payloadBytes) {
       return new TapeReader(this::page, pageBytes, start, start, start);
     }
-    byte[] page = page(number);
-    long base = number * payloadBytes;
-    return new TapeReader(
-        wanted -> wanted == number ? page : page(wanted),
-        pageBytes,
-        Math.max(start, base + Page.firstRecord(page)),
-        Math.min(end(), base + payloadBytes),
-        end());
+    return new FrozenTape(this::page, pageBytes, end()).readPage(number, start);
   }
 
   private byte[] page(long number) {

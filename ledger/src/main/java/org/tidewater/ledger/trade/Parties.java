@@ -163,7 +163,11 @@ public final class Parties {
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
-    archive.add(row.client(), ending);
+    archive.add(
+        row.client(),
+        ending,
+        row.has(Direction.OUT) ? row.stake(Direction.OUT, book) : null,
+        row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
   }
 
   /** Its reference no longer finds it, though its last record may be open still. */

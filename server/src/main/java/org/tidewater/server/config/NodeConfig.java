@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
@@ -57,6 +58,10 @@ public record NodeConfig(
   }
 
   public NodeConfig withMemoryAtLeast(int mib) {
+    return withLimitsAtLeast(Map.of(Limit.MEMORY_MIB, mib));
+  }
+
+  public NodeConfig withLimitsAtLeast(Map<Limit, Integer> floors) {
     return new NodeConfig(
         version,
         operator,
@@ -67,7 +72,7 @@ public record NodeConfig(
         operators,
         loops,
         ladder,
-        limits.withMemoryAtLeast(mib),
+        limits.atLeast(floors),
         tuning);
   }
 

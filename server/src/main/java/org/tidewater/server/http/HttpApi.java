@@ -201,6 +201,7 @@ public final class HttpApi {
       case BALANCE_TREE -> Overviews.balanceTree(request, reply);
       case SENDERS -> Overviews.senders(request, reply);
       case NEIGHBOURS -> ReadSteps.take(caller, reply, () -> membership.neighbours(caller, reply));
+      case FINISHED -> HistoryEndpoints.finished(request, reply);
       case STATEMENT -> HistoryEndpoints.statement(request, reply);
       case AUDIT -> HistoryEndpoints.auditExport(request, reply);
       case STATUS -> ReadSteps.take(caller, reply, () -> ReadEndpoints.status(request, reply));

@@ -3,22 +3,30 @@ package org.tidewater.server.http.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Statement;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
+import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
@@ -29,13 +37,16 @@ import org.tidewater.server.statement.Period;
 import org.tidewater.server.statement.StatementCsv;
 import org.tidewater.server.statement.StatementJson;
 import org.tidewater.server.statement.StatementViews;
+import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.Refusals;
 
 /**
- * Statements and audit exports. The loop only notes where the journal ends, and a thread reads it.
+ * Statements, finished instructions and audit exports. The loop only notes where a tape ends, and a
+ * thread reads it.
  */
 public final class HistoryEndpoints {
   private static final String CSV = "text/csv; charset=utf-8";
+  private static final String JSON_LINES = "application/x-ndjson";
   private static final String JSON = "application/json";
 
   /** The agreed time trails a sound clock, by which a client may have chosen its period's start. */
@@ -44,6 +55,8 @@ public final class HistoryEndpoints {
   /** One look at the books: the account, and the journal up to that moment. */
   private record Look(
       Balances account, Postings postings, long logMillis, @Nullable Long linkPosition) {}
+
+  private record Finished(Balances account, FinishedListing listing) {}
 
   private HistoryEndpoints() {}
 
@@ -56,8 +69,7 @@ public final class HistoryEndpoints {
     Caller caller = request.caller();
     long lateNanos = System.nanoTime() + MILLISECONDS.toNanos(Replica.TIMEOUT_MILLIS);
     BookRead read = new BookRead(request);
-    Period period =
-        new Period(request.parameter("from", Period::start), request.parameter("to", Period::end));
+    Period period = periodOf(request);
     boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
     BalanceQuery account = new BalanceQuery(read.account(), null, read.asset(), 0, null, 1);
     read.run(
@@ -153,6 +165,52 @@ public final class HistoryEndpoints {
         throw new ApiException(Refusals.of(reason, Field.ACCOUNT));
       }
     }
+  }
+
+  public static void finished(Request request, Reply reply) {
+    Caller caller = request.caller();
+    BookRead read = new BookRead(request);
+    StatementQuery period = periodOf(request).within(0, Long.MAX_VALUE, null, null);
+    var query = new FinishedListing.Query(read.account(), period.fromMillis(), period.toMillis());
+    Shelf shelf = caller.replica().inspect().shelf();
+    String fileName = "finished-" + caller.replica().name() + ".jsonl";
+    BalanceQuery account = new BalanceQuery(read.account(), Tree.CASH, null, 0, null, 1);
+    read.run(
+        ledger -> new Finished(ledger.balances(account), ledger.finished(query)),
+        reply,
+        look -> {
+          requireReadable(look.account(), read);
+          FinishedListing listing = look.listing();
+          new DownloadReply(caller, reply, JSON_LINES, fileName)
+              .sendFromDisk(out -> {
+                Runnable release = shelf.hold(List.of(listing.extent()));
+                try {
+                  write(listing, read, out);
+                } finally {
+                  release.run();
+                }
+              });
+        });
+  }
+
+  private static void write(FinishedListing listing, BookRead read, OutputStream out)
+      throws IOException {
+    Subtree viewer = read.caller().subtree();
+    for (FinishedListing.Row row = listing.next(); row != null; row = listing.next()) {
+      if (viewer.covers(row.instruction().order())) {
+        boolean numbered = viewer.isWhole() || row.client().equals(read.caller().client());
+        out.write(
+            Json.MAPPER.writeValueAsBytes(
+                InstructionViews.state(
+                    row.client(), row.instruction(), 0, read.consistency(), numbered)));
+        out.write('\n');
+      }
+    }
+  }
+
+  private static Period periodOf(Request request) {
+    return new Period(
+        request.parameter("from", Period::start), request.parameter("to", Period::end));
   }
 
   /** A frozen ledger answers too, since it needs an audit most. */

@@ -49,6 +49,7 @@ public enum Endpoint {
   BALANCES("GET", "balances"),
   BALANCE_TREE("GET", "balances/tree"),
   STATEMENT("GET", "statement"),
+  FINISHED("GET", "finished"),
   AUDIT("GET", "audit"),
   STATUS("GET", "status"),
   NEIGHBOURS("GET", "neighbours"),
@@ -252,6 +253,7 @@ public enum Endpoint {
       case ADVICES -> List.of("after", "limit", "client", "consistency");
       case HOLDINGS -> List.of("account");
       case ALIAS -> List.of("account");
+      case FINISHED -> List.of("account", "from", "to", "consistency");
       case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
       case AUDIT, CONDITION -> List.of("consistency");
       case BACKUP -> List.of("since");
