@@ -35,6 +35,7 @@ import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Salt;
@@ -395,6 +396,11 @@ public final class Ledger implements StateMachine {
   @Override
   public FinishedListing finished(FinishedListing.Query query) {
     return parts.archive.finished(query);
+  }
+
+  @Override
+  public AccountHistory historyOf(@Nullable AccountPath top) {
+    return parts.journal.freeze(top);
   }
 
   @Override

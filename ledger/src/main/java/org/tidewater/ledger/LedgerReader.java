@@ -29,6 +29,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.FrozenTape;
@@ -230,4 +231,7 @@ public interface LedgerReader {
   Map<Series, FrozenTape> tapes();
 
   FinishedListing finished(FinishedListing.Query query);
+
+  /** For statements of an account or a group, or with null of the whole ledger. */
+  AccountHistory historyOf(@Nullable AccountPath top);
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
@@ -83,6 +84,7 @@ class ReadsChangeNothingTest {
         new BalanceQuery(null, null, null, 5, null, 99),
         new Locks.Query(Subtree.WHOLE, Subtree.WHOLE, null, null, 99),
         ListingTest.query(null, 99),
+        new FinishedListing.Query(null, 0, Long.MAX_VALUE),
         List.of(
             new Command.Instruct(
                 CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4))),

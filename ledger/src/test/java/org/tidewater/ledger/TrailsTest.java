@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -22,6 +23,8 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -81,16 +84,45 @@ class TrailsTest {
     }
   }
 
+  /** The gaps give no checkpoint, a few, and one after another with old ones dropped. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50, 500, 20_000, 600_000})
+  void statementsAreThoseOfReadingEveryPage(int mostGapMillis) {
+    random = new Random(mostGapMillis);
+    for (int round = 0; round < 100; round++) {
+      work(random.nextInt(200), mostGapMillis);
+      for (int ask = 0; ask < 10; ask++) {
+        long from = Math.max(ledger.postings().keptFromMillis(), ask == 0 ? 0 : someTime());
+        long to = ask % 3 == 0 ? Long.MAX_VALUE : from + random.nextLong(100L * mostGapMillis);
+        var query =
+            new StatementQuery(somePath(), ask % 4 == 1 ? ASSETS.getFirst() : null, from, to);
+
+        assertThat(whole(ledger.historyOf(query.account()).statement(query)))
+            .as("%s", query)
+            .isEqualTo(whole(new StatementReader(ledger.postings(), query)));
+      }
+    }
+  }
+
   @Test
   void aQuietAccountsRowsCostTheSameHoweverBusyTheRest() {
     for (int row = 0; row < 5; row++) {
       instruct(new Order.Issue(QUIET, new Leg(ASSETS.getFirst(), new Amount(1))));
-      work(10_000, 2);
+      work(15_000, 40);
     }
 
     shelf.reads = 0;
     assertThat(finished(QUIET, 0, Long.MAX_VALUE)).hasSize(5);
     assertThat(shelf.reads).isEqualTo(5);
+    assertThat(ledger.postings().tape().end() / 512).isGreaterThan(3_000);
+    assertThat(ledger.postings().checkpoints()).hasSizeGreaterThan(3);
+    for (long from : List.of(0L, START_MILLIS + 300_000, nowMillis - 250_000)) {
+      for (long to : List.of(from + 250_000, Long.MAX_VALUE)) {
+        shelf.reads = 0;
+        whole(ledger.historyOf(QUIET).statement(new StatementQuery(QUIET, null, from, to)));
+        assertThat(shelf.reads).isLessThan(250);
+      }
+    }
   }
 
   /** Some accounts are far busier than others, and some are emptied. It ends with a restart. */
@@ -113,6 +145,14 @@ class TrailsTest {
     if (ledger.apply(nowMillis, request) instanceof Result.Accepted accepted) {
       done.add(accepted.instruction());
     }
+  }
+
+  private static List<Object> whole(StatementReader reader) {
+    Map<Asset, Long> opening = reader.balances();
+    List<?> movements = Stream.generate(reader::nextMovement).takeWhile(Objects::nonNull).toList();
+    Map<Asset, Long> closing = reader.balances();
+    Stream.of(opening, closing).forEach(held -> held.values().removeIf(units -> units == 0));
+    return List.of(opening, movements, closing);
   }
 
   private AccountPath someAccount() {

@@ -3,9 +3,12 @@ package org.tidewater.ledger.book;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -252,6 +255,18 @@ public final class Book {
   /** The accounts as they are now, for any thread to read. It costs a few bytes for every 64. */
   public Accounts frozenAccounts() {
     return accounts.freeze();
+  }
+
+  /** The settled sums of an account or a group, or with null of all, for any thread to read. */
+  public Supplier<SortedMap<Asset, Long>> frozenBalances(@Nullable AccountPath top) {
+    long[] sum = totals.sum(top).clone();
+    return () -> {
+      SortedMap<Asset, Long> balances = new TreeMap<>();
+      for (long asset : Figures.assets(sum, Figure.HELD::matches)) {
+        balances.put(new Asset(asset), accounts.figures.first(sum, Figure.HELD.of(asset)));
+      }
+      return balances;
+    };
   }
 
   /** As they are now, for any thread to read. */

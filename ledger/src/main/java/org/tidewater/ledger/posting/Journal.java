@@ -52,11 +52,6 @@ public final class Journal {
   /** For each checkpoint but the oldest, the clock's reading at its end. */
   private final Deque<Long> readings = new ArrayDeque<>();
 
-  /** The address of the checkpoint that is being written, and the last account that it has. */
-  private long begunAt = NONE;
-
-  private @Nullable AccountPath carriedThrough;
-
   /** The time of the first posting since the last checkpoint began. */
   private long changedMillis = NONE;
 
@@ -85,10 +80,9 @@ public final class Journal {
   /** Takes one small step of carrying forward or forgetting. It follows every command. */
   public void upkeep() {
     clock.follow(context.nowMillis());
-    if (begunAt != NONE) {
+    if (lines.checkpoint() != LineWriter.NONE) {
       carrySome();
     } else if (isCheckpointDue()) {
-      begunAt = tape.end();
       changedMillis = NONE;
       lines.beginCheckpoint();
     }
@@ -101,26 +95,24 @@ public final class Journal {
 
   private void carrySome() {
     for (long work = 0; work < CARRIED_PER_COMMAND; ) {
-      Account account = book.accountAfter(carriedThrough);
+      Account account = book.accountAfter(lines.carried());
       if (account == null) {
         endCheckpoint();
         return;
       }
-      account.forEachBalance((asset, balance) -> lines.carry(account, asset, balance));
-      carriedThrough = account.path();
-      work += 1 + account.balanceCount();
+      work += 1 + lines.carry(account);
     }
-    lines.carriedThrough(requireNonNull(carriedThrough));
+    lines.carriedThrough(requireNonNull(lines.carried()));
   }
 
   private void endCheckpoint() {
+    long begunAt = lines.checkpoint();
     lines.endCheckpoint();
     // Postings of this same millisecond may lie before its end.
     checkpoints.add(new Checkpoint(begunAt, context.nowMillis() + 1));
     readings.add(clock.millis() + 1);
     worthwhileAt = tape.end() + spacing(tape.end() - begunAt);
-    begunAt = NONE;
-    carriedThrough = null;
+
     forgetOld();
   }
 
@@ -146,19 +138,24 @@ public final class Journal {
     return new Postings(tape.freeze(), List.copyOf(checkpoints));
   }
 
+  /** The same, ready for statements of one account or group, or with null of the whole ledger. */
+  public AccountHistory freeze(@Nullable AccountPath top) {
+    return new AccountHistory(
+        freeze(), top, lines.firstStretch(), book.frozenTrails(), book.frozenBalances(top));
+  }
+
   public Extent extent() {
     return tape.extent();
   }
 
   public List<Section> sections() {
-    return List.of(Section.flat("journal", this::write, this::restore));
+    return List.of(Section.flat("journal", this::write, this::restore), lines.stretches());
   }
 
   private void write(ByteWriter out) {
     tape.write(out);
     lines.write(out);
-    out.writeList(checkpoints, Checkpoint::write).writeLong(begunAt);
-    out.writeNullable(carriedThrough, AccountPath::write);
+    lines.writeCheckpoint(out.writeList(checkpoints, Checkpoint::write));
     out.writeLong(changedMillis).writeLong(worthwhileAt);
     clock.write(out.writeList(readings, (reading, _) -> out.writeLong(reading)));
   }
@@ -168,8 +165,7 @@ public final class Journal {
     lines.restore(in);
     checkpoints.clear();
     checkpoints.addAll(in.readList(Checkpoint::read));
-    begunAt = in.readLong();
-    carriedThrough = in.readNullable(AccountPath::read);
+    lines.restoreCheckpoint(in);
     changedMillis = in.readLong();
     worthwhileAt = in.readLong();
     readings.addAll(in.readList(ByteReader::readLong));

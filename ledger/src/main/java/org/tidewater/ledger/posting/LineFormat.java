@@ -5,7 +5,8 @@ import org.tidewater.protocol.value.HashLock;
 
 /**
  * What {@link LineWriter} and {@link LineReader} agree on. Each posting is written as it differs
- * from those before, back to the beginning of a checkpoint, so that is where reading starts.
+ * from those before, back to the beginning of a checkpoint or a {@link Stretch}, so that is where
+ * reading starts.
  *
  * <p>Both keep the accounts, assets and proofs lately named in {@link #SLOTS} slots each. A posting
  * gives its slots, and spells out only what is new to one.
@@ -22,6 +23,14 @@ final class LineFormat {
 
   /** A posting whose asset and balance follow from the last one of its account. */
   static final int CONTINUED = 7;
+
+  /** A checkpoint's beginning that lies in a stretch, whose number it gives. */
+  static final int BEGUN_IN_STRETCH = BEGUN | 0x08;
+
+  static final int STRETCH = BEGUN | 0x10;
+
+  /** Stands in a checkpoint for an account that holds nothing, to say where its trail ends. */
+  static final int EMPTY = THROUGH | 0x08;
 
   static final int DEBIT = 0x08;
   static final int HAS_ORIGIN = 0x10;

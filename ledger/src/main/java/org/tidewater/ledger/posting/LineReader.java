@@ -1,8 +1,13 @@
 package org.tidewater.ledger.posting;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tidewater.ledger.posting.LineFormat.SLOTS;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
@@ -17,17 +22,41 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.MalformedException;
 
-/** Decodes lines in order, in the {@link LineFormat}. One tape may have both versions' postings. */
+/**
+ * Decodes lines in order, in the {@link LineFormat}. One tape may have both versions' postings. It
+ * gives only the lines of some accounts, and does no more with the others than to keep its place.
+ */
 final class LineReader {
   private static final Cause.Kind[] KINDS = Cause.Kind.values();
 
-  private final Hasher hasher = new Hasher();
-  private final @Nullable AccountPath[] accounts = new AccountPath[SLOTS];
-  private final @Nullable Asset[] assets = new Asset[SLOTS];
-  private final Cause.@Nullable Proof[] proofs = new Cause.Proof[SLOTS];
+  /** A secret, which is hashed only if it is wanted, and the reference last given with it. */
+  private final class Proven {
+    final int slot;
+    final Secret secret;
+    @Nullable HashLock hash;
+    @Nullable Spelt<Reference> reference;
 
-  /** For each slot of proofs, the reference that was last given with it. */
-  private final @Nullable Reference[] references = new Reference[SLOTS];
+    Proven(int slot, Secret secret) {
+      this.slot = slot;
+      this.secret = secret;
+    }
+
+    Cause.Proof proof() {
+      if (hash == null) {
+        hash = LineFormat.withFirstByte(hasher.hash(secret), slot);
+      }
+      return new Cause.Proof(hash, secret);
+    }
+  }
+
+  private final Hasher hasher = new Hasher();
+  private final byte @Nullable [] top;
+  private final IntConsumer links;
+  private final List<@Nullable Spelt<AccountPath>> accounts =
+      new ArrayList<>(Collections.nCopies(SLOTS, null));
+  private final boolean[] wanted = new boolean[SLOTS];
+  private final @Nullable Asset[] assets = new Asset[SLOTS];
+  private final @Nullable Proven[] proofs = new Proven[SLOTS];
 
   /** For each slot of accounts, the asset and balance of its last posting. */
   private final @Nullable Asset[] lastAssets = new Asset[SLOTS];
@@ -38,43 +67,103 @@ final class LineReader {
   private long sequence;
   private long timeMillis;
   private @Nullable ClientId client;
-  private Cause.@Nullable Proof proof;
+  private @Nullable Proven proof;
 
-  JournalLine read(ByteReader in) {
+  /** 0 until one has begun. */
+  private int stretch;
+
+  /**
+   * Reads the lines of an account or a group, or with null of all.
+   *
+   * @param links is told of each stretch to which the trails of those accounts lead
+   */
+  LineReader(@Nullable AccountPath top, IntConsumer links) {
+    this.top = top == null ? null : top.value().getBytes(UTF_8);
+    this.links = links;
+  }
+
+  int stretch() {
+    return stretch;
+  }
+
+  /** Of the last posting, whoever's it was. */
+  long timeMillis() {
+    return timeMillis;
+  }
+
+  /** Null for a line that is passed over. */
+  @Nullable JournalLine read(ByteReader in) {
     int first = in.readByte();
     return switch (first & LineFormat.TYPE) {
       case LineFormat.POSTING, LineFormat.CONTINUED -> readPosting(first, in.readByte(), in);
       case LineFormat.VERSION_ONE_POSTING -> readVersionOnePosting(first, in);
-      case LineFormat.BEGUN -> beginCheckpoint(in);
-      case LineFormat.CARRIED ->
-          new JournalLine.Carried(readPath(in), Asset.read(in), Compact.readNumber(in));
-      case LineFormat.THROUGH -> new JournalLine.CarriedThrough(readPath(in));
+      case LineFormat.BEGUN -> begin(first, in);
+      case LineFormat.CARRIED -> readCarried(in);
+      case LineFormat.THROUGH -> {
+        Spelt<AccountPath> account = Spelt.read(in);
+        if (first != LineFormat.EMPTY) {
+          yield new JournalLine.CarriedThrough(account.get(AccountPath::new));
+        }
+        readLink(isWanted(account), in);
+        yield null;
+      }
       case LineFormat.ENDED -> new JournalLine.CheckpointEnded();
       default -> throw new MalformedException("no such line in a journal: " + first);
     };
   }
 
-  private JournalLine beginCheckpoint(ByteReader in) {
-    Arrays.fill(accounts, null);
+  private @Nullable JournalLine begin(int first, ByteReader in) {
+    Collections.fill(accounts, null);
     Arrays.fill(assets, null);
     Arrays.fill(proofs, null);
-    Arrays.fill(references, null);
     Arrays.fill(parentPositions, 0);
     client = null;
     proof = null;
+    if (first == LineFormat.STRETCH) {
+      Stretch next = Stretch.read(in);
+      stretch = next.number();
+      sequence = next.sequence();
+      timeMillis = next.timeMillis();
+      return null;
+    }
+    stretch = first == LineFormat.BEGUN_IN_STRETCH ? in.readInt() : 0;
     sequence = in.readLong();
     timeMillis = in.readLong();
     return new JournalLine.CheckpointBegun();
   }
 
-  private JournalLine.Posting readPosting(int flags, int news, ByteReader in) {
+  private @Nullable JournalLine readCarried(ByteReader in) {
+    Spelt<AccountPath> account = Spelt.read(in);
+    Asset asset = Asset.read(in);
+    long balance = Compact.readNumber(in);
+    boolean isWanted = isWanted(account);
+    readLink(isWanted, in);
+    return isWanted ? new JournalLine.Carried(account.get(AccountPath::new), asset, balance) : null;
+  }
+
+  private boolean isWanted(Spelt<AccountPath> account) {
+    return top == null || account.isWithin(top);
+  }
+
+  private void readLink(boolean isWanted, ByteReader in) {
+    int back = stretch == 0 ? 0 : (int) Compact.readNumber(in);
+    if (isWanted && back != 0) {
+      links.accept(stretch + 1 - back);
+    }
+  }
+
+  private @Nullable JournalLine readPosting(int flags, int news, ByteReader in) {
     if ((news & LineFormat.KIND) >= KINDS.length) {
       throw new MalformedException("no such kind of posting");
     }
     timeMillis += has(flags, LineFormat.LATER) ? Compact.readNumber(in) : 0;
+    sequence++;
     int accountSlot = in.readByte();
     if (has(news, LineFormat.NEW_ACCOUNT)) {
-      accounts[accountSlot] = readPath(in);
+      Spelt<AccountPath> account = Spelt.read(in);
+      accounts.set(accountSlot, account);
+      wanted[accountSlot] = isWanted(account);
+      readLink(wanted[accountSlot], in);
       childPositions[accountSlot] = 0;
       lastAssets[accountSlot] = null;
     }
@@ -96,17 +185,25 @@ final class LineReader {
     if (has(news, LineFormat.NEW_CLIENT)) {
       client = new ClientId(Compact.readText(in));
     }
-    Cause.Origin origin = has(flags, LineFormat.HAS_ORIGIN) ? readOrigin(shown(flags), in) : null;
+    Cause.Origin origin =
+        has(flags, LineFormat.HAS_ORIGIN)
+            ? readOrigin(shown(flags), wanted[accountSlot], in)
+            : null;
+    Receipt receipt = in.remaining() > 0 ? Receipt.read(timeMillis, in) : null;
+    Spelt<AccountPath> account = known(accounts.get(accountSlot));
+    if (!wanted[accountSlot]) {
+      return null;
+    }
     Cause cause =
         new Cause(
             KINDS[news & LineFormat.KIND],
             origin,
-            shown(flags),
+            proofOf(flags),
             parentPosition,
             childPosition,
-            in.remaining() > 0 ? Receipt.read(timeMillis, in) : null);
+            receipt);
     return new JournalLine.Posting(
-        ++sequence, timeMillis, known(accounts[accountSlot]), asset, amount, balance, cause);
+        sequence, timeMillis, account.get(AccountPath::new), asset, amount, balance, cause);
   }
 
   private Asset readAsset(int news, ByteReader in) {
@@ -117,32 +214,30 @@ final class LineReader {
     return known(assets[slot]);
   }
 
-  private Cause.Proof readProof(int flags, ByteReader in) {
+  private Proven readProof(int flags, ByteReader in) {
     int slot = in.readByte();
     if (!has(flags, LineFormat.SAME_PROOF)) {
-      Secret secret = Secret.read(in);
-      proofs[slot] = new Cause.Proof(LineFormat.withFirstByte(hasher.hash(secret), slot), secret);
-      references[slot] = null;
+      proofs[slot] = new Proven(slot, Secret.read(in));
     }
     return known(proofs[slot]);
   }
 
-  private Cause.Origin readOrigin(Cause.@Nullable Proof its, ByteReader in) {
-    String text = Compact.readText(in);
-    Reference reference =
-        text.isEmpty()
-            ? known(references[LineFormat.slotOf(known(its).hash())])
-            : new Reference(text);
+  private Cause.@Nullable Origin readOrigin(@Nullable Proven its, boolean isWanted, ByteReader in) {
+    Spelt<Reference> text = Spelt.read(in);
+    Spelt<Reference> reference = text.isEmpty() ? known(known(its).reference) : text;
     if (its != null) {
-      references[LineFormat.slotOf(its.hash())] = reference;
+      its.reference = reference;
     }
-    return new Cause.Origin(known(client), reference, in.readByte());
+    int sharedDepth = in.readByte();
+    return isWanted
+        ? new Cause.Origin(known(client), reference.get(Reference::new), sharedDepth)
+        : null;
   }
 
-  private JournalLine.Posting readVersionOnePosting(int flags, ByteReader in) {
+  private @Nullable JournalLine readVersionOnePosting(int flags, ByteReader in) {
     Cause.Kind kind = in.readEnum(KINDS);
     timeMillis += Compact.readNumber(in);
-    AccountPath account = readPath(in);
+    Spelt<AccountPath> account = Spelt.read(in);
     Asset asset = Asset.read(in);
     long amount = readAmount(flags, in);
     long balance = Compact.readNumber(in);
@@ -156,18 +251,25 @@ final class LineReader {
                 in.readByte())
             : null;
     if (has(flags, LineFormat.NEW_PROOF)) {
-      proof = new Cause.Proof(HashLock.read(in), Secret.read(in));
+      HashLock hash = HashLock.read(in);
+      proof = new Proven(LineFormat.slotOf(hash), Secret.read(in));
+      proof.hash = hash;
     }
-    Cause cause = new Cause(kind, origin, shown(flags), parentPosition, childPosition);
-    return new JournalLine.Posting(++sequence, timeMillis, account, asset, amount, balance, cause);
+    sequence++;
+    Cause cause = new Cause(kind, origin, proofOf(flags), parentPosition, childPosition);
+    return isWanted(account)
+        ? new JournalLine.Posting(
+            sequence, timeMillis, account.get(AccountPath::new), asset, amount, balance, cause)
+        : null;
   }
 
-  private Cause.@Nullable Proof shown(int flags) {
+  private @Nullable Proven shown(int flags) {
     return has(flags, LineFormat.NEW_PROOF | LineFormat.SAME_PROOF) ? proof : null;
   }
 
-  private static AccountPath readPath(ByteReader in) {
-    return new AccountPath(Compact.readText(in));
+  private Cause.@Nullable Proof proofOf(int flags) {
+    Proven shown = shown(flags);
+    return shown == null ? null : shown.proof();
   }
 
   private static long readAmount(int flags, ByteReader in) {

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.Trails;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Words;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Tape;
@@ -20,6 +22,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** Appends lines to a tape, in the {@link LineFormat}. */
 final class LineWriter {
+  static final long NONE = -1;
+
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   // A slot of accounts is its account's id plus one, and then these, from its last postings.
@@ -48,10 +52,21 @@ final class LineWriter {
   /** Null until wanted, and always at a ledger that is in one tree. */
   private @Nullable RecentProofs recent;
 
+  /** What lies before it was written by an earlier release, or is the journal's very beginning. */
+  private int firstStretch = 1;
+
+  private int stretch;
+  private long nextStretchAt;
+
+  // As in a Stretch.
+  private long checkpoint = NONE;
+  private @Nullable AccountPath carried;
+
   LineWriter(Book book, Tape tape, boolean booksBothLegs) {
     this.booksBothLegs = booksBothLegs;
     this.book = book;
     this.tape = tape;
+    findStretch();
   }
 
   void post(long nowMillis, Account account, Asset asset, long amount, long balance, Cause cause) {
@@ -77,6 +92,9 @@ final class LineWriter {
       accounts.set(at, account.id() + 1L);
       accounts.set(at + CHILD_POSITION, 0);
       account.writePath(line);
+      if (hasTrails()) {
+        writeLink(account.extendTrail(Trails.Kind.POSTINGS, stretch));
+      }
     }
     if (!continued) {
       writeAsset(asset, newAsset);
@@ -190,21 +208,66 @@ final class LineWriter {
     }
   }
 
-  void beginCheckpoint() {
+  private boolean hasTrails() {
+    return stretch >= firstStretch;
+  }
+
+  private void writeLink(int earlier) {
+    Compact.writeNumber(earlier == 0 ? 0 : stretch - earlier + 1, line);
+  }
+
+  private void forgetSlots() {
     parentPositions.clear();
     accounts.clear();
     assets.clear();
     client = null;
     proven.clear();
     recent = null;
-    line.writeByte(LineFormat.BEGUN).writeLong(sequence).writeLong(timeMillis);
+  }
+
+  /** The address of the checkpoint that is being written, or {@link #NONE}. */
+  long checkpoint() {
+    return checkpoint;
+  }
+
+  /** The last account that it has. */
+  @Nullable AccountPath carried() {
+    return carried;
+  }
+
+  void beginCheckpoint() {
+    checkpoint = tape.end();
+    forgetSlots();
+    if (hasTrails()) {
+      line.writeByte(LineFormat.BEGUN_IN_STRETCH).writeInt(stretch);
+    } else {
+      line.writeByte(LineFormat.BEGUN);
+    }
+    line.writeLong(sequence).writeLong(timeMillis);
     append();
+  }
+
+  /** States all of an account's balances, and returns how many it has. */
+  int carry(Account account) {
+    carried = account.path();
+    account.forEachBalance((asset, balance) -> carry(account, asset, balance));
+    int balances = account.balanceCount();
+    int trailEnd = account.trailEnd(Trails.Kind.POSTINGS);
+    if (balances == 0 && trailEnd > Stretch.at(tape.start(), tape.pageBytes())) {
+      account.writePath(line.writeByte(LineFormat.EMPTY));
+      writeLink(trailEnd);
+      append();
+    }
+    return balances;
   }
 
   void carry(Account account, Asset asset, long balance) {
     account.writePath(line.writeByte(LineFormat.CARRIED));
     asset.write(line);
     Compact.writeNumber(balance, line);
+    if (hasTrails()) {
+      writeLink(account.trailEnd(Trails.Kind.POSTINGS));
+    }
     append();
   }
 
@@ -214,6 +277,8 @@ final class LineWriter {
   }
 
   void endCheckpoint() {
+    checkpoint = NONE;
+    carried = null;
     line.writeByte(LineFormat.ENDED);
     append();
   }
@@ -221,6 +286,41 @@ final class LineWriter {
   private void append() {
     tape.append(line);
     line.clear();
+    if (tape.end() >= nextStretchAt) {
+      beginStretch();
+    }
+  }
+
+  private void beginStretch() {
+    findStretch();
+    forgetSlots();
+    new Stretch(stretch, sequence, timeMillis, checkpoint, carried)
+        .write(line.writeByte(LineFormat.STRETCH));
+    append();
+  }
+
+  private void findStretch() {
+    stretch = Stretch.at(tape.end(), tape.pageBytes());
+    nextStretchAt = (stretch + 1L) * Stretch.bytes(tape.pageBytes());
+  }
+
+  int firstStretch() {
+    return firstStretch;
+  }
+
+  /** Books of an earlier release lack it, so their stretches begin with the next. */
+  Section stretches() {
+    return Section.flat(
+        "stretches", out -> out.writeInt(firstStretch), in -> firstStretch = in.readInt());
+  }
+
+  void writeCheckpoint(ByteWriter out) {
+    out.writeLong(checkpoint).writeNullable(carried, AccountPath::write);
+  }
+
+  void restoreCheckpoint(ByteReader in) {
+    checkpoint = in.readLong();
+    carried = in.readNullable(AccountPath::read);
   }
 
   void write(ByteWriter out) {
@@ -249,6 +349,8 @@ final class LineWriter {
   }
 
   void restore(ByteReader in) {
+    findStretch();
+    firstStretch = stretch + 1;
     sequence = in.readLong();
     timeMillis = in.readLong();
     HashLock last = in.readNullable(HashLock::read);

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.posting;
 
-import java.util.Iterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Asset;
@@ -13,30 +13,66 @@ import org.tidewater.protocol.value.Asset;
  */
 public final class StatementReader {
   private final StatementQuery query;
-  private final Iterator<JournalLine> lines;
-  private final SortedMap<Asset, Long> balances = new TreeMap<>();
+  private final JournalLines lines;
+  private final SortedMap<Asset, Long> balances;
   private JournalLine.@Nullable Posting next;
 
-  /** Reads as far as the period's first movement. The period must be kept. */
+  /**
+   * Reads every page from the last checkpoint to the period's first movement, which {@link
+   * AccountHistory} avoids. The period must be kept.
+   */
   public StatementReader(Postings postings, StatementQuery query) {
+    this(
+        query,
+        new TreeMap<>(),
+        new JournalLines(
+            postings.tape(),
+            postings.checkpointFor(query.fromMillis()).address(),
+            new LineReader(query.account(), _ -> {})));
+    open(postings.checkpointFor(query.fromMillis()), IntUnaryOperator.identity());
+  }
+
+  /** From the opening balances, and lines that begin no later than the period. */
+  StatementReader(StatementQuery query, SortedMap<Asset, Long> opening, JournalLines lines) {
     this.query = query;
-    Checkpoint checkpoint = postings.checkpointFor(query.fromMillis());
-    lines = new JournalLines(postings.tape(), checkpoint);
+    this.balances = opening;
+    this.lines = lines.until(query.toMillis());
+  }
+
+  /** From lines that begin in a checkpoint, after which only some stretches are wanted. */
+  static StatementReader from(
+      Checkpoint checkpoint, JournalLines lines, StatementQuery query, IntUnaryOperator wanted) {
+    StatementReader reader = new StatementReader(query, new TreeMap<>(), lines);
+    reader.open(checkpoint, wanted);
+    return reader;
+  }
+
+  private void open(Checkpoint checkpoint, IntUnaryOperator wanted) {
     if (checkpoint.fromMillis() > 0) {
       readCheckpoint();
     }
-    next = read();
+    lines.skipping(wanted);
+    next = read(0);
     while (next != null && next.timeMillis() < query.fromMillis()) {
       add(next.asset(), next.amount());
-      next = read();
+      next = read(0);
     }
+  }
+
+  /** Whether a checkpoint has no more to say of an account or a group after this line. */
+  static boolean endsCarrying(JournalLine line, @Nullable AccountPath top) {
+    return line instanceof JournalLine.CheckpointEnded
+        || (line instanceof JournalLine.CarriedThrough(AccountPath last)
+            && top != null
+            && last.compareTo(top) > 0
+            && !top.contains(last));
   }
 
   /** A posting amid a checkpoint counts only if no later line will carry its effect. */
   private void readCheckpoint() {
     AccountPath passed = null;
     for (JournalLine line = lines.next();
-        !(line instanceof JournalLine.CheckpointEnded);
+        !endsCarrying(line, query.account());
         line = lines.next()) {
       if (line instanceof JournalLine.CarriedThrough through) {
         passed = through.account();
@@ -61,23 +97,20 @@ public final class StatementReader {
 
   /** The next movement, or null when the period has no more. */
   public JournalLine.@Nullable Posting nextMovement() {
-    JournalLine.Posting movement = next;
+    JournalLine.Posting movement = next != null ? next : read(query.fromMillis());
+    next = null;
     if (movement != null) {
       add(movement.asset(), movement.amount());
-      next = read();
     }
     return movement;
   }
 
-  private JournalLine.@Nullable Posting read() {
+  private JournalLine.@Nullable Posting read(long fromMillis) {
     while (lines.hasNext()) {
-      if (lines.next() instanceof JournalLine.Posting posting) {
-        if (posting.timeMillis() >= query.toMillis()) {
-          return null;
-        }
-        if (query.covers(posting.account(), posting.asset())) {
-          return posting;
-        }
+      if (lines.next() instanceof JournalLine.Posting posting
+          && posting.timeMillis() >= fromMillis
+          && query.covers(posting.account(), posting.asset())) {
+        return posting;
       }
     }
     return null;

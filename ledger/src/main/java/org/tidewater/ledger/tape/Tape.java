@@ -108,6 +108,10 @@ public final class Tape {
     return tail;
   }
 
+  public int pageBytes() {
+    return pageBytes;
+  }
+
   /** The address of the first record that is kept. */
   public long start() {
     return start;

@@ -51,10 +51,10 @@ final class JournalJudge {
 
   private static ParentStatement statement(LedgerReader parent, LedgerName child) {
     AccountPath omnibus = AccountPath.omnibusOf(child);
-    var postings = parent.postings();
+    var postings = parent.historyOf(omnibus);
     StatementReader reader =
-        new StatementReader(
-            postings, new StatementQuery(omnibus, null, postings.keptFromMillis(), Long.MAX_VALUE));
+        postings.statement(
+            new StatementQuery(omnibus, null, postings.keptFromMillis(), Long.MAX_VALUE));
     return new ParentStatement(
         parent.config().name(),
         omnibus,

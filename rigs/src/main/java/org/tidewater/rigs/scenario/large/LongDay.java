@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.tidewater.api.client.StatementRequest;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -99,6 +100,9 @@ public final class LongDay extends Subcommand {
         timeRows(
             "a statement of " + account,
             () -> large.client.history().statement(StatementRequest.of(account)));
+        timeRows(
+            "the finished instructions of " + account,
+            () -> large.client.history().finished(account, null, null, Consistency.FRESH));
       }
       backUp(large);
       NodeProcess follower = large.follower();

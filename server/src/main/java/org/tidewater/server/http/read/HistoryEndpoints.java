@@ -19,9 +19,8 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.StatementQuery;
-import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
@@ -54,7 +53,7 @@ public final class HistoryEndpoints {
 
   /** One look at the books: the account, and the journal up to that moment. */
   private record Look(
-      Balances account, Postings postings, long logMillis, @Nullable Long linkPosition) {}
+      Balances account, AccountHistory postings, long logMillis, @Nullable Long linkPosition) {}
 
   private record Finished(Balances account, FinishedListing listing) {}
 
@@ -71,12 +70,12 @@ public final class HistoryEndpoints {
     BookRead read = new BookRead(request);
     Period period = periodOf(request);
     boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
-    BalanceQuery account = new BalanceQuery(read.account(), null, read.asset(), 0, null, 1);
+    BalanceQuery account = whetherReadable(read);
     read.run(
         ledger ->
             new Look(
                 ledger.balances(account),
-                ledger.postings(),
+                ledger.historyOf(read.account()),
                 ledger.nowMillis(),
                 linkPosition(ledger, read.account())),
         reply,
@@ -115,7 +114,7 @@ public final class HistoryEndpoints {
               .sendFromDisk(out ->
                   views.write(
                       heading,
-                      new StatementReader(look.postings(), query),
+                      look.postings().statement(query),
                       asCsv ? new StatementCsv(out) : new StatementJson(out)));
         });
   }
@@ -174,7 +173,7 @@ public final class HistoryEndpoints {
     var query = new FinishedListing.Query(read.account(), period.fromMillis(), period.toMillis());
     Shelf shelf = caller.replica().inspect().shelf();
     String fileName = "finished-" + caller.replica().name() + ".jsonl";
-    BalanceQuery account = new BalanceQuery(read.account(), Tree.CASH, null, 0, null, 1);
+    BalanceQuery account = whetherReadable(read);
     read.run(
         ledger -> new Finished(ledger.balances(account), ledger.finished(query)),
         reply,
@@ -206,6 +205,11 @@ public final class HistoryEndpoints {
         out.write('\n');
       }
     }
+  }
+
+  /** Only a refusal matters, so it asks for the tree that has few assets. */
+  private static BalanceQuery whetherReadable(BookRead read) {
+    return new BalanceQuery(read.account(), Tree.CASH, null, 0, null, 1);
   }
 
   private static Period periodOf(Request request) {
