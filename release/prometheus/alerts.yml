@@ -43,7 +43,7 @@ groups:
           summary: "{{ $labels.ledger }} is frozen; run tidewater condition"
 
       - alert: TidewaterAlarm
-        expr: tidewater_alarms{alarm!~".*_near_limit"} > 0 and ignoring (alarm) tidewater_replica_leader == 1
+        expr: tidewater_alarms{alarm!~".*_near_limit|history_incomplete"} > 0 and ignoring (alarm) tidewater_replica_leader == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.ledger }} has raised {{ $labels.alarm }}"
@@ -75,6 +75,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.ledger }} is near a limit; run tidewater limits --raise {{ $labels.limit }}=N"
+
+      - alert: TidewaterHistoryIncomplete
+        expr: tidewater_alarms{alarm="history_incomplete"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is still fetching history; keep the other replicas' disks"
 
       - alert: TidewaterQueueDelay
         expr: tidewater_queue_delay_seconds > 0.25

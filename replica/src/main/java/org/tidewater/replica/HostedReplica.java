@@ -406,6 +406,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public boolean lacksHistory() {
+    return member.lacksHistory();
+  }
+
+  @Override
   public boolean isCopying() {
     return member.isCopying();
   }

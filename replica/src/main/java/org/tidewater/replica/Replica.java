@@ -106,6 +106,9 @@ public interface Replica {
   /** Whether it is fetching or opening a peer's copy, which it holds beside its own ledger. */
   boolean isCopying();
 
+  /** Whether it is still fetching pages of history from its peers. It may serve meanwhile. */
+  boolean lacksHistory();
+
   /** What to keep apart from the disk, for the next start to tell whether every disk is old. */
   Position mark();
 

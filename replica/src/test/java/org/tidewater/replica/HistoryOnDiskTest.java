@@ -106,6 +106,29 @@ class HistoryOnDiskTest {
     assertThat(follower.warnings).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyDiskServesBeforeItHasItsOldPostingsAndThenGetsThem(boolean losesPowerMeanwhile) {
+    rig.drop =
+        sent ->
+            sent.peerMessage() instanceof PeerMessage.PageRequest(Extent wanted)
+                && wanted.series() == Series.POSTINGS
+                && wanted.first() < 8;
+    follower.restartWith(new MemoryDisk());
+    rig.run(10_000);
+    assertThat(follower.status().isCaughtUp()).isTrue();
+    assertThat(follower.warnings).isEmpty();
+    assertThat(follower.replica().lacksHistory()).isTrue();
+
+    if (losesPowerMeanwhile) {
+      follower.restartWith(follower.disk);
+    }
+    rig.drop = _ -> false;
+    rig.run(10_000);
+    assertWhole(follower, COUNT);
+    assertThat(follower.replica().lacksHistory()).isFalse();
+  }
+
   @Test
   void aReplicaThatLagsIsSentOnlyThePagesThatItLacks() {
     follower.cutPower();

@@ -16,10 +16,10 @@ import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
-import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.Peers;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.LoopPlan;
@@ -162,7 +162,7 @@ abstract class OperatorCommand extends Subcommand {
   final boolean isCaughtUp(ProcessPlan process) throws IOException {
     for (LedgerName ledger : process.ledgers()) {
       if (ask(process, ledger, client -> client.status(false))
-          .filter(LedgerStatus::isCaughtUp)
+          .filter(now -> now.isCaughtUp() && !now.alarms().containsKey(Remedies.HISTORY_INCOMPLETE))
           .isEmpty()) {
         return false;
       }

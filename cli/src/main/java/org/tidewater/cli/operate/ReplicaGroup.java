@@ -18,6 +18,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.cli.local.Survey;
@@ -49,11 +50,14 @@ public final class ReplicaGroup implements AutoCloseable {
     return status().leader().filter(leader -> leader.replica() == replica).isPresent();
   }
 
-  /** The follower that has applied most. */
+  /** The follower that has applied most, of those with all their history if any has. */
   public Optional<Integer> bestFollower() {
     return status().answers().stream()
         .filter(answer -> answer.role() == LedgerStatus.Phase.FOLLOWER)
-        .max(Comparator.comparingLong(LedgerStatus::appliedIndex))
+        .max(
+            Comparator.comparing(
+                    (LedgerStatus one) -> !one.alarms().containsKey(Remedies.HISTORY_INCOMPLETE))
+                .thenComparingLong(LedgerStatus::appliedIndex))
         .map(LedgerStatus::replica);
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.replica.member;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.consensus.RaftContext;
@@ -67,6 +69,7 @@ final class Copies {
 
   private void finishIfWhole(@Nullable Copy copy) {
     if (copy != null) {
+      pages.fetchTheRestOf(copy.image().state().extents(), requireNonNull(fetch).peer());
       fetch = null;
       fetched.accept(copy);
     }
@@ -80,6 +83,10 @@ final class Copies {
     fetch = new CopyFetch(sessions, pages, peer, context.random().nextLong(), log.applied(), now());
     observer.notice(context.ledger() + ": copying from replica " + peer);
     return true;
+  }
+
+  boolean lacksHistory() {
+    return pages.lacksHistory();
   }
 
   boolean isFetching() {

@@ -695,4 +695,8 @@ public final class GroupMember {
       crossCheck.reportSoon();
     }
   }
+
+  public boolean lacksHistory() {
+    return copies.lacksHistory();
+  }
 }

@@ -120,6 +120,10 @@ public final class CopyFetch {
     return Math.clamp(PATIENCE_MILLIS_A_MIB * mib, GIVE_UP_MILLIS, MOST_PATIENCE_MILLIS);
   }
 
+  public int peer() {
+    return peer;
+  }
+
   public boolean hasFailed(long nowMillis) {
     return nowMillis >= giveUpMillis;
   }

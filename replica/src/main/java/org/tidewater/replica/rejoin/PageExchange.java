@@ -135,6 +135,21 @@ public final class PageExchange {
     return repair.isUnderWay(nowMillis);
   }
 
+  /** Call it with the pages of a copy that is about to be installed. */
+  public void fetchTheRestOf(List<Extent> named, int peer) {
+    for (Extent all : named) {
+      Extent older = shelf.olderFiles(all);
+      long first = Math.max(older.first(), own(all.series()).end());
+      if (all.series() == Series.POSTINGS && first < older.end()) {
+        repair.fetchOnceKept(new Extent(Series.POSTINGS, first, older.end()), peer);
+      }
+    }
+  }
+
+  public boolean lacksHistory() {
+    return repair.lacksPages();
+  }
+
   public long nextRepairMillis() {
     return Math.min(repair.dueMillis(), scrub == null ? 0 : scrub.dueMillis());
   }
@@ -143,10 +158,14 @@ public final class PageExchange {
     return shelf.pageBytes();
   }
 
-  /** The next of these pages that this disk lacks, oldest first; null if it has them all. */
+  /** The next of these pages that a copy must still fetch, oldest first, or null. */
   @Nullable Extent firstMissing(List<Extent> wanted) {
     for (Extent extent : wanted) {
       long from = Math.max(extent.first(), own(extent.series()).end());
+      if (extent.series() == Series.POSTINGS) {
+        // No entry reads a posting, so the older ones can follow once the replica serves.
+        from = Math.max(from, shelf.olderFiles(extent).end());
+      }
       Extent got = fetched.get(extent.series());
       if (got != null && got.contains(from)) {
         from = got.end();
@@ -161,9 +180,6 @@ public final class PageExchange {
   }
 
   private Extent own(Series series) {
-    return ledger.get().extents().stream()
-        .filter(extent -> extent.series() == series)
-        .findFirst()
-        .orElseThrow();
+    return Extent.of(series, ledger.get().extents());
   }
 }

@@ -48,6 +48,15 @@ final class PageRepair {
   /** Postings that a copy went without, from the first to the last. */
   private @Nullable Extent skipped;
 
+  /** The older postings, which a copy that is not installed yet has left for later. */
+  private @Nullable Extent deferred;
+
+  /** The same, once it is. That they are missing is no damage. */
+  private @Nullable Extent expected;
+
+  /** Whether it has missed a page since it was last idle. */
+  private boolean hasMissed;
+
   private final FetchWindow window = new FetchWindow();
 
   /** Whether all that it is checking is what a start looks at. */
@@ -93,17 +102,49 @@ final class PageRepair {
     skipped = new Extent(Series.POSTINGS, first, page + 1);
   }
 
+  /** It begins with the peer that gave the copy, which is known to be there. */
+  void fetchOnceKept(Extent older, int peer) {
+    asked = Math.floorMod(peer - context.self(), context.size());
+    deferred = older;
+  }
+
+  /** The newest are wanted soonest. Each file fills from its start, so its length shows a gap. */
+  private void addNewestFirst(Extent all) {
+    hasMissed = true;
+    for (long end = all.end(); end > all.first(); ) {
+      long reach = Math.max(all.first(), end - (all.end() - end));
+      long first = shelf.olderFiles(new Extent(all.series(), all.first(), reach)).end();
+      stretches.add(new Extent(all.series(), first, end));
+      end = first;
+    }
+  }
+
+  boolean lacksPages() {
+    return (hasMissed && !isIdle()) || isDeferredDue();
+  }
+
+  private boolean isDeferredDue() {
+    return deferred != null && deferred.end() <= kept.apply(Series.POSTINGS).end();
+  }
+
   void checkAfterStart(List<Extent> tapes) {
     starting = true;
     idleMillis = context.clock().monotonicMillis();
     suspect(Series.POSTINGS, Math.max(0, kept.apply(Series.POSTINGS).end() - STRETCH_PAGES));
-    shelf.lacking(tapes).forEach(run -> suspect(run.series(), run.first()));
+    shelf.lacking(tapes).forEach(this::addNewestFirst);
   }
 
   void step(long nowMillis) {
     if (isIdle()) {
       idleMillis = nowMillis;
       starting = false;
+      hasMissed = false;
+      expected = null;
+    }
+    if (deferred != null && isDeferredDue()) {
+      addNewestFirst(deferred);
+      expected = deferred;
+      deferred = null;
     }
     if (answered) {
       answered = false;
@@ -130,6 +171,7 @@ final class PageRepair {
 
   /** It stays with one peer for as long as that has the pages. */
   private void ask(Extent damaged, long nowMillis) {
+    hasMissed = true;
     if (starting) {
       starting = false;
       context.store().doubt();
@@ -166,7 +208,7 @@ final class PageRepair {
   }
 
   private boolean isIdle() {
-    return stretches.isEmpty() && skipped == null;
+    return stretches.isEmpty() && skipped == null && !isDeferredDue();
   }
 
   private @Nullable Extent findDamage() {
@@ -200,7 +242,12 @@ final class PageRepair {
       advanceTo(number + 1);
     } else if (page != null) {
       shelf.write(series, number, page);
-      warn(++mended, "were damaged, and have been replaced from a peer");
+      if (expected == null
+          || expected.series() != series
+          || !expected.contains(number)
+          || !lacking.isEmpty()) {
+        warn(++mended, "were damaged, and have been replaced from a peer");
+      }
       advanceTo(number + 1);
       return true;
     } else if (lacking.add(peer) && lacking.size() == context.size() - 1) {

@@ -291,7 +291,11 @@ public final class DiskShelf implements Shelf {
           String name = fileName(extent.series(), page);
           if (!names.contains(name)
               || sizeOf(name) < offset(extent.series(), end - 1) + pageBytes) {
-            runs.add(new Extent(extent.series(), page, end));
+            boolean joins =
+                !runs.isEmpty()
+                    && runs.getLast().series() == extent.series()
+                    && runs.getLast().end() == page;
+            runs.add(new Extent(extent.series(), joins ? runs.removeLast().first() : page, end));
           }
         }
       }
@@ -299,6 +303,12 @@ public final class DiskShelf implements Shelf {
       throw new UncheckedIOException(e);
     }
     return runs;
+  }
+
+  /** Those of some pages that lie before their two newest files. */
+  public Extent olderFiles(Extent pages) {
+    long end = endOfFile(pages.series(), pages.end()) - 2 * pagesPerFile(pages.series());
+    return new Extent(pages.series(), pages.first(), Math.max(pages.first(), end));
   }
 
   private long sizeOf(String name) throws IOException {

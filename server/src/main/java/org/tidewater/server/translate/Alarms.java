@@ -29,6 +29,7 @@ public final class Alarms {
     for (ClockAlarm alarm : ClockAlarm.values()) {
       alarms.put(Json.name(alarm), ofClocks.contains(alarm) ? 1L : 0L);
     }
+    alarms.put(Remedies.HISTORY_INCOMPLETE, replica.lacksHistory() ? 1L : 0L);
     LedgerReader books = replica.inspect();
     useOfLimits(books, health)
         .forEach((limit, used) -> {

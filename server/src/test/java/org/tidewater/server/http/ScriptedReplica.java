@@ -240,6 +240,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public boolean lacksHistory() {
+    return false;
+  }
+
+  @Override
   public boolean isCopying() {
     return copying.getAndSet(false);
   }

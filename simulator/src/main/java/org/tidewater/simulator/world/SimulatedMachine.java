@@ -159,7 +159,8 @@ public final class SimulatedMachine {
   }
 
   private static boolean isCaughtUp(Host host) {
-    return host.replicas().stream().allMatch(replica -> replica.status().isCaughtUp());
+    return host.replicas().stream()
+        .allMatch(replica -> replica.status().isCaughtUp() && !replica.lacksHistory());
   }
 
   /** Notes that the drive has lost synced data. That lasts until the host has caught up. */

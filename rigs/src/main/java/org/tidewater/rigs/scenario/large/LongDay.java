@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.tidewater.api.client.StatementRequest;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
@@ -112,6 +113,13 @@ public final class LongDay extends Subcommand {
       follower.kill();
       NetworkFolder.deleteTree(follower.dataDirectory());
       timeStart(large, follower, "a start with an empty disk", REJOIN_MILLIS);
+      checks.say(
+          "        its older postings took %,d ms more"
+              .formatted(
+                  millisOf(() ->
+                      PATIENCE.poll(
+                          () -> large.clientOf(follower).status(false).join().alarms(),
+                          alarms -> !alarms.containsKey(Remedies.HISTORY_INCOMPLETE)))));
       checks.check(
           writers.failed() == 0,
           "%,d writes were answered meanwhile, and %,d failed",
