@@ -1,8 +1,7 @@
 package org.tidewater.ledger.command;
 
 import java.nio.charset.StandardCharsets;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.Sha256;
+import org.tidewater.protocol.value.Hasher;
 
 /**
  * The name that both sides of a trade have for it, as from their venue. Only its digest travels.
@@ -27,10 +26,8 @@ public record CommonId(String value) {
   }
 
   /** It is odd, and so never {@link #NONE}. */
-  public long digest() {
-    return new ByteReader(Sha256.newDigest().digest(value.getBytes(StandardCharsets.US_ASCII)))
-            .readLong()
-        | 1;
+  public long digest(Hasher hasher) {
+    return hasher.firstWordOfHash(value.getBytes(StandardCharsets.US_ASCII)) | 1;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Tree;
@@ -41,6 +42,10 @@ public record MatchTerms(
 
   /** Of an order by name. */
   public static MatchTerms of(Order.Settle order) {
+    return of(order, new Hasher());
+  }
+
+  public static MatchTerms of(Order.Settle order, Hasher hasher) {
     ByName byName = requireNonNull(order.byName());
     return new MatchTerms(
         order.side(),
@@ -49,7 +54,7 @@ public record MatchTerms(
         order.deadline(),
         order.date(),
         byName.tradeDay(),
-        byName.commonId() == null ? CommonId.NONE : byName.commonId().digest());
+        byName.commonId() == null ? CommonId.NONE : byName.commonId().digest(hasher));
   }
 
   /** 0 if no cash moves. */

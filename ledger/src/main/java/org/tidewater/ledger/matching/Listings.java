@@ -24,7 +24,7 @@ import org.tidewater.protocol.wire.ByteReader;
 /** The listings' rows. Every index follows from them, and is built again on a restore. */
 final class Listings {
   /** A row, and its place in each index. */
-  private static final int LISTING_BYTES = 720;
+  private static final int LISTING_BYTES = 820;
 
   private final Context context;
   private final Rows<Void> rows = new Rows<>(Listing.WIDTH);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
@@ -59,7 +60,7 @@ public final class Matching {
    * @param hash of its own secret
    */
   public void list(long party, int pair, HashLock hash, Order.Settle order) {
-    MatchTerms terms = MatchTerms.of(order);
+    MatchTerms terms = MatchTerms.of(order, context.hasher());
     Listing own = listings.blank(pair, hash);
     own.setParty(party, order.cash() == null ? 0 : order.cash().leastTotal());
     own.setTerms(terms);
@@ -166,8 +167,8 @@ public final class Matching {
   /** Whether that counterparty has offered what looks like the other side of these terms. */
   public boolean isAlleged(int pair, MatchTerms terms) {
     TermsIndex alleged = listings.alleged();
-    return listings.countOfTheirs(pair) > 0
-        && (!alleged.namesakes(pair, terms).isEmpty() || hasFit(alleged, pair, terms));
+    return alleged.hasAny(pair, terms.commonId())
+        || (alleged.hasAny(pair, CommonId.NONE) && hasFit(alleged, pair, terms));
   }
 
   boolean hasFit(TermsIndex index, int pair, MatchTerms terms) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -112,19 +113,43 @@ final class TermsIndex {
     }
   }
 
+  /** It is ordered so that a map stays quick if a counterparty makes ids collide. */
+  private record Id(int pair, long digest) implements Comparable<Id> {
+    @Override
+    public int compareTo(Id other) {
+      return pair != other.pair
+          ? Integer.compare(pair, other.pair)
+          : Long.compare(digest, other.digest);
+    }
+  }
+
   private final Rows<?> rows;
   private final NavigableMap<Key, Integer> slots = new TreeMap<>();
+
+  /** So that most searches need not descend the tree. */
+  private final Map<Id, Integer> counts = new LinkedHashMap<>();
 
   TermsIndex(Rows<?> rows) {
     this.rows = rows;
   }
 
   void add(Listing listing) {
-    keysOf(listing).forEach(key -> slots.put(key, listing.slot()));
+    for (Key key : keysOf(listing)) {
+      slots.put(key, listing.slot());
+      counts.merge(new Id(key.pair, key.id), 1, Integer::sum);
+    }
   }
 
   void remove(Listing listing) {
-    keysOf(listing).forEach(slots::remove);
+    for (Key key : keysOf(listing)) {
+      slots.remove(key);
+      counts.computeIfPresent(
+          new Id(key.pair, key.id), (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  boolean hasAny(int pair, long commonId) {
+    return counts.containsKey(new Id(pair, commonId));
   }
 
   private static List<Key> keysOf(Listing listing) {
@@ -166,7 +191,8 @@ final class TermsIndex {
 
   /** For each pair of dates, the closest amount from above and from below. */
   private void collect(Key wanted, Predicate<Listing> fits, List<Listing> found) {
-    Key first = slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0));
+    Key first =
+        hasAny(wanted.pair, wanted.id) ? slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0)) : null;
     for (int left = MOST_DATES;
         left > 0 && first != null && Key.GOODS.compare(first, wanted) == 0;
         left--) {

@@ -5,7 +5,6 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import javax.crypto.Cipher;
-import javax.crypto.Mac;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Envelope;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
@@ -45,15 +45,20 @@ final class Ciphers {
   private static final int TAG_BYTES = 16;
   static final int TEXT_BYTES = Envelope.BYTES - TAG_BYTES;
 
-  private static final String HMAC = "HmacSHA256";
   private static final byte[] NOTHING = {};
 
-  // Most ledgers never need them.
-  private @Nullable Mac mac;
+  private final Hasher hasher;
+  private final ByteWriter scratch = new ByteWriter(48);
+
+  /** Most ledgers never need it. */
   private @Nullable Cipher stream;
 
+  Ciphers(Hasher hasher) {
+    this.hasher = hasher;
+  }
+
   Secret secret(Secret key, Purpose purpose, byte[] over) {
-    return Secret.read(new ByteReader(mac(key, purpose, over)));
+    return hasher.mac(key, purpose.number, over);
   }
 
   Address door(Secret key) {
@@ -61,7 +66,9 @@ final class Ciphers {
   }
 
   Proof proof(Secret key, Attempt attempt) {
-    return new Proof(secret(key, Purpose.PROOF, bytesOf(attempt::write)).word0());
+    scratch.clear();
+    attempt.write(scratch);
+    return new Proof(secret(key, Purpose.PROOF, scratch.toArray()).word0());
   }
 
   Message.Note seal(Secret key, Address address, byte[] text) {
@@ -100,16 +107,9 @@ final class Ciphers {
   }
 
   private byte[] mac(Secret key, Purpose purpose, byte[] over) {
-    try {
-      if (mac == null) {
-        mac = Mac.getInstance(HMAC);
-      }
-      mac.init(new SecretKeySpec(bytesOf(key::write), HMAC));
-      mac.update(purpose.number);
-      return mac.doFinal(over);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK has no " + HMAC, e);
-    }
+    scratch.clear();
+    secret(key, purpose, over).write(scratch);
+    return scratch.toArray();
   }
 
   static byte[] bytesOf(Consumer<ByteWriter> value) {

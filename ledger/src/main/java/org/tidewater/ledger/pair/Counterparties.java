@@ -70,12 +70,17 @@ public final class Counterparties {
   private final Post post;
   private final Noise noise = new Noise();
   private final List<Counterparty> all = new ArrayList<>();
-  private final Map<String, Counterparty> byName = new TreeMap<>();
+  private final Map<String, Counterparty> byName = new LinkedHashMap<>();
 
   /** Of each newest card that is trusted. */
-  private final Map<String, Counterparty> byAlias = new TreeMap<>();
+  private final Map<String, Counterparty> byAlias = new LinkedHashMap<>();
 
   private final Map<CardKey, Counterparty> byKey = new LinkedHashMap<>();
+
+  // An instruction asks for its counterparty more than once.
+  private @Nullable PartyName lastSought;
+  private @Nullable Counterparty lastFound;
+
   private int generation = 1;
   private int oldestGeneration = 1;
   private long doorsMillis = Timers.NEVER;
@@ -95,9 +100,13 @@ public final class Counterparties {
 
   /** By the name on its card, or by a BIC or LEI there. */
   public @Nullable Counterparty find(PartyName name) {
-    String key = name.key();
-    Counterparty named = byName.get(key);
-    return named != null ? named : byAlias.get(key);
+    if (!name.equals(lastSought)) {
+      String key = name.key();
+      Counterparty named = byName.get(key);
+      lastFound = named != null ? named : byAlias.get(key);
+      lastSought = name;
+    }
+    return lastFound;
   }
 
   public Counterparty get(int number) {
@@ -191,6 +200,7 @@ public final class Counterparties {
   }
 
   private void list(Counterparty counterparty) {
+    lastSought = null;
     List<Card> cards = counterparty.keys.cards();
     cards.forEach(card -> byKey.put(card.key(), counterparty));
     if (!cards.isEmpty()) {

@@ -52,6 +52,9 @@ final class Keyring {
   /** Which of this ledger's cards the counterparty last used, or is taken to have. */
   private int knownGeneration;
 
+  /** What {@link #current} last gave, until a key or that generation changes. */
+  private @Nullable PairKey current;
+
   Keyring(Post post, int ownGeneration) {
     this.post = post;
     this.knownGeneration = ownGeneration;
@@ -63,7 +66,7 @@ final class Keyring {
   }
 
   boolean isEmpty() {
-    return cards.isEmpty();
+    return current == null && cards.isEmpty();
   }
 
   @Nullable Refusal whyNot(Card card) {
@@ -94,6 +97,7 @@ final class Keyring {
       int oldest = cards.removeFirst().generation();
       drop(key -> key.theirGeneration == oldest);
     }
+    current = null;
     int before = keys.size();
     for (PairKey pair : pairs) {
       if (find(card.generation(), pair.generation()) == null) {
@@ -129,6 +133,7 @@ final class Keyring {
   private void drop(Predicate<Key> which) {
     keys.stream().filter(which).forEach(key -> post.mailbox.shut(key.door));
     keys.removeIf(which);
+    current = null;
   }
 
   private @Nullable Key find(int theirGeneration, int ownGeneration) {
@@ -142,8 +147,11 @@ final class Keyring {
 
   /** The newest that the counterparty is known to have too. */
   PairKey current() {
-    Key known = find(cards.getLast().generation(), knownGeneration);
-    return (known != null ? known : keys.getFirst()).pair;
+    if (current == null) {
+      Key known = find(cards.getLast().generation(), knownGeneration);
+      current = (known != null ? known : keys.getFirst()).pair;
+    }
+    return current;
   }
 
   /** A counterparty that does not answer may hold this ledger's other card. */
@@ -151,15 +159,16 @@ final class Keyring {
     int theirs = cards.getLast().generation();
     int older = current().generation() - 1;
     knownGeneration = find(theirs, older) != null ? older : keys.getFirst().pair.generation();
+    current = null;
   }
 
   boolean hasProved(Attempt attempt, Proof proof) {
-    for (Key key : keys) {
-      if (post.ciphers.proof(key.pair.inward(), attempt).equals(proof)) {
-        return true;
-      }
-    }
-    return false;
+    return (current != null && proves(current, attempt, proof))
+        || keys.stream().anyMatch(key -> proves(key.pair, attempt, proof));
+  }
+
+  private boolean proves(PairKey key, Attempt attempt, Proof proof) {
+    return post.ciphers.proof(key.inward(), attempt).bits() == proof.bits();
   }
 
   /** Throws {@link MalformedException} if no key opens it. */
@@ -168,6 +177,7 @@ final class Keyring {
       byte[] text = post.ciphers.open(key.pair.inward(), note);
       if (text != null) {
         knownGeneration = key.pair.generation();
+        current = null;
         return Letter.read(new ByteReader(text));
       }
     }

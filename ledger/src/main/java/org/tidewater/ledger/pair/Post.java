@@ -10,8 +10,8 @@ import org.tidewater.ledger.table.Timers;
 final class Post {
   final Context context;
   final Mailbox mailbox;
-  final Ciphers ciphers = new Ciphers();
-  final Draws draws = new Draws(ciphers);
+  final Ciphers ciphers;
+  final Draws draws;
   final SpareBoxes spare;
 
   /** One for each channel, by its counterparty's number. */
@@ -24,6 +24,8 @@ final class Post {
 
   Post(Context context, Mailbox mailbox) {
     this.context = context;
+    this.ciphers = new Ciphers(context.hasher());
+    this.draws = new Draws(ciphers);
     this.mailbox = mailbox;
     this.spare = new SpareBoxes(context, mailbox, draws);
   }

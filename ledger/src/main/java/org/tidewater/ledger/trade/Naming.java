@@ -46,7 +46,7 @@ public final class Naming implements Principals {
   private final Lag lag;
   private final Counterparties counterparties;
   private final Matching matching;
-  private final ByteWriter scratch = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter(80);
 
   Naming(
       Context context, Parties parties, Archive archive, Lag lag, Counterparties counterparties) {
@@ -74,7 +74,7 @@ public final class Naming implements Principals {
     Counterparty other = requireNonNull(counterpartyOf(order));
     row.name(other.number(), requireNonNull(request.secret()), order, original);
     if (isGuessable(order) && !order.held() && order.notBeforeMillis() <= context.nowMillis()) {
-      MatchTerms terms = MatchTerms.of(order);
+      MatchTerms terms = MatchTerms.of(order, context.hasher());
       Secret guess = guess(other, order.holdsSecret(), terms);
       HashLock hash = context.hasher().hash(guess);
       if (!matching.isAlleged(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {

@@ -12,20 +12,19 @@ import org.tidewater.protocol.wire.Sha256;
 public record PartyName(String value) {
   public static final int MAX_LENGTH = 350;
 
-  /** Accents, spaces and punctuation, by ranges that do not change with the JDK's tables. */
-  private static final Pattern INSIGNIFICANT =
-      Pattern.compile("[\\x{0}-\\x{bf}\\x{300}-\\x{36f}\\x{2000}-\\x{206f}&&[^0-9A-Za-z]]");
-
   private static final Pattern HEAD_OFFICE = Pattern.compile("(?<=^\\w{8})XXX$");
 
   public PartyName {
     // A lone surrogate would not survive UTF-8, so replicas could disagree on the name.
-    if (value.isBlank()
-        || value.length() > MAX_LENGTH
-        || value
-            .codePoints()
-            .anyMatch(
-                c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+    boolean valid = !value.isBlank() && value.length() <= MAX_LENGTH;
+    for (int at = 0; valid && at < value.length(); ) {
+      int point = value.codePointAt(at);
+      valid =
+          !Character.isISOControl(point)
+              && (point < Character.MIN_SURROGATE || point > Character.MAX_SURROGATE);
+      at += Character.charCount(point);
+    }
+    if (!valid) {
       throw new IllegalArgumentException(
           "a party's name is 1 to " + MAX_LENGTH + " characters, with no control character");
     }
@@ -55,8 +54,30 @@ public record PartyName(String value) {
   }
 
   private static String key(String name) {
-    String letters = INSIGNIFICANT.matcher(Normalizer.normalize(name, Form.NFKD)).replaceAll("");
-    return HEAD_OFFICE.matcher(letters.toUpperCase(Locale.ROOT)).replaceFirst("");
+    char[] chars = (isAscii(name) ? name : Normalizer.normalize(name, Form.NFKD)).toCharArray();
+    int kept = 0;
+    for (char c : chars) {
+      if (isSignificant(c)) {
+        chars[kept++] = c;
+      }
+    }
+    String letters = new String(chars, 0, kept).toUpperCase(Locale.ROOT);
+    return letters.endsWith("XXX") ? HEAD_OFFICE.matcher(letters).replaceFirst("") : letters;
+  }
+
+  private static boolean isAscii(String name) {
+    int all = 0;
+    for (int i = 0; i < name.length(); i++) {
+      all |= name.charAt(i);
+    }
+    return all < 0x80;
+  }
+
+  /** Not accents, spaces or punctuation, by ranges that do not change with the JDK's tables. */
+  private static boolean isSignificant(char c) {
+    return c < 0xc0
+        ? (c >= '0' && c <= '9') || (c >= 'A' && c <= 'Z') || (c >= 'a' && c <= 'z')
+        : (c < 0x300 || c > 0x36f) && (c < 0x2000 || c > 0x206f);
   }
 
   public void write(ByteWriter out) {
