@@ -227,9 +227,13 @@ public final class Archive {
     return lastClient;
   }
 
+  public long keyOf(ClientId id, Reference reference) {
+    return keys.ofReference(id, reference);
+  }
+
   /** Notes the keys under which an instruction is, or will be, indexed. */
-  public void noteKeys(ClientId id, Reference reference, HashLock hash, Digests digests) {
-    digests.add(keys.ofReference(id, reference));
+  public void noteKeys(long keyOfReference, HashLock hash, Digests digests) {
+    digests.add(keyOfReference);
     digests.add(keys.ofHash(hash));
   }
 

@@ -28,6 +28,10 @@ public final class StoredOrder {
     return scratch.toArray();
   }
 
+  public static Reference reference(byte[] stored) {
+    return new Reference(Compact.readText(new ByteReader(stored)));
+  }
+
   public static Order.Settle order(byte[] stored, HashLock hash, Abridgement abridgement) {
     ByteReader in = new ByteReader(stored);
     var _ = Compact.readText(in);

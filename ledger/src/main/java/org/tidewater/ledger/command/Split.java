@@ -31,18 +31,22 @@ public record Split(Asset asset, List<Allocation> allocations) {
     return place < allocations.size() ? allocations.get(place).account() : null;
   }
 
+  public long units() {
+    return sum(allocations).units();
+  }
+
   public Leg leg() {
     return new Leg(asset, sum(allocations));
   }
 
   /** The least sum that {@link #totalling} can reach. */
   public long leastTotal() {
-    return sum(allocations).units() - largest().amount().units() + 1;
+    return units() - largest().amount().units() + 1;
   }
 
   /** With another sum. The first of its largest allocations absorbs the difference. */
   public Split totalling(long units) {
-    long change = units - sum(allocations).units();
+    long change = units - units();
     if (change == 0) {
       return this;
     }

@@ -57,6 +57,8 @@ abstract sealed class OrderRow extends Claimant permits NamedRow {
   private static final LegFields GIVES = LegFields.next();
   private static final LegFields GETS = LegFields.next();
   private static final Field WEIGHT = LAYOUT.bits(16);
+  private static final Field REFERENCE_DIGEST = LAYOUT.word();
+  private static final Field ARCHIVE_KEY = LAYOUT.word();
 
   static final int WORDS = LAYOUT.words();
 
@@ -117,7 +119,7 @@ abstract sealed class OrderRow extends Claimant permits NamedRow {
     }
     ResolvedLeg stake = book.resolve(split);
     set(leg.asset(), split.asset().packed());
-    set(leg.units(), split.leg().amount().units());
+    set(leg.units(), split.units());
     set(leg.account(), stake.account(0).id());
     set(leg.block(), stake.shares() > 1);
     return is(leg.block()) ? stake : null;
@@ -137,11 +139,29 @@ abstract sealed class OrderRow extends Claimant permits NamedRow {
   }
 
   ClientId client() {
-    return origin().client();
+    return details().client();
   }
 
   Reference reference() {
-    return origin().reference();
+    return details().reference();
+  }
+
+  /** Under which {@link PartyTable} has it. */
+  long referenceDigest() {
+    return get(REFERENCE_DIGEST);
+  }
+
+  void setReferenceDigest(long digest) {
+    set(REFERENCE_DIGEST, digest);
+  }
+
+  /** Only for looking ahead, so a restore leaves it out. */
+  long archiveKey() {
+    return get(ARCHIVE_KEY);
+  }
+
+  void setArchiveKey(long key) {
+    set(ARCHIVE_KEY, key);
   }
 
   /** Decodes it, so it is not for a trade's usual path. */

@@ -122,6 +122,7 @@ public final class Parties {
 
   private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
     add(row, reference);
+    row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
     party(row).setHold(hold);
     pacer.accepted(row);
@@ -174,7 +175,7 @@ public final class Parties {
   void retire(PartyRow row, boolean settled) {
     dues.finished(row);
     row.become(PartyRow.Course.FINISHED);
-    table.finish(row, row.reference());
+    table.finish(row);
     pacer.ended(row, settled);
     gate.ended(row, settled);
     if (row.hasListing()) {

@@ -4,18 +4,22 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.StoredOrder;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.table.Damage;
 
 /**
  * The part of a party that is not numbers. Only a hold or a match replaces it.
  *
+ * @param sharedDepth as in {@link Cause.Origin}
  * @param stored its reference and order, from {@link StoredOrder}
  * @param checksum of {@code stored}
  * @param gives the accounts that pay, if there are several; likewise {@code gets}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 record PartyDetails(
-    Cause.Origin origin,
+    ClientId client,
+    int sharedDepth,
     byte[] stored,
     int checksum,
     @Nullable ResolvedLeg gives,
@@ -24,7 +28,8 @@ record PartyDetails(
   static PartyDetails of(
       Cause.Origin origin, byte[] stored, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
     int checksum = Damage.checksum(stored, 0, stored.length);
-    return new PartyDetails(origin, stored, checksum, gives, gets, HoldState.NEVER_HELD);
+    return new PartyDetails(
+        origin.client(), origin.sharedDepth(), stored, checksum, gives, gets, HoldState.NEVER_HELD);
   }
 
   @Override
@@ -33,21 +38,29 @@ record PartyDetails(
     return stored;
   }
 
+  /** Made anew each time, which costs less than three more objects that have gone cold. */
+  Reference reference() {
+    return StoredOrder.reference(stored());
+  }
+
+  Cause.Origin origin() {
+    return new Cause.Origin(client, reference(), sharedDepth);
+  }
+
   int storedBytes() {
     return stored.length;
   }
 
   /** Only starts the loads of its bytes. */
   long touch() {
-    String reference = origin.reference().value();
-    return (long) stored[stored.length - 1] + reference.charAt(reference.length() - 1);
+    return stored[stored.length - 1];
   }
 
   PartyDetails giving(@Nullable ResolvedLeg other) {
-    return new PartyDetails(origin, stored, checksum, other, gets, hold);
+    return new PartyDetails(client, sharedDepth, stored, checksum, other, gets, hold);
   }
 
   PartyDetails with(HoldState next) {
-    return new PartyDetails(origin, stored, checksum, gives, gets, next);
+    return new PartyDetails(client, sharedDepth, stored, checksum, gives, gets, next);
   }
 }

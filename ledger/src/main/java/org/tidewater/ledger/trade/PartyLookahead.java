@@ -3,10 +3,8 @@ package org.tidewater.ledger.trade;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RecentCredits;
@@ -62,17 +60,20 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   }
 
   public void instruction(Command.Instruct request, Order.Settle order, HashLock hash) {
-    noteKeys(request.client(), request.reference(), hash);
+    noteKeys(
+        table.digestOf(request.client(), request.reference()),
+        archive.keyOf(request.client(), request.reference()),
+        hash);
     Split gives = order.gives();
     if (gives != null) {
       holdings.note(gives.allocations().getFirst().account(), gives.asset());
     }
   }
 
-  private void noteKeys(ClientId client, Reference reference, HashLock hash) {
-    references.add(table.digestOf(client, reference));
+  private void noteKeys(long referenceDigest, long archiveKey, HashLock hash) {
+    references.add(referenceDigest);
     hashes.add(table.digestOf(hash));
-    archive.noteKeys(client, reference, hash, archived);
+    archive.noteKeys(archiveKey, hash, archived);
   }
 
   /** For the new instructions. */
@@ -90,8 +91,19 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     for (int i = 0; i < size; i++) {
       sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch();
     }
+    long seen = 0;
     for (int i = 0; i < size; i++) {
-      noteHolding(table.at(slots[i]), postings[i]);
+      PartyRow row = table.at(slots[i]);
+      noteHolding(row, postings[i]);
+      if (postings[i] != null) {
+        // A bit that another party set costs only a needless load.
+        if (row.isBooked(Direction.IN)
+            || row.isBooked(Direction.OUT)
+            || (seen & 1L << slots[i]) != 0) {
+          noteKeys(row.referenceDigest(), row.archiveKey(), row.hash());
+        }
+        seen |= 1L << slots[i];
+      }
     }
     return sum + recentCredits.touchKeys(credited);
   }
@@ -108,19 +120,6 @@ public final class PartyLookahead implements RecordLookahead.Owners {
 
   /** For those that will book their last leg. It forgets them all. */
   public long loadEndings() {
-    long seen = 0;
-    for (int i = 0; i < size; i++) {
-      if (postings[i] != null) {
-        PartyRow row = table.at(slots[i]);
-        // A bit that another party set costs only a needless load.
-        if (row.isBooked(Direction.IN)
-            || row.isBooked(Direction.OUT)
-            || (seen & 1L << slots[i]) != 0) {
-          noteKeys(row.client(), row.reference(), row.hash());
-        }
-        seen |= 1L << slots[i];
-      }
-    }
     size = 0;
     return table.touch(references, hashes)
         + archive.touchNewest(archived)

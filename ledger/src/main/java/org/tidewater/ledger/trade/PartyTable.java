@@ -39,7 +39,8 @@ final class PartyTable {
   void index(PartyRow row, Reference reference) {
 
     if (!row.isFinished()) {
-      byReference.add(digestOf(row.client(), reference), row.slot());
+      row.setReferenceDigest(digestOf(row.client(), reference));
+      byReference.add(row.referenceDigest(), row.slot());
       byHash.add(digestOf(row.hash()), row.slot());
     }
   }
@@ -60,8 +61,8 @@ final class PartyTable {
     byHash.add(digestOf(hash), row.slot());
   }
 
-  void finish(PartyRow row, Reference reference) {
-    byReference.remove(digestOf(row.client(), reference), row.slot());
+  void finish(PartyRow row) {
+    byReference.remove(row.referenceDigest(), row.slot());
     byHash.remove(digestOf(row.hash()), row.slot());
   }
 
