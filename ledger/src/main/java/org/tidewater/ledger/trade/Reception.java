@@ -43,6 +43,8 @@ import org.tidewater.protocol.value.Secret;
 public final class Reception {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+  private static final Result UNCLEAR =
+      new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
   private static final Result OUT_OF_TURN = new Result.Refused(Refusal.OUT_OF_TURN, Field.NONE);
 
   private final Context context;
@@ -248,6 +250,15 @@ public final class Reception {
 
   /** The answer that does not depend on the order's terms being sound, or null. */
   private @Nullable Result answerUnvetted(Command.Instruct request) {
+    if (request.order().amendment() > 0
+        || parties.table().holdsAnySpelling(request.client(), request.reference())
+        || archive.holdsAnySpelling(request.client(), request.reference())) {
+      return answerUnderAKnownReference(request);
+    }
+    return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
+  }
+
+  private @Nullable Result answerUnderAKnownReference(Command.Instruct request) {
     PartyRow open = parties.table().find(request.client(), request.reference());
     if (open != null && !open.isByName() && open.weight() != request.order().weight()) {
       return CONFLICT;
@@ -266,14 +277,9 @@ public final class Reception {
           ? new Result.Accepted(earlier, false)
           : conflict(earlier.order(), request.order());
     }
-    if (!request.reference().isClear()) {
-      return new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
-    }
-    if (parties.table().holdsAnySpelling(request.client(), request.reference())
-        || archive.holdsAnySpelling(request.client(), request.reference())) {
-      return new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
-    }
-    return whyBarred(request);
+    return request.reference().isClear()
+        ? new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE)
+        : UNCLEAR;
   }
 
   private @Nullable Result whyBarred(Command.Instruct request) {
@@ -286,7 +292,6 @@ public final class Reception {
   private static Result conflict(Order earlier, Order later) {
     if (earlier instanceof Order.Settle first
         && later instanceof Order.Settle again
-        && Objects.equals(first.byName(), again.byName())
         && Objects.equals(first.byName(), again.byName())
         && first.isRepeatedBy(again.named(first.names()))) {
       boolean same = Objects.equals(first.names().counterparty(), again.names().counterparty());
