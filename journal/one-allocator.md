@@ -71,9 +71,4 @@ The API keeps `pending` and the cause `network` for a paused instruction, and ad
 Showing the end made a new leak possible: an owner could hold and release, or change a priority, until a draw was short. So the end outlasts both.
 A new policy does not touch pauses under way, since that would walk every open instruction in one command.
 
-## For matching by name
-
-- `UNMATCHED` is one more phase, imposed before `HELD`. Like that one it has no claim.
-- A match says that the counterparty has instructed, but not that it can pay. An unmatched party never reaches the allocator, which closes `absent-party-holds-funds` by name. `Readiness.untilMillis` is the one place to give a matched one longer.
-- Claims and queues know a party by its number and slot, never by its hash, except the gate's wait for room. So a reissue leaves its claim, changes the row's hash and units, and enters `DUE`.
-- A party's records are still rows of the relay, and a step still makes short-lived handles and messages.
+[Matching by name](matching-by-name.md#funds) added one phase, `UNMATCHED`, which has no claim.

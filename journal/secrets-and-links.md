@@ -18,9 +18,11 @@ A secret is HMAC-SHA256 of a purpose byte and these fields. "Terms" are the kind
 
 | Purpose | Key | Over |
 |---|---|---|
-| A ticket, a transfer, or a sale by name with no common id | The ledger's | Client, reference, terms, D |
-| A guess: a sale by name with a common id | The pair's | The seller's ledger, the id, terms, D |
-| A reissue, for a recycled fail or a slice | The ledger's | The first hash, the quantity delivered so far, the slice, D |
+| Every instruction's own | The ledger's | Client, reference, side, terms, D, the amendment's number |
+| A guess: a due trade by name with a common id | The pair's, from the seller | The id, terms, D, both dates |
+| A reissue, for a recycled fail or a slice. Not built yet | The ledger's | The first hash, the quantity delivered so far, the slice, D |
+
+The replica that takes a request derives the first, so the key is never logged. A reissue happens on a timer, and will need a logged key of its own.
 
 | Option | Why not |
 |---|---|
@@ -53,7 +55,7 @@ The sizes are estimates, and no cost has been measured. A `tw2.` ticket bears th
 ## The model of matching
 
 `model/matching.pml` has two sales against two purchases, with a tolerance, guesses, cancels, slices and reissues, and a cheat on either side. It takes the settlement of one attempt as given.
-Twelve searches of up to 3.3 million states hold, and each of fifteen rules gives a fault when it is removed. Boxes, WANT, dates, keys, transfers and privacy are not modelled.
+Thirteen searches of up to 0.9 million states hold, and each of fifteen rules gives a fault when it is removed. Boxes, a buyer's offer, restarts of a channel, dates, keys, transfers and privacy are not modelled.
 
 ## The model of the keeper
 

@@ -18,7 +18,9 @@ A payer sends no EXPECT, so a refund is all that it hears, whether its receiver 
 
 [One allocator](../one-allocator.md) has since made it 2 s in all cases, and an operator can shorten the pause or turn it off.
 
-**The pause has no fix.** Take two sales of one priority, and a credit that funds one. In one history the first has a buyer, and in the other it has none. The ledger's logs are the same until it sends the first's EXPECT, since nothing comes down for a hash that has not gone up. In the first history the line's order gives that sale the shares, so in both the second must wait for that EXPECT. And it may not go before the pause ends, or its moment would point to the credit. So making way sooner gives up either the order or the pause.
+**By name it is fixed:** an instruction that nobody matches keeps no funds through a pause (`NamedPartyTest`).
+
+**By ticket the pause has no fix.** Take two sales of one priority, and a credit that funds one. In one history the first has a buyer, and in the other it has none. The ledger's logs are the same until it sends the first's EXPECT, since nothing comes down for a hash that has not gone up. In the first history the line's order gives that sale the shares, so in both the second must wait for that EXPECT. And it may not go before the pause ends, or its moment would point to the credit. So making way sooner gives up either the order or the pause.
 
 Letting the second pause alongside would only change the word in its status. If it then went as soon as the first's earmark lapsed, the fixed interval would show a parent that the two share an account. If it drew again whenever its own pause had ended first, its mean wait would fall only from one window to eleven twelfths of one.
 
