@@ -37,6 +37,7 @@ import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
 
 class MatchingTest extends NamedDesks {
   @AfterEach
@@ -81,6 +82,26 @@ class MatchingTest extends NamedDesks {
     assertThat(List.of(first, second)).allMatch(NamedDesks::isMatched);
     net.pass(10_000);
     assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Note);
+  }
+
+  @Test
+  void guessesOutlastABacklogThatIsMovingAndEndSoonAfterIt() {
+    Consumer<Draft> far = draft -> draft.until = new Deadline(deadline.epochMillis() + 40_000);
+    List<Handle> sales =
+        IntStream.rangeClosed(0, 200)
+            .mapToObj(n -> sale().id("X" + n).shares(1).cents(1).with(far).send())
+            .toList();
+    for (int n = 0; n < 200; n++) {
+      purchase().id("X" + n).shares(1).cents(1).with(far).send();
+      net.pass(150);
+    }
+    assertThat(sales).filteredOn(NamedDesks::isMatched).hasSize(200);
+    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Note);
+
+    talk();
+    net.pass(10_000);
+
+    assertThat(allegements("beta")).hasSize(1);
   }
 
   @Test

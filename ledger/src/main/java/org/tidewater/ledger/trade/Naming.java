@@ -12,7 +12,6 @@ import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
-import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.matching.Principals;
 import org.tidewater.ledger.pair.Counterparties;
@@ -33,17 +32,11 @@ import org.tidewater.protocol.wire.ByteWriter;
  * settle under. A guess and a match never share a hash, so each settles or fails by itself.
  */
 public final class Naming implements Principals {
-  /** Two sides of one execution seldom instruct further apart. */
-  private static final long MARGINS_OF_A_GUESS = 20;
-
-  /** Notes would only lengthen the queue that has kept a guess from settling. */
-  private static final long LAGS_OF_A_GUESS = 8;
-
   private final Context context;
   private final Parties parties;
   private final PartyTable table;
   private final Archive archive;
-  private final Lag lag;
+  private final GuessSpan span;
   private final Counterparties counterparties;
   private final Matching matching;
   private final ByteWriter scratch = new ByteWriter(80);
@@ -54,9 +47,13 @@ public final class Naming implements Principals {
     this.parties = parties;
     this.table = parties.table();
     this.archive = archive;
-    this.lag = lag;
+    this.span = new GuessSpan(context, lag);
     this.counterparties = counterparties;
     this.matching = new Matching(context, counterparties, this);
+  }
+
+  GuessSpan span() {
+    return span;
   }
 
   public Matching matching() {
@@ -79,7 +76,7 @@ public final class Naming implements Principals {
       HashLock hash = context.hasher().hash(guess);
       if (!matching.isAlleged(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
         row.setSecret(guess);
-        row.guessUntil(guessEndMillis(row));
+        row.guessUntil(span.reviewMillis(row));
         return hash;
       }
     }
@@ -101,22 +98,12 @@ public final class Naming implements Principals {
     return other.guess(sells, scratch.toArray());
   }
 
-  /** Half of its time is left for notes. */
-  private long guessEndMillis(PartyRow row) {
-    long leftMillis =
-        context.headroom().expiryMillis(row.scope(), row.deadline()) - row.instructedMillis();
-    long wantedMillis =
-        MARGINS_OF_A_GUESS * context.ladder().hopMillis()
-            + LAGS_OF_A_GUESS * lag.millis(Route.TRADE);
-    return row.instructedMillis() + Math.min(wantedMillis, leftMillis / 2);
-  }
-
   /**
    * For one that has no lock. Funds never end a guess, or its first note would point to a credit.
    */
   void reviewGuess(PartyRow row) {
     if (context.nowMillis() >= row.guessEndMillis()) {
-      row.guessUntil(row.guessEndMillis() == 0 ? 0 : guessEndMillis(row));
+      row.guessUntil(row.guessEndMillis() == 0 ? 0 : span.reviewMillis(row));
     }
     if (context.nowMillis() >= row.guessEndMillis() || row.isHeld()) {
       row.become(Pairing.UNLISTED);

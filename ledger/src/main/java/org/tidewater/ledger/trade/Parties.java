@@ -180,6 +180,8 @@ public final class Parties {
     gate.ended(row, settled);
     if (row.hasListing()) {
       naming.matching().close(row.number());
+    } else if (settled && row.isGuessing()) {
+      naming.span().settled(row);
     }
   }
 
@@ -412,6 +414,7 @@ public final class Parties {
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.add(naming.matching().section());
+    sections.add(naming.span().section());
     return sections;
   }
 
