@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +25,7 @@ import org.tidewater.replica.log.Position;
 import org.tidewater.replica.seal.LedgerKey;
 
 /** A backup in a folder carries only what is new, and restores the same books as a whole one. */
-class IncrementalBackupTest {
+class IncrementalBackupTest implements BackupFolder.Contents {
   private static final LedgerConfig CONFIG = Rig.ledger(Rig.CSD);
 
   private final Random random = new Random(1);
@@ -69,7 +71,7 @@ class IncrementalBackupTest {
     byte[] bytes = Files.readAllBytes(first);
     Files.write(first, Arrays.copyOf(bytes, bytes.length - 1));
     assertThatThrownBy(() -> open(second).verify())
-        .hasMessageContainingAll(first.toString(), "cut short");
+        .hasMessageContainingAll(first.getFileName().toString(), "cut short");
     Files.delete(first);
     assertThatThrownBy(() -> open(second).open(_ -> key)).hasMessageContaining("not beside it");
     assertRestores(backUp(ledger), ledger);
@@ -83,9 +85,9 @@ class IncrementalBackupTest {
   }
 
   private Path backUp(Ledger books) throws IOException {
-    BackupFolder folder = new BackupFolder(path);
+    BackupFolder folder = new BackupFolder(this);
     String since = folder.newestToken(Rig.CSD);
-    Path file = folder.nextFile(Rig.CSD);
+    Path file = path.resolve(folder.nextName(Rig.CSD));
     try (OutputStream out = Files.newOutputStream(file)) {
       SealedBackup.write(Backup.of(books, Position.START), since, key, random, out);
     }
@@ -94,7 +96,7 @@ class IncrementalBackupTest {
 
   private BackupFile open(Path file) throws IOException {
     return new BackupFile(
-        new ByteArrayInputStream(Files.readAllBytes(file)), new BackupFolder(path));
+        new ByteArrayInputStream(Files.readAllBytes(file)), new BackupFolder(this));
   }
 
   private void assertRestores(Path file, Ledger original) throws IOException {
@@ -106,5 +108,15 @@ class IncrementalBackupTest {
             .isEqualTo(original.shelf().read(extent.series(), page));
       }
     }
+  }
+
+  @Override
+  public List<String> names() {
+    return List.of(path.toFile().list());
+  }
+
+  @Override
+  public InputStream open(String name) throws IOException {
+    return Files.newInputStream(path.resolve(name));
   }
 }

@@ -35,9 +35,9 @@ public final class BackupCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    BackupFolder folder = Files.isDirectory(target) ? new BackupFolder(target) : null;
+    BackupFolder folder = Files.isDirectory(target) ? BackupDirectory.at(target) : null;
     LedgerName ledger = new LedgerName(client.ledger());
-    Path file = folder == null ? target : folder.nextFile(ledger);
+    Path file = folder == null ? target : target.resolve(folder.nextName(ledger));
     String since = folder == null ? "" : folder.newestToken(ledger);
     spareProfile(file);
     long bytes;

@@ -14,7 +14,6 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupFile;
-import org.tidewater.replica.backup.BackupFolder;
 import org.tidewater.server.node.Restore;
 import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
@@ -74,7 +73,7 @@ public final class RestoreCommand extends Subcommand {
         "--from is a folder; name one backup in it, usually the one with the highest number");
     try (InputStream in = Files.newInputStream(file)) {
       BackupFile backup =
-          new BackupFile(in, new BackupFolder(requireNonNull(file.toAbsolutePath().getParent())));
+          new BackupFile(in, BackupDirectory.at(requireNonNull(file.toAbsolutePath().getParent())));
       String what = describe(backup.heading());
       if (config == null) {
         backup.verify();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ public final class BackupFile {
   public void verify() throws IOException {
     verifyAlone();
     for (BackupFolder.Part part : parts()) {
-      try (InputStream in = Files.newInputStream(part.file())) {
+      try (InputStream in = requireNonNull(folder).contents().open(part.file())) {
         new BackupFile(in).verifyAlone();
       } catch (IOException e) {
         throw part.blame(e);
@@ -87,9 +86,9 @@ public final class BackupFile {
         .carrying(sealed.increment().carried(), earlier);
   }
 
-  private static void give(BackupFolder.Part part, LedgerKey key, BackupReader.Pages pages)
+  private void give(BackupFolder.Part part, LedgerKey key, BackupReader.Pages pages)
       throws IOException {
-    try (InputStream in = Files.newInputStream(part.file())) {
+    try (InputStream in = requireNonNull(folder).contents().open(part.file())) {
       new BackupFile(in)
           .open(key, _ -> {})
           .givePages((series, page, bytes) -> {

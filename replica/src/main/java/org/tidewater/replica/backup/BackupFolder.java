@@ -2,8 +2,6 @@ package org.tidewater.replica.backup;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -11,31 +9,37 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Numbered backups, each of which has all the books but only the history that was new. */
-public record BackupFolder(Path path) {
+public record BackupFolder(Contents contents) {
+  /** The folder's files, by name. */
+  public interface Contents {
+    List<String> names() throws IOException;
+
+    InputStream open(String name) throws IOException;
+  }
+
   private static final Pattern NAME = Pattern.compile("(.+)-(\\d{6,9})\\.twb");
 
   /** The pages that a backup takes from an earlier one. */
-  record Part(Path file, List<Extent> pages) {
+  record Part(String file, List<Extent> pages) {
     IOException blame(IOException cause) {
       return new IOException(file + ": " + cause.getMessage(), cause);
     }
   }
 
   /** Where a ledger's next backup goes. */
-  public Path nextFile(LedgerName ledger) throws IOException {
-    SortedMap<Integer, Path> files = filesOf(ledger);
-    return path.resolve("%s-%06d.twb".formatted(ledger, files.isEmpty() ? 1 : files.lastKey() + 1));
+  public String nextName(LedgerName ledger) throws IOException {
+    SortedMap<Integer, String> files = filesOf(ledger);
+    return "%s-%06d.twb".formatted(ledger, files.isEmpty() ? 1 : files.lastKey() + 1);
   }
 
   /** The token of its newest backup. It is empty if there is none, or one that it needs is gone. */
   public String newestToken(LedgerName ledger) throws IOException {
-    SortedMap<Integer, Path> files = filesOf(ledger);
+    SortedMap<Integer, String> files = filesOf(ledger);
     Increment newest = files.isEmpty() ? null : labelOf(files.lastEntry().getValue());
     return newest == null || partsOf(ledger, newest) == null ? "" : newest.token();
   }
@@ -45,12 +49,12 @@ public record BackupFolder(Path path) {
     List<Part> parts = new ArrayList<>();
     List<Extent> wanted = last.before(last.needed());
     String token = last.follows();
-    Iterator<Path> files = filesOf(ledger).reversed().values().iterator();
+    Iterator<String> files = filesOf(ledger).reversed().values().iterator();
     while (!wanted.stream().allMatch(Extent::isEmpty)) {
       if (!files.hasNext()) {
         return null;
       }
-      Path file = files.next();
+      String file = files.next();
       Increment earlier = labelOf(file);
       if (earlier != null && earlier.token().equals(token)) {
         parts.add(new Part(file, earlier.among(wanted)));
@@ -62,21 +66,19 @@ public record BackupFolder(Path path) {
     return parts.reversed();
   }
 
-  private SortedMap<Integer, Path> filesOf(LedgerName ledger) throws IOException {
-    SortedMap<Integer, Path> files = new TreeMap<>();
-    try (Stream<Path> all = Files.list(path)) {
-      all.forEach(file -> {
-        Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
-        if (name.matches() && name.group(1).equals(ledger.value())) {
-          files.put(Integer.valueOf(name.group(2)), file);
-        }
-      });
+  private SortedMap<Integer, String> filesOf(LedgerName ledger) throws IOException {
+    SortedMap<Integer, String> files = new TreeMap<>();
+    for (String file : contents.names()) {
+      Matcher name = NAME.matcher(file);
+      if (name.matches() && name.group(1).equals(ledger.value())) {
+        files.put(Integer.valueOf(name.group(2)), file);
+      }
     }
     return files;
   }
 
-  private static @Nullable Increment labelOf(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
+  private @Nullable Increment labelOf(String file) {
+    try (InputStream in = contents.open(file)) {
       return new BackupFile(in).increment();
     } catch (IOException _) {
       return null; // Nothing can rest on it, so it counts as missing.

@@ -22,6 +22,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.local.Polling;
+import org.tidewater.cli.operate.BackupDirectory;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.network.holding.Instruments;
@@ -175,10 +176,10 @@ public final class LongDay extends Subcommand {
   }
 
   private void backUp(LargeInstitution large) throws IOException, InterruptedException {
-    BackupFolder folder =
-        new BackupFolder(Files.createDirectories(large.network.folder().path().resolve("backups")));
+    Path path = Files.createDirectories(large.network.folder().path().resolve("backups"));
+    BackupFolder folder = BackupDirectory.at(path);
     for (String which : List.of("a backup of all that", "the next")) {
-      Path file = folder.nextFile(LargeInstitution.NAME);
+      Path file = path.resolve(folder.nextName(LargeInstitution.NAME));
       long millis =
           millisOf(() -> {
             try (InputStream in =
