@@ -55,6 +55,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [A leg to come](a-leg-to-come.md) | What is a trade called that has settled, when only one leg has reached its ledger? |
 | [Agreed terms](agreed-terms.md) | How do two sides compare names and dates through a ticket, and where is a field described? |
 | [Matching by name](matching-by-name.md) | Which ledger decides a match, and how does a due trade need no note? |
+| [Four eyes](four-eyes.md) | Where does something wait for a second person, and where is who did what kept? |
 | [What a user says to trade by name](choosing-by-name.md) | What selects matching, without breaking programs that wait for a ticket? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
 | [A flat ledger](flat-ledger.md) | How are open records and parties laid out, and what does loading ahead gain? |

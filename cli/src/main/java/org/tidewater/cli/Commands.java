@@ -62,6 +62,10 @@ import org.tidewater.cli.operate.StageCommand;
 import org.tidewater.cli.operate.SuspendCommand;
 import org.tidewater.cli.operate.UpgradeCommand;
 import org.tidewater.cli.operate.VouchCommand;
+import org.tidewater.cli.oversight.ActionsCommand;
+import org.tidewater.cli.oversight.ApprovalsCommand;
+import org.tidewater.cli.oversight.DecideCommand;
+import org.tidewater.cli.oversight.FourEyesCommand;
 import org.tidewater.cli.release.PackageCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -106,6 +110,14 @@ final class Commands {
                   PrioritiseCommand.class,
                   CancelCommand.class,
                   AdviceCommand.class)),
+          new Group(
+              "Approve, and see who did what",
+              List.of(
+                  FourEyesCommand.class,
+                  ApprovalsCommand.class,
+                  DecideCommand.Approve.class,
+                  DecideCommand.Reject.class,
+                  ActionsCommand.class)),
           new Group(
               "Read the books",
               List.of(

@@ -34,6 +34,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
@@ -282,6 +283,11 @@ public final class Ledger implements StateMachine {
   @Override
   public List<Allegement> allegements(long after, int limit) {
     return parts.parties.naming().matching().allegements(after, limit);
+  }
+
+  @Override
+  public Proposals proposals() {
+    return parts.reception.proposals();
   }
 
   @Override

@@ -29,6 +29,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.tape.Extent;
@@ -162,6 +163,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   Credentials credentials();
+
+  Proposals proposals();
 
   Directory directory();
 

@@ -61,7 +61,8 @@ final class Parts {
     recovery = new Recovery(context, links, trees, roster, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     reception =
-        new Reception(context, restrictions, book, parties, archive, roster, counterparties);
+        new Reception(
+            context, restrictions, book, parties, archive, roster, counterparties, journal);
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
   }
@@ -73,6 +74,7 @@ final class Parts {
         + trees.heapBytes()
         + links.heapBytes()
         + counterparties.heapBytes()
+        + reception.proposals().heapBytes()
         + archive.heapBytes();
   }
 
@@ -103,6 +105,7 @@ final class Parts {
             book.sections(),
             parties.sections(),
             reception.credentials().sections(),
+            reception.proposals().sections(),
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
             journal.sections())

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -9,6 +10,7 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.audit.Auditor;
@@ -148,11 +152,17 @@ class AuditTest {
   @Test
   void aMoveThatCreditsMoreThanItDebitsFails() {
     // The credit's account is spelt out, and then come its asset's slot, its amount and balance.
-    byte[] account = SPARE.value().getBytes(StandardCharsets.ISO_8859_1);
-    byte[] page = replace(account, account);
-    int amountAt =
-        new String(page, StandardCharsets.ISO_8859_1).indexOf(SPARE.value()) + account.length + 1;
-    assertThat(List.of(page[amountAt]++, page[amountAt + 1]++)).containsOnly((byte) 100);
+    Matcher credit =
+        Pattern.compile(SPARE.value() + ".\\x64\\x64", Pattern.DOTALL)
+            .matcher(
+                pages().stream()
+                    .map(page -> new String(page, StandardCharsets.ISO_8859_1))
+                    .collect(joining()));
+    assertThat(credit.find()).isTrue();
+    byte[] honest = credit.group().getBytes(StandardCharsets.ISO_8859_1);
+    byte[] forged = honest.clone();
+    Arrays.fill(forged, forged.length - 2, forged.length, (byte) 101);
+    replace(honest, forged);
     export.get(1)[export.get(1).length - 1]++;
     rechain();
     assertThat(failed()).containsExactly(Check.CONSERVATION);

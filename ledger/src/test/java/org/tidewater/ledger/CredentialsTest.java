@@ -247,12 +247,12 @@ class CredentialsTest {
     return new Grant(grant.name(), client, grant.rights(), grant.subtree(), digit.repeat(64));
   }
 
-  private static Grant grant(String name, String client, Rights rights, String top) {
+  static Grant grant(String name, String client, Rights rights, String top) {
     return new Grant(
         new CredentialName(name),
         new ClientId(client),
         rights,
-        new Subtree(new AccountPath(top)),
+        new Subtree(top == null ? null : new AccountPath(top)),
         "%064x".formatted(name.hashCode()));
   }
 

@@ -1,6 +1,7 @@
 package org.tidewater.api.client;
 
 import java.io.InputStream;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
@@ -44,6 +45,16 @@ public final class HistoryClient {
             .with("from", from)
             .with("to", to)
             .with("consistency", consistency);
+    return Download.start(session, query.toString());
+  }
+
+  /**
+   * Who did what, as a {@code RecordedAction.Listing} or as CSV. {@code options} are the endpoint's
+   * parameters, such as {@code from}, {@code actor} and {@code format}.
+   */
+  public CompletableFuture<InputStream> actions(Map<String, String> options) {
+    Query query = new Query("actions");
+    options.forEach(query::with);
     return Download.start(session, query.toString());
   }
 

@@ -139,6 +139,10 @@ public final class LedgerClient implements AutoCloseable {
     return new CounterpartyClient(this);
   }
 
+  public ApprovalClient approvals() {
+    return new ApprovalClient(this);
+  }
+
   public OperatorClient operator() {
     return new OperatorClient(this, session);
   }

@@ -61,6 +61,11 @@ public enum ErrorCode {
   TOO_MANY_POLICIES(422),
   NOT_A_CHILD(422),
   DISK_DAMAGED(409),
+  /** It is carried out if a second person approves it. */
+  AWAITING_APPROVAL(423),
+  NOT_APPROVED(409),
+  UNKNOWN_APPROVAL(404),
+  ALREADY_DECIDED(409),
 
   OVERLOADED(429),
   /** No replica with a leader was reached. */
@@ -121,6 +126,8 @@ public enum ErrorCode {
           TICKET_UNEXPECTED,
           TICKET_MISMATCH,
           OWN_TICKET,
+          NOT_APPROVED,
+          ALREADY_DECIDED,
           UNKNOWN_COUNTERPARTY,
           COUNTERPARTY_REVOKED,
           UNKNOWN_ALLEGEMENT,

@@ -41,6 +41,7 @@ public record Waiting(
     OWN_SECURITIES,
     OWN_CASH,
     HOLD,
+    APPROVAL,
     SETTLEMENT_DATE,
     OTHER_SIDE,
     /**

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.Json;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.ledger.audit.Auditor;
@@ -19,6 +21,7 @@ import org.tidewater.ledger.audit.ParentStatement;
 import org.tidewater.ledger.audit.Reconciliation;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.server.statement.ActionWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,6 +49,12 @@ final class VerifyCommand extends Subcommand {
       description = "The head that an earlier audit printed. The chain must pass through it.")
   private List<String> heads = new ArrayList<>();
 
+  @Option(
+      names = "--actions",
+      paramLabel = "CSV",
+      description = "If the export verifies, writes its record of who did what.")
+  private @Nullable Path actions;
+
   private final List<String> reconciled = new ArrayList<>();
   private final Set<LedgerName> unreconciled = new TreeSet<>();
 
@@ -57,6 +66,10 @@ final class VerifyCommand extends Subcommand {
       auditor.heading().parents().forEach(parent -> unreconciled.add(parent.name()));
       for (Path statement : statements) {
         reconcile(auditor, statement);
+      }
+      if (actions != null && auditor.findings().failed().isEmpty()) {
+        refuseToReplace(actions, file);
+        WholeFile.save(actions, bytes -> ActionWriter.writeCsv(auditor::forEachAction, bytes));
       }
       report(auditor, out());
       return auditor.findings().failed().isEmpty()

@@ -127,7 +127,9 @@ public final class CredentialCommand {
         return issued;
       } catch (CompletionException e) {
         ApiError error = ApiException.errorOf(e);
-        if (!again && error != null && error.code() != ErrorCode.UNKNOWN_OUTCOME) {
+        if (error != null && error.code() == ErrorCode.AWAITING_APPROVAL) {
+          note("Run this again once it is approved, to write the profile.");
+        } else if (!again && error != null && error.code() != ErrorCode.UNKNOWN_OUTCOME) {
           Files.delete(pending);
         } else if (error != null && error.code().isLasting()) {
           note("A token that was refused stays so. To try with a new one, give --out a new file.");

@@ -3,17 +3,23 @@ package org.tidewater.cli.client;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -122,6 +128,21 @@ public abstract class LedgerCommand extends Subcommand {
   /** Prints the document under {@code --json}, and otherwise the text. */
   protected final void print(Object document, String text) {
     out().append(json ? Json.MAPPER.writeValueAsString(document) : text).append('\n');
+  }
+
+  /** Prints a download, or saves it if it arrives whole. */
+  protected final void download(Supplier<CompletableFuture<InputStream>> call, @Nullable Path file)
+      throws IOException {
+    if (file != null) {
+      spareProfile(file);
+    }
+    try (InputStream body = call.get().join()) {
+      if (file == null) {
+        new InputStreamReader(body, StandardCharsets.UTF_8).transferTo(out());
+      } else {
+        note("wrote " + file + ", " + WholeFile.save(file, body::transferTo) + " bytes");
+      }
+    }
   }
 
   final boolean printsJson() {

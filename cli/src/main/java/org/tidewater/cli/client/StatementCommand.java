@@ -1,15 +1,11 @@
 package org.tidewater.cli.client;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.StatementRequest;
-import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Statement;
 import picocli.CommandLine.Command;
@@ -54,9 +50,6 @@ public final class StatementCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    if (file != null) {
-      spareProfile(file);
-    }
     boolean asJson =
         printsJson() || String.valueOf(file).toLowerCase(Locale.ROOT).endsWith(".json");
     StatementRequest request =
@@ -67,13 +60,7 @@ public final class StatementCommand extends LedgerCommand {
             period.to,
             asJson ? Statement.Format.JSON : Statement.Format.CSV,
             freshness.consistency());
-    try (InputStream statement = client.history().statement(request).join()) {
-      if (file == null) {
-        new InputStreamReader(statement, StandardCharsets.UTF_8).transferTo(out());
-      } else {
-        note("wrote " + file + ", " + WholeFile.save(file, statement::transferTo) + " bytes");
-      }
-    }
+    download(() -> client.history().statement(request), file);
     return true;
   }
 }

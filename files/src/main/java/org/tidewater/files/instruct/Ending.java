@@ -96,13 +96,14 @@ final class Ending {
       case ISIN, CURRENCY, QUANTITY -> isShort;
       case AMOUNT -> isShort || mayLackDecimals(row, cell);
       case DEADLINE -> isShort || cell.isEmpty() || (!hasTicket(row) && deadlineMayGoOn(cell));
-      case REFERENCE, COMMON_ID, AMENDMENT -> true;
+      case REFERENCE, COMMON_ID -> true;
       case PARTY, COUNTERPARTY -> cell.isEmpty(); // Part of a name differs from the other side's.
       case SECURITIES_ACCOUNT ->
           cell.isEmpty() ? layout.text(row, Column.CASH_ACCOUNT).isEmpty() : !Aliases.isAlias(cell);
       case CASH_ACCOUNT -> cell.isEmpty() ? hasCash : !Aliases.isAlias(cell);
       case SETTLEMENT_DATE -> cell.isEmpty() || dateMayGoOn(cell, isShort);
-      case PRIORITY, INTERNAL, HOLD, BY_NAME, TRADE_DATE, ALLEGEMENT, BLOCK -> cell.isEmpty();
+      case PRIORITY, INTERNAL, HOLD, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, BLOCK ->
+          cell.isEmpty();
     };
   }
 

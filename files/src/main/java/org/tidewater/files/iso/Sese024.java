@@ -160,7 +160,7 @@ public final class Sese024 {
           switch (waiting.cause()) {
             case OWN_SECURITIES -> "LACK";
             case OWN_CASH -> "MONY";
-            case HOLD -> "PREA";
+            case HOLD, APPROVAL -> "PREA";
             case SETTLEMENT_DATE -> "FUTU";
             case OTHER_SIDE, NETWORK -> details.isBeforeItsDate(now) ? "FUTU" : OTHER;
           };

@@ -4,6 +4,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -54,6 +55,7 @@ public final class AccessCheck {
           instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
+      case Approving.Decide _ -> null;
       default -> operatorsOnly(grant);
     };
   }

@@ -224,6 +224,11 @@ public final class Credentials {
     return byName.get(name);
   }
 
+  public boolean isValid(Grant grant) {
+    Issued issued = byName.get(grant.name());
+    return issued != null && issued.grant().equals(grant) && !issued.isRevoked();
+  }
+
   public @Nullable Issued findByToken(String tokenSha256) {
     Checked found = byToken.get(tokenSha256);
     return found == null ? null : found.verified();

@@ -2,6 +2,7 @@ package org.tidewater.ledger.audit;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
@@ -82,6 +83,17 @@ public final class Auditor {
   public Reconciliation reconcile(ParentStatement statement) {
     ExportReader reader = new ExportReader(export, List.of(), new Findings());
     return new Reconciler(reader, openingTotals, statement, findings).run();
+  }
+
+  /** Reads the export again, for who did what. */
+  public void forEachAction(Consumer<JournalLine.Acted> reader) {
+    new ExportReader(export, List.of(), new Findings())
+        .lines()
+        .forEachRemaining(line -> {
+          if (line instanceof JournalLine.Acted acted) {
+            reader.accept(acted);
+          }
+        });
   }
 
   public Heading heading() {

@@ -38,6 +38,7 @@ final class Recount {
     switch (line) {
       case JournalLine.Posting posting -> post(posting);
       case JournalLine.CheckpointBegun _ -> passed = null;
+      case JournalLine.Acted _ -> {}
       case JournalLine.Carried balance -> carried.add(balance);
       case JournalLine.CarriedThrough through -> pass(through.account());
       case JournalLine.CheckpointEnded _ -> {

@@ -37,14 +37,21 @@ public sealed interface Access extends Command.Request {
     }
 
     public Signed {
-      if (request instanceof Signed) {
+      if (request instanceof Signed || request instanceof FromFile) {
         throw new IllegalArgumentException("a request is signed once");
       }
     }
   }
 
+  /** A request made with a credential from a server's own file, which that server has checked. */
+  record FromFile(ClientId client, Rights rights, Command.Request request) implements Access {}
+
   /** The request itself, whoever signed it. */
   static Command.Request unsigned(Command.Request request) {
-    return request instanceof Signed signed ? signed.request() : request;
+    return switch (request) {
+      case Signed signed -> signed.request();
+      case FromFile sent -> sent.request();
+      default -> request;
+    };
   }
 }

@@ -16,6 +16,10 @@ final class AccessCodec {
       }
       case Access.Revoke revoke ->
           out.writeByte(2).writeString(revoke.name().value()).writeLong(revoke.issuedMillis());
+      case Access.FromFile sent -> {
+        sent.client().write(out.writeByte(5));
+        CommandCodec.write(sent.request(), out.writeEnum(sent.rights()));
+      }
       case Access.Signed signed ->
           CommandCodec.write(
               signed.request(),
@@ -25,9 +29,12 @@ final class AccessCodec {
 
   static Access read(ByteReader in) {
     int tag = in.readByte();
-    return tag == 3
-        ? new Access.Signed(CredentialName.read(in), in.readLong(), readRequest(in))
-        : readUnsigned(tag, in);
+    return switch (tag) {
+      case 3 -> new Access.Signed(CredentialName.read(in), in.readLong(), readRequest(in));
+      case 5 ->
+          new Access.FromFile(ClientId.read(in), in.readEnum(Rights.values()), readRequest(in));
+      default -> readUnsigned(tag, in);
+    };
   }
 
   static Access readUnsigned(int tag, ByteReader in) {

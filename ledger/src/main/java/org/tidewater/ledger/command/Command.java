@@ -18,6 +18,7 @@ public sealed interface Command {
       permits Restrict,
           Control,
           Access,
+          Approving,
           Carding,
           Command.Open,
           Command.Instruct,

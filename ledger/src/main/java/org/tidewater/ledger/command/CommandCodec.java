@@ -58,6 +58,7 @@ public final class CommandCodec {
         state.neighbour().write(out.writeByte(6));
         out.writeBoolean(state.stalled());
       }
+      case Approving step -> step.write(out.writeByte(80));
       case Carding change -> change.write(out.writeByte(65));
       case Command.Admit admit -> admit.child().write(out.writeByte(20));
       case Command.RaiseLimit raise ->
@@ -131,6 +132,7 @@ public final class CommandCodec {
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
       case 70 -> Command.Stop.read(in);
+      case 80 -> Approving.read(in);
       case 65 -> Carding.read(in);
       case 20 -> new Command.Admit(Newcomer.read(in));
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());

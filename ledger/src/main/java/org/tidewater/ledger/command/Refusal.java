@@ -31,6 +31,18 @@ public enum Refusal {
   INTERNAL_BY_NAME(
       "parties under one institution trade by ticket, with internal, since notes would leave the institution"),
   TICKET_BY_NAME("an instruction goes by name or by ticket, and not by both"),
+  /** It may yet be carried out. */
+  AWAITS_APPROVAL(
+      "this waits for a second person, and is carried out if one approves it within a day; send it again to learn whether it was"),
+  NOT_APPROVED("this needs a second person, and was rejected"),
+  RELEASE_UNAPPROVED("this instruction has not been approved, so it cannot be released"),
+  OWN_PROPOSAL("you asked for this yourself, so another person must approve it"),
+  UNKNOWN_PROPOSAL(
+      "nothing that you may decide is waiting under this id; it may have been amended, or have ended"),
+  DECIDED_OTHERWISE("this has already been decided the other way"),
+  MAKER_REVOKED("the credential that asked for this has been revoked, so it was dropped"),
+  /** Worth retrying. */
+  TOO_MANY_PROPOSALS("too much is waiting for approval; decide some of it first"),
   UNKNOWN_ALLEGEMENT(
       "this counterparty has no such allegement now; it may have been matched or withdrawn"),
   ALLEGEMENT_DIFFERS("this term does not match the allegement's"),
@@ -134,6 +146,7 @@ public enum Refusal {
           MEMORY_FULL,
           HISTORY_FULL,
           OUT_OF_TURN,
+          TOO_MANY_PROPOSALS,
           ATTEMPT_UNDER_WAY,
           DRAINING,
           WITHHELD,

@@ -41,6 +41,8 @@ public record Standing(
     OWN_SECURITIES,
     OWN_CASH,
     HOLD,
+    /** Its only hold is the one that a second person's approval lifts. */
+    APPROVAL,
     SETTLEMENT_DATE,
     OTHER_SIDE,
     /** It was short and is now funded, and must not show by which credit. */

@@ -128,6 +128,12 @@ public final class Counterparties {
     return noise.of(attempt);
   }
 
+  /** Whether it has this card just as it is, as it does when only its own key is changing. */
+  public boolean trusts(Card card) {
+    Counterparty known = byKey.get(card.key());
+    return known != null && known.keys.cards().contains(card);
+  }
+
   public Result change(Carding change) {
     Refusal refusal =
         context.config().role() != Role.INSTITUTION

@@ -24,8 +24,8 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Records every posting. Now and then it carries all balances forward, a few with each command, so
- * that a statement need not read from the beginning and old pages can go.
+ * Records every posting, and who did what. Now and then it carries all balances forward, a few with
+ * each command, so that a statement need not read from the beginning and old pages can go.
  */
 public final class Journal {
   private static final int CARRIED_PER_COMMAND = 16;
@@ -72,8 +72,17 @@ public final class Journal {
   public void post(Account account, Asset asset, long amount, Cause cause) {
     long nowMillis = context.nowMillis();
     lines.post(nowMillis, account, asset, amount, account.balance(asset), cause);
+    noteChange();
+  }
+
+  public void record(Action action) {
+    lines.record(context.nowMillis(), action);
+    noteChange();
+  }
+
+  private void noteChange() {
     if (changedMillis == NONE) {
-      changedMillis = nowMillis;
+      changedMillis = context.nowMillis();
     }
   }
 

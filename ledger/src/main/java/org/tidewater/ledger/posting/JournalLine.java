@@ -24,6 +24,9 @@ public sealed interface JournalLine {
       Cause cause)
       implements JournalLine {}
 
+  /** Who did what, by the log's time. It follows any postings that it made at once. */
+  record Acted(long timeMillis, Action action) implements JournalLine {}
+
   /** Begins a checkpoint, which states every balance in order of account, amid later postings. */
   record CheckpointBegun() implements JournalLine {}
 

@@ -14,6 +14,7 @@ import org.tidewater.protocol.value.HashLock;
 final class LineFormat {
   // A line's first byte.
   static final int TYPE = 0x07;
+  static final int ACTION = 0;
   static final int VERSION_ONE_POSTING = 1;
   static final int BEGUN = 2;
   static final int CARRIED = 3;
@@ -43,6 +44,14 @@ final class LineFormat {
   static final int RECENT_PROOF = NEW_PROOF | SAME_PROOF;
 
   static final int LATER = 0x80;
+
+  // The rest of an action's first byte, with LATER.
+  static final int FROM_FILE = 0x08;
+  static final int HAS_CLIENT = 0x10;
+  static final int OTHER_CLIENT = 0x20;
+
+  /** Its actor is not its client's namesake, or it has a detail. */
+  static final int SPELT_OUT = 0x40;
 
   // A posting's second byte.
   static final int KIND = 0x07;

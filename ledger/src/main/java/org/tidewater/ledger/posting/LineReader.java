@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Actor;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
@@ -28,6 +29,7 @@ import org.tidewater.protocol.wire.MalformedException;
  */
 final class LineReader {
   private static final Cause.Kind[] KINDS = Cause.Kind.values();
+  private static final Action.Verb[] VERBS = Action.Verb.values();
 
   /** A secret, which is hashed only if it is wanted, and the reference last given with it. */
   private final class Proven {
@@ -86,7 +88,7 @@ final class LineReader {
     return stretch;
   }
 
-  /** Of the last posting, whoever's it was. */
+  /** Of the last posting or action, whoever's it was. */
   long timeMillis() {
     return timeMillis;
   }
@@ -97,6 +99,7 @@ final class LineReader {
     return switch (first & LineFormat.TYPE) {
       case LineFormat.POSTING, LineFormat.CONTINUED -> readPosting(first, in.readByte(), in);
       case LineFormat.VERSION_ONE_POSTING -> readVersionOnePosting(first, in);
+      case LineFormat.ACTION -> readAction(first, in);
       case LineFormat.BEGUN -> begin(first, in);
       case LineFormat.CARRIED -> readCarried(in);
       case LineFormat.THROUGH -> {
@@ -204,6 +207,26 @@ final class LineReader {
             receipt);
     return new JournalLine.Posting(
         sequence, timeMillis, account.get(AccountPath::new), asset, amount, balance, cause);
+  }
+
+  private @Nullable JournalLine readAction(int flags, ByteReader in) {
+    timeMillis += has(flags, LineFormat.LATER) ? Compact.readNumber(in) : 0;
+    if (has(flags, LineFormat.OTHER_CLIENT)) {
+      client = new ClientId(Compact.readText(in));
+    }
+    if (top != null) {
+      in.readRaw(in.remaining());
+      return null;
+    }
+    ClientId own = has(flags, LineFormat.HAS_CLIENT) ? known(client) : null;
+    Action.Verb verb = in.readEnum(VERBS);
+    String subject = Compact.readText(in);
+    boolean spelt = has(flags, LineFormat.SPELT_OUT);
+    Actor actor =
+        new Actor(
+            spelt ? Compact.readText(in) : known(own).value(), has(flags, LineFormat.FROM_FILE));
+    return new JournalLine.Acted(
+        timeMillis, new Action(actor, verb, own, subject, spelt ? Compact.readText(in) : ""));
   }
 
   private Asset readAsset(int news, ByteReader in) {

@@ -117,6 +117,35 @@ final class LineWriter {
     append();
   }
 
+  /** A plain instruction takes four bytes and its reference. */
+  void record(long nowMillis, Action action) {
+    ClientId own = action.client();
+    boolean spelt =
+        own == null || !own.value().equals(action.actor().name()) || !action.detail().isEmpty();
+    boolean otherClient = own != null && !own.equals(client);
+    line.writeByte(
+        LineFormat.ACTION
+            | (nowMillis == timeMillis ? 0 : LineFormat.LATER)
+            | (action.actor().fromFile() ? LineFormat.FROM_FILE : 0)
+            | (own == null ? 0 : LineFormat.HAS_CLIENT)
+            | (otherClient ? LineFormat.OTHER_CLIENT : 0)
+            | (spelt ? LineFormat.SPELT_OUT : 0));
+    if (nowMillis != timeMillis) {
+      Compact.writeNumber(nowMillis - timeMillis, line);
+      timeMillis = nowMillis;
+    }
+    if (own != null && otherClient) {
+      client = own;
+      Compact.writeText(own.value(), line);
+    }
+    Compact.writeText(action.subject(), line.writeEnum(action.verb()));
+    if (spelt) {
+      Compact.writeText(action.actor().name(), line);
+      Compact.writeText(action.detail(), line);
+    }
+    append();
+  }
+
   private int flags(long nowMillis, long amount, Cause cause) {
     return (nowMillis == timeMillis ? 0 : LineFormat.LATER)
         | (amount < 0 ? LineFormat.DEBIT : 0)

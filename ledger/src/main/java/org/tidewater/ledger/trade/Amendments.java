@@ -49,7 +49,7 @@ record Amendments(Parties parties) {
   }
 
   /** The old party ends with no outcome. Its hold stays, and so do its controls' revisions. */
-  PartyRow replace(Command.Instruct request, Subtree sender) {
+  PartyRow replace(Command.Instruct request, Subtree sender, boolean needsApproval) {
     Order.Settle order = (Order.Settle) request.order();
     PartyRow old = requireNonNull(parties.table().find(request.client(), request.reference()));
     Order.Settle before = old.order();
@@ -58,7 +58,9 @@ record Amendments(Parties parties) {
     Revision priorityRevision = old.priorityRevision().next();
     parties.retire(old, false);
     parties.party(old).advance();
-    PartyRow row = parties.startByName(request, hold, original);
+    PartyRow row =
+        parties.startByName(
+            request, needsApproval ? hold.awaitingApproval(sender) : hold, original);
     row.setPriorityRevision(priorityRevision);
     return row;
   }

@@ -16,9 +16,20 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * @param placedBy the widest sub-tree of those that have held it since its last release, or null
  * @param revision how many holds and releases it has taken, those that changed nothing too
+ * @param forApproval whether the only hold is one that awaits a second person
  */
-record HoldState(@Nullable Subtree placedBy, Revision revision) {
+record HoldState(@Nullable Subtree placedBy, Revision revision, boolean forApproval) {
+  private static final int HELD = 1;
+  private static final int FOR_APPROVAL = 2;
   static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
+
+  HoldState(@Nullable Subtree placedBy, Revision revision) {
+    this(placedBy, revision, false);
+  }
+
+  HoldState awaitingApproval(Subtree sender) {
+    return isHeld() && !forApproval ? heldBy(sender) : new HoldState(sender, revision.next(), true);
+  }
 
   boolean isHeld() {
     return placedBy != null;
@@ -31,7 +42,7 @@ record HoldState(@Nullable Subtree placedBy, Revision revision) {
     }
     return revision.guard(
         change.revision(),
-        change.held() ? placedBy != null && placedBy.covers(sender) : !isHeld(),
+        change.held() ? placedBy != null && !forApproval && placedBy.covers(sender) : !isHeld(),
         Field.HOLD_REVISION,
         () -> next.accept(change.held() ? heldBy(sender) : new HoldState(null, revision.next())));
   }
@@ -42,10 +53,16 @@ record HoldState(@Nullable Subtree placedBy, Revision revision) {
   }
 
   void write(ByteWriter out) {
-    revision.write(out.writeNullable(placedBy, Subtree::write));
+    out.writeByte(placedBy == null ? 0 : forApproval ? FOR_APPROVAL : HELD);
+    if (placedBy != null) {
+      placedBy.write(out);
+    }
+    revision.write(out);
   }
 
   static HoldState read(ByteReader in) {
-    return new HoldState(in.readNullable(Subtree::read), Revision.read(in));
+    int kind = in.readByte();
+    return new HoldState(
+        kind == 0 ? null : Subtree.read(in), Revision.read(in), kind == FOR_APPROVAL);
   }
 }

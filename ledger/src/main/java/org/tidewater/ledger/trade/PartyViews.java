@@ -81,7 +81,7 @@ final class PartyViews {
 
   private static Wait standingBy(PartyRow row, long nowMillis) {
     if (row.isHeld()) {
-      return HELD;
+      return row.hold().forApproval() ? new Wait(Status.HELD, Standing.Cause.APPROVAL, 0) : HELD;
     }
     return nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
   }

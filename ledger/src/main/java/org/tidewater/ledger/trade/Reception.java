@@ -17,6 +17,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -28,19 +29,25 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
+import org.tidewater.ledger.oversight.Clerk;
+import org.tidewater.ledger.oversight.Oversight;
+import org.tidewater.ledger.oversight.Proposals;
+import org.tidewater.ledger.oversight.Sender;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.posting.Journal;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 
 /** Takes clients' requests. A reference is carried out at most once, however often it is sent. */
-public final class Reception {
+public final class Reception implements Clerk {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
   private static final Result UNCLEAR =
@@ -60,6 +67,7 @@ public final class Reception {
   private final PastRefusals refusals;
   private final AccessChanges access;
   private final Amendments amendments;
+  private final Oversight oversight;
 
   /** How many items of a {@link Command.InOrder} list are still to come in this entry. */
   private int listed;
@@ -74,7 +82,8 @@ public final class Reception {
       Parties parties,
       Archive archive,
       Roster roster,
-      Counterparties counterparties) {
+      Counterparties counterparties,
+      Journal journal) {
     this.counterparties = counterparties;
     this.roster = roster;
     this.context = context;
@@ -87,6 +96,7 @@ public final class Reception {
     this.credentials = new Credentials(context, this::hasInstructed);
     this.access = new AccessChanges(credentials, refusals);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
+    this.oversight = new Oversight(context, journal, credentials, this::isSoAlready, this);
     this.vetting = new Vetting(context, book, parties, archive, credentials);
   }
 
@@ -94,13 +104,13 @@ public final class Reception {
     boolean inList = listed > 0;
     listed -= inList ? 1 : 0;
     outOfTurn &= inList;
-    Result result = serve(request, null);
+    Result result = oversee(request);
     if (inList && result instanceof Result.Refused refused) {
       if (refused.reason().putsOff()) {
         outOfTurn = true;
       } else if (outOfTurn) {
         return OUT_OF_TURN;
-      } else {
+      } else if (refused.reason() != Refusal.AWAITS_APPROVAL) {
         refusals.noteItem(request, refused);
       }
     }
@@ -112,8 +122,32 @@ public final class Reception {
     listed = 0;
   }
 
-  /** {@code signer} is null for a credential from the server's own file. */
-  private Result serve(Command.Request request, @Nullable Grant signer) {
+  private Result oversee(Command.Request request) {
+    return switch (request) {
+      case Command.Instruct sent ->
+          oversight.serve(sent, Sender.fromFile(sent.client(), Rights.TRADER));
+      case Access.Signed signed -> serveSigned(signed);
+      case Access.FromFile sent ->
+          oversight.serve(sent.request(), Sender.fromFile(sent.client(), sent.rights()));
+      default -> oversight.serve(request, Sender.SERVER);
+    };
+  }
+
+  private boolean isSoAlready(Command.Request request) {
+    return switch (request) {
+      case Command.Open open -> book.whyUnusable(open.account()) == null;
+      case Access.Issue issue -> credentials.findByToken(issue.grant().tokenSha256()) != null;
+      case Carding.Add add -> counterparties.trusts(add.card());
+      default -> false;
+    };
+  }
+
+  public Proposals proposals() {
+    return oversight.proposals();
+  }
+
+  @Override
+  public Result carryOut(Command.Request request, @Nullable Grant signer) {
     return switch (request) {
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> instruct(instruct);
@@ -124,7 +158,8 @@ public final class Reception {
       case Control control -> control(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
-      case Access.Signed signed -> serveSigned(signed);
+      case Access.Signed _, Access.FromFile _, Approving _ ->
+          new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
@@ -142,7 +177,7 @@ public final class Reception {
     Grant signer = requireNonNull(credentials.find(signed.signer())).grant();
     return refused != null && signed.request() instanceof Control control
         ? unknown(control, signer.client())
-        : serve(signed.request(), signer);
+        : oversight.serve(signed.request(), Sender.of(signer));
   }
 
   private Result begin(Command.InOrder list) {
@@ -210,7 +245,8 @@ public final class Reception {
         : parties.views().withNearMiss(view, row, credentials.subtreeOf(client));
   }
 
-  private @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
+  @Override
+  public @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
     return lookUp(client, reference, Abridgement.BRIEF);
   }
 
@@ -233,6 +269,7 @@ public final class Reception {
   }
 
   /** What an instruction would be told if there were room for it, or DONE if it would be new. */
+  @Override
   public Result rehearse(Command.Request request, long nowMillis) {
     Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
     Command.Instruct instruct = (Command.Instruct) Access.unsigned(request);
@@ -376,13 +413,17 @@ public final class Reception {
 
   private PartyRow startParty(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+    boolean stopped = oversight.stops(request);
     if (order.amendment() > 0) {
-      return amendments.replace(request, credentials.subtreeOf(request.client()));
+      return amendments.replace(request, credentials.subtreeOf(request.client()), stopped);
     }
     HoldState hold =
         order.held()
             ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
             : HoldState.NEVER_HELD;
+    if (stopped) {
+      hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
+    }
     if (order.byName() != null) {
       return parties.startByName(request, hold, 0);
     }

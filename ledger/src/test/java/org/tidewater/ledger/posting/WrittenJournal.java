@@ -28,6 +28,7 @@ public final class WrittenJournal {
                 p.cause());
         case JournalLine.CheckpointBegun _ -> writer.beginCheckpoint();
         case JournalLine.Carried c -> writer.carry(account(c.account()), c.asset(), c.balance());
+        case JournalLine.Acted acted -> writer.record(acted.timeMillis(), acted.action());
         case JournalLine.CarriedThrough through -> writer.carriedThrough(through.account());
         case JournalLine.CheckpointEnded _ -> writer.endCheckpoint();
       }

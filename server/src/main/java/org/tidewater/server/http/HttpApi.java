@@ -29,6 +29,7 @@ import org.tidewater.server.http.connection.ConnectionRoom;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
+import org.tidewater.server.http.control.ApprovalEndpoints;
 import org.tidewater.server.http.control.CounterpartyEndpoints;
 import org.tidewater.server.http.control.CredentialEndpoints;
 import org.tidewater.server.http.control.DeskEndpoints;
@@ -39,6 +40,7 @@ import org.tidewater.server.http.control.PauseEndpoints;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.control.UpgradeEndpoints;
 import org.tidewater.server.http.control.Upgrades;
+import org.tidewater.server.http.read.ActionEndpoint;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
 import org.tidewater.server.http.read.LookUps;
@@ -138,6 +140,7 @@ public final class HttpApi {
     return switch (request.endpoint()) {
       case OPEN_BATCH -> writes.opens.batch(request, body, reply);
       case INSTRUCT_BATCH -> writes.instructions.batch(request, body, reply);
+      case DECIDE_BATCH -> writes.decisions.batch(request, body, reply);
       case MOVE_BATCH -> writes.moves.batch(request, body, reply);
       case ISSUE_BATCH -> writes.issues.batch(request, body, reply);
       case REDEEM_BATCH -> writes.redemptions.batch(request, body, reply);
@@ -166,6 +169,11 @@ public final class HttpApi {
       case COUNTERPARTIES, OWN_CARD, ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
           new CounterpartyEndpoints(caller, knownOperators.cardKeys(caller.replica().name()), reply)
               .serve(request, body);
+      case APPROVALS -> ApprovalEndpoints.list(request, reply);
+      case DECIDE -> writes.decisions.one(request, body, reply);
+      case APPROVAL_RULE -> ApprovalEndpoints.rule(caller, reply);
+      case SET_APPROVAL_RULE -> ApprovalEndpoints.setRule(request, body, reply);
+      case ACTIONS -> ActionEndpoint.list(request, reply);
       case LOCKS -> DeskEndpoints.locks(request, reply);
       case WHO_AM_I -> CredentialEndpoints.whoAmI(caller, reply);
       case CREDENTIALS -> CredentialEndpoints.list(caller, reply);
@@ -183,7 +191,13 @@ public final class HttpApi {
       case REQUIRE_TOTALS -> ProcedureEndpoints.requireTotals(request, true, reply);
       case WAIVE_TOTALS -> ProcedureEndpoints.requireTotals(request, false, reply);
       case CLEAR_ALARMS -> ProcedureEndpoints.clearAlarms(request, reply);
-      case UPLOAD, OPEN_BATCH, INSTRUCT_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
+      case UPLOAD,
+          DECIDE_BATCH,
+          OPEN_BATCH,
+          INSTRUCT_BATCH,
+          MOVE_BATCH,
+          ISSUE_BATCH,
+          REDEEM_BATCH ->
           throw new IllegalStateException("a file or a batch has a reader of its own");
       case ADVICE -> IsoReads.advice(request, reply);
       case CONFIRMATION -> IsoReads.confirmation(request, reply);

@@ -93,6 +93,7 @@ final class WaitingViews {
     return switch (standing.cause()) {
       case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
       case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
+      case APPROVAL -> "a second person to approve it";
       case HOLD -> "you to release it from hold";
       case SETTLEMENT_DATE ->
           "its settlement date, " + SettlementDay.format(MatchViews.settlesFrom(instruction));
@@ -162,6 +163,7 @@ final class WaitingViews {
     return switch (cause) {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
+      case APPROVAL -> Waiting.Cause.APPROVAL;
       case HOLD -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;

@@ -3,7 +3,7 @@
 import { instructionPath } from './api.js';
 import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
 import { download, el, link, quoted, redraw, say } from './dom.js';
-import { badge, grouped, leg, shownStatus, summary } from './format.js';
+import { badge, clockTime, day, grouped, leg, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
@@ -23,6 +23,7 @@ export class InstructionView {
   #verdict = el('p', { class: 'problem verdict', role: 'alert', hidden: true });
   #timeline = el('div', {});
   #message = el('div', { class: 'actions' });
+  #history = el('div', {});
   #state;
   #controls;
   #prioritiesOnTheirWay = 0;
@@ -30,7 +31,7 @@ export class InstructionView {
   #priorityRevision = 0;
   #prioritising = Promise.resolve();
   /** Drawn apart, so that a ticking clock does not close a menu or drop a selection. */
-  parts = [this.#heading, this.#terms, this.#actions, this.#verdict, this.#problem, this.#ticket, this.#timeline, this.#message];
+  parts = [this.#heading, this.#terms, this.#actions, this.#verdict, this.#problem, this.#ticket, this.#timeline, this.#message, this.#history];
 
   constructor(session, client, reference) {
     this.#session = session;
@@ -52,7 +53,7 @@ export class InstructionView {
     say(this.#verdict, this.#controls.report(state));
     redraw(this.#ticket, state.ticket && !state.finished_at && this.#ticketToCopy(state.ticket));
     redraw(this.#timeline, timeline(state));
-    redraw(this.#message, state.instruction?.isin && this.#messageLink(state));
+    redraw(this.#message, state.instruction?.isin && this.#messageLink(state), link('history', () => this.#showHistory(), 'Who did what'));
   }
 
   #drawActions() {
@@ -60,6 +61,16 @@ export class InstructionView {
     // What a user has chosen is no attribute, so `redraw` does not see it.
     const menu = this.#actions.querySelector('select');
     if (menu && this.#prioritiesOnTheirWay === 0) menu.value = this.#state.priority ?? 0;
+  }
+
+  /** It is read from the disk, so only when it is asked for. */
+  #showHistory() {
+    const { client, reference, timeline: steps, finished_at: finishedAt } = this.#state;
+    const row = ({ time, actor, action, detail }) =>
+      el('tr', {}, [clockTime(time), actor, `${action.replace('_', ' ')} ${detail}`].map((text) => el('td', {}, text)));
+    this.#session.ledger.get('actions', { client, subject: reference, from: day(steps?.instructed_at ?? finishedAt) }).then(
+      ({ actions }) => redraw(this.#history, el('table', { class: 'differences' }, el('tbody', {}, actions.map(row)))),
+      (error) => say(this.#problem, error.message));
   }
 
   #messageLink({ status, client, reference }) {

@@ -14,6 +14,7 @@ const CAUSES = {
   own_securities: 'Our securities',
   own_cash: 'Our cash',
   hold: 'Release',
+  approval: 'A second person',
   settlement_date: 'Its date',
   other_side: 'The other side',
   network: 'The network',

@@ -4,12 +4,14 @@ import { Accounts } from './accounts.js';
 import { Activity } from './activity.js';
 import { watchAllegements } from './allegements.js';
 import { Ledger } from './api.js';
+import { watchApprovals } from './approvals.js';
 import { offerCounterparties } from './counterparties.js';
 import { Detail } from './detail.js';
 import { byId, hasResultToShow, ignoreRepeats, onSubmit, say } from './dom.js';
 import { watchHealth } from './health.js';
 import { offerInstructForm } from './instruct.js';
 import { Instructions } from './instructions.js';
+import { offerOversight } from './oversight.js';
 import { offerUploadForm } from './upload.js';
 
 const MAX_PROFILE_BYTES = 64 * 1024;
@@ -57,23 +59,25 @@ function openDesk(ledger, me) {
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),
     listInstructionsOf: (account) => instructions.narrowTo(account),
-    changed: () => [instructions, allegements, accounts, detail].forEach((part) => part?.refresh()),
+    changed: () => [instructions, approvals, allegements, accounts, detail].forEach((part) => part?.refresh()),
   };
   const detail = new Detail(session);
   const instructions = new Instructions(session);
   const accounts = new Accounts(session);
   // They belong to no account, so no desk sees them.
   const allegements = me.account ? undefined : watchAllegements(session);
+  const approvals = watchApprovals(session);
   new Activity(session).refresh();
   watchHealth(session);
   session.instruct = offerInstructForm(session);
   offerCounterparties(session);
+  offerOversight(session);
   offerUploadForm(session);
   session.changed();
 
   document.title = `${me.ledger} · Tidewater`;
   byId('ledger-name').textContent = me.ledger;
-  byId('identity').textContent = `${me.client} · ${me.role} · ${me.account ?? 'whole ledger'}`;
+  byId('identity').textContent = `${me.credential && me.credential !== me.client ? `${me.credential}, as ` : ''}${me.client} · ${me.role} · ${me.account ?? 'whole ledger'}`;
   for (const control of document.querySelectorAll('.for-traders')) control.hidden = !session.mayTrade;
   for (const button of document.querySelectorAll('dialog .close')) {
     button.addEventListener('click', () => button.closest('dialog').close());

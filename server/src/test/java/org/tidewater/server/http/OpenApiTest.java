@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Condition;
@@ -36,6 +37,7 @@ import org.tidewater.api.json.CounterpartyCard;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.FourEyes;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionRequest;
@@ -53,6 +55,7 @@ import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.RecordedAction;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Timeline;
 import org.tidewater.api.json.UpgradeState;
@@ -133,6 +136,9 @@ class OpenApiTest {
             InstructionRequest.class,
             InstructionRequest.Share.class,
             Waiting.class,
+            Approval.class,
+            FourEyes.class,
+            RecordedAction.class,
             Allegement.class,
             NearMiss.class,
             NearMiss.Difference.class,
@@ -291,7 +297,13 @@ class OpenApiTest {
     call(Endpoint.INTRODUCTION, "introduction", null);
     call(Endpoint.PROCESS, "metrics/process", null);
     for (Endpoint endpoint :
-        List.of(Endpoint.ALLEGEMENTS, Endpoint.COUNTERPARTIES, Endpoint.OWN_CARD)) {
+        List.of(
+            Endpoint.ALLEGEMENTS,
+            Endpoint.COUNTERPARTIES,
+            Endpoint.OWN_CARD,
+            Endpoint.APPROVALS,
+            Endpoint.APPROVAL_RULE,
+            Endpoint.ACTIONS)) {
       call(endpoint, endpoint.path(), null);
     }
     call(Endpoint.PEERS, "peers", null);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
@@ -14,6 +15,7 @@ import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.config.Credential;
@@ -133,6 +135,19 @@ public final class Authenticator {
 
   public boolean isInFile(String tokenSha256) {
     return fromFile.containsKey(tokenSha256);
+  }
+
+  /** How many people could act as an operator now. */
+  public long operators() {
+    Stream<String> issued =
+        ledger.replica().inspect().credentials().all().stream()
+            .filter(one -> !one.isRevoked() && one.grant().rights() == Rights.OPERATOR)
+            .map(one -> one.grant().name().value());
+    Stream<String> own =
+        fromFile.values().stream()
+            .filter(one -> one.rights() == Rights.OPERATOR)
+            .map(one -> one.client().value());
+    return Stream.concat(issued, own).distinct().count();
   }
 
   List<ClientId> fileClients() {

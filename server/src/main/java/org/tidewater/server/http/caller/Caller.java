@@ -53,9 +53,17 @@ public record Caller(
   }
 
   public List<? extends Command.Request> signed(List<? extends Command.Request> requests) {
-    return issued == null
-        ? requests
-        : requests.stream().map(request -> new Access.Signed(issued, request)).toList();
+    return requests.stream().map(this::signed).toList();
+  }
+
+  /** An instruction names its client, which is all the name that a credential in the file has. */
+  private Command.Request signed(Command.Request request) {
+    if (issued != null) {
+      return new Access.Signed(issued, request);
+    }
+    return request instanceof Command.Instruct
+        ? request
+        : new Access.FromFile(client, rights, request);
   }
 
   /** The books as they stand. A damaged page fails this read alone: another replica has it. */

@@ -54,6 +54,12 @@ public final class CredentialEndpoints {
   }
 
   private void issue(Caller caller, CredentialRequest request, Reply reply) {
+    if (request.tokenSha256() == null && caller.replica().inspect().proposals().rule().on()) {
+      throw new ApiException(
+          ErrorCode.MISSING_FIELD,
+          "token_sha256",
+          "a credential that waits for approval cannot be given its token later, so draw one and send its hash");
+    }
     String token = request.tokenSha256() == null ? Tokens.draw() : null;
     Credentials known = caller.replica().inspect().credentials();
     Grant grant =

@@ -44,9 +44,9 @@ import org.tidewater.server.translate.Refusals;
  * thread reads it.
  */
 public final class HistoryEndpoints {
-  private static final String CSV = "text/csv; charset=utf-8";
+  static final String CSV = "text/csv; charset=utf-8";
   private static final String JSON_LINES = "application/x-ndjson";
-  private static final String JSON = "application/json";
+  static final String JSON = "application/json";
 
   /** The agreed time trails a sound clock, by which a client may have chosen its period's start. */
   private static final long AGREED_LAG_MILLIS = 1_000;

@@ -32,6 +32,12 @@ public enum Endpoint {
   REVOKE_CARDS("POST", "counterparties/revoke"),
   ROTATE_CARD("POST", "counterparties/rotate"),
   RETIRE_CARDS("POST", "counterparties/retire"),
+  APPROVALS("GET", "approvals"),
+  DECIDE("POST", "approvals"),
+  DECIDE_BATCH("POST", "approvals/batch"),
+  APPROVAL_RULE("GET", "approvals/rule"),
+  SET_APPROVAL_RULE("POST", "approvals/rule"),
+  ACTIONS("GET", "actions"),
   UPLOAD("POST", "files"),
   ADVICE("GET", "instructions/{reference}/advice"),
   CONFIRMATION("GET", "instructions/{reference}/confirmation"),
@@ -149,7 +155,7 @@ public enum Endpoint {
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
-      case PAUSE, SET_PAUSE -> true;
+      case PAUSE, SET_PAUSE, SET_APPROVAL_RULE -> true;
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
       case UPGRADE, SWITCH, UNSTAGE -> true;
       default -> false;
@@ -187,6 +193,7 @@ public enum Endpoint {
     return this == OPEN_INSTRUCTIONS
         || this == ALLEGEMENTS
         || this == COUNTERPARTIES
+        || this == APPROVALS
         || this == LOCKS
         || this == CREDENTIALS
         || this == CONDITION
@@ -230,6 +237,9 @@ public enum Endpoint {
       case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "all", "consistency");
       case ALLEGEMENTS -> List.of("id", "cursor", "limit");
       case OWN_CARD -> List.of("name", "aliases");
+      case APPROVALS -> List.of("cursor");
+      case SET_APPROVAL_RULE -> List.of("rule_revision");
+      case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");
       case EVENTS -> List.of("after", "limit", "client");
       case EVENT_STREAM -> List.of("after", "client");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");

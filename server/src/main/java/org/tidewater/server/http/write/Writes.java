@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
@@ -21,6 +22,7 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.replica.seal.Secrets;
 import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.translate.ApprovalViews;
 import org.tidewater.server.translate.Orders;
 
 /** The writes that may come in a batch, and the secrets that they need. */
@@ -38,6 +40,8 @@ public final class Writes {
           OpenAccount.class,
           longBatches,
           _ -> open -> new Command.Open(Orders.account("account", open.account())));
+  public final Write<Approval.Decision> decisions =
+      new Write<>(Approval.Decision.class, longBatches, _ -> ApprovalViews::decision);
   public final Write<InstructionRequest> instructions =
       instructing(
           InstructionRequest.class,

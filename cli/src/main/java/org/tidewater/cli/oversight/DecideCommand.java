@@ -1,0 +1,72 @@
+package org.tidewater.cli.oversight;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Approval;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.cli.client.LedgerCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Gives one word on some of what {@code approvals} lists. */
+public abstract class DecideCommand extends LedgerCommand {
+  @Command(name = "approve", description = "Approves what another person has asked for.")
+  public static final class Approve extends DecideCommand {
+    public Approve() {
+      super(true);
+    }
+  }
+
+  @Command(
+      name = "reject",
+      description = "Rejects it, or withdraws your own. An instruction is cancelled.")
+  public static final class Reject extends DecideCommand {
+    public Reject() {
+      super(false);
+    }
+  }
+
+  private final boolean approves;
+
+  @Parameters(paramLabel = "ID", description = "As 'approvals' lists it.")
+  private List<String> ids = new ArrayList<>();
+
+  @Option(
+      names = "--file",
+      paramLabel = "CSV",
+      description = "Every row of a file from 'approvals --out'.")
+  private @Nullable Path file;
+
+  private DecideCommand(boolean approves) {
+    this.approves = approves;
+  }
+
+  @Override
+  protected boolean run(LedgerClient client) throws IOException {
+    require(ids.isEmpty() != (file == null), "give either ids or --file");
+    List<String> chosen = new ArrayList<>(ids);
+    if (file != null) {
+      ApprovalsCommand.TABLE.read(file, row -> chosen.add(row.text("id")));
+    }
+    List<ItemResult<Done>> results =
+        client
+            .approvals()
+            .decide(chosen.stream().map(id -> new Approval.Decision(id, approves)).toList())
+            .join();
+    for (int i = 0; i < chosen.size(); i++) {
+      print(
+          results.get(i),
+          chosen.get(i)
+              + "  "
+              + Objects.toString(results.get(i).error(), approves ? "approved" : "rejected"));
+    }
+    return results.stream().allMatch(result -> result.error() == null);
+  }
+}

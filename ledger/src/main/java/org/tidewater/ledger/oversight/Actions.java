@@ -1,0 +1,124 @@
+package org.tidewater.ledger.oversight;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Actor;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.posting.Action;
+import org.tidewater.ledger.posting.Action.Verb;
+import org.tidewater.protocol.value.Card;
+
+/** How each request reads in the record of who did what. */
+public final class Actions {
+  private final Actor actor;
+
+  private Actions(Actor actor) {
+    this.actor = actor;
+  }
+
+  /** Null for a request that is nobody's own doing. */
+  public static @Nullable Action of(Sender sender, Command.Request request) {
+    return new Actions(sender.actor()).of(request);
+  }
+
+  /** For a step towards the approval of a proposal. */
+  static Action of(Sender sender, Verb step, Proposal proposal) {
+    Action asked = requireNonNull(of(sender, proposal.request()));
+    String what =
+        asked.client() != null
+            ? ""
+            : (asked.verb().name().toLowerCase(Locale.ROOT) + " " + asked.detail()).trim();
+    return new Action(sender.actor(), step, asked.client(), asked.subject(), what);
+  }
+
+  private @Nullable Action of(Command.Request request) {
+    return switch (request) {
+      case Command.Instruct sent ->
+          new Action(
+              actor,
+              sent.order().amendment() > 0 ? Verb.AMEND : Verb.INSTRUCT,
+              sent.client(),
+              sent.reference().value(),
+              "");
+      case Command.Cancel cancel -> on(cancel, Verb.CANCEL, "");
+      case Control.Hold hold -> on(hold, hold.held() ? Verb.HOLD : Verb.RELEASE, "");
+      case Control.Prioritise change -> on(change, Verb.PRIORITISE, change.priority());
+      case Command.Open open -> plain(Verb.OPEN_ACCOUNT, open.account().value(), "");
+      case Access.Issue issue -> issue(issue.grant());
+      case Access.Revoke revoke -> plain(Verb.REVOKE_CREDENTIAL, revoke.name().value(), "");
+      case Carding.Add add -> add(add.card());
+      case Carding.Revoke revoke -> plain(Verb.REVOKE_CARD, revoke.name(), revoke.upToGeneration());
+      case Carding.Rotate rotate -> plain(Verb.ROTATE_CARD, "", rotate.generation());
+      case Carding.Retire retire -> plain(Verb.RETIRE_CARDS, "", retire.upToGeneration());
+      case Command.Admit admit -> plain(Verb.ADMIT, admit.child().name(), "");
+      case Command.Restrict(var child, var closed, _) ->
+          plain(
+              !closed ? Verb.RESUME : child == null ? Verb.DRAIN : Verb.SUSPEND,
+              Objects.toString(child, ""),
+              "");
+      case Command.RaiseLimit raise -> plain(Verb.RAISE_LIMIT, lower(raise.limit()), raise.value());
+      case Command.SetPause(var subtree, var policy, _) ->
+          plain(Verb.SET_PAUSE, name(subtree), policy == null ? "inherit" : lower(policy));
+      case Command.RequireTotals rule ->
+          plain(Verb.SET_TOTALS_RULE, "", rule.required() ? "required" : "waived");
+      case Command.ClearAlarms _ -> plain(Verb.CLEAR_ALARMS, "", "");
+      case Approving.SetRule change -> plain(Verb.SET_APPROVAL_RULE, "", text(change.rule()));
+      default -> null;
+    };
+  }
+
+  private Action issue(Grant grant) {
+    return plain(
+        Verb.ISSUE_CREDENTIAL,
+        grant.name().value(),
+        lower(grant.rights()) + " of " + name(grant.subtree()) + ", as client " + grant.client());
+  }
+
+  private Action add(Card card) {
+    return plain(
+        Verb.ADD_CARD,
+        card.name(),
+        "generation " + card.generation() + ", key " + card.key() + ", aliases " + card.aliases());
+  }
+
+  private static String text(ApprovalRule rule) {
+    return (rule.on() ? "on" : "off")
+        + (rule.payments() ? ", payments" : "")
+        + (rule.moves() ? ", moves" : "")
+        + rule.tradesAbove().stream()
+            .map(limit ->
+                ", trades above "
+                    + limit.amount().units()
+                    + " minor units of "
+                    + limit.asset().code())
+            .collect(joining());
+  }
+
+  private static String name(Subtree subtree) {
+    return subtree.top() != null ? subtree.top().value() : "the whole ledger";
+  }
+
+  private static String lower(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private Action on(Control control, Verb verb, Object detail) {
+    return new Action(
+        actor, verb, control.client(), control.reference().value(), detail.toString());
+  }
+
+  private Action plain(Verb verb, Object subject, Object detail) {
+    return new Action(actor, verb, null, subject.toString(), detail.toString());
+  }
+}

@@ -1,0 +1,239 @@
+package org.tidewater.ledger.oversight;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.posting.Action;
+import org.tidewater.ledger.posting.Action.Verb;
+import org.tidewater.ledger.posting.Journal;
+
+/**
+ * Every request passes here: it waits if it needs a second person, and is recorded once it acts.
+ */
+public final class Oversight {
+  private static final long LAPSE_MILLIS = 24 * 3_600_000L;
+  private static final Result AWAITS = new Result.Refused(Refusal.AWAITS_APPROVAL, Field.NONE);
+  private static final Result REJECTED = new Result.Refused(Refusal.NOT_APPROVED, Field.NONE);
+  private static final Result FULL = new Result.Refused(Refusal.TOO_MANY_PROPOSALS, Field.NONE);
+
+  private final Proposals proposals = new Proposals();
+  private final Context context;
+  private final Journal journal;
+  private final Credentials credentials;
+  private final Predicate<Command.Request> isSoAlready;
+  private final Clerk clerk;
+
+  /** {@code isSoAlready} tells an account, a credential or a card that the ledger has. */
+  public Oversight(
+      Context context,
+      Journal journal,
+      Credentials credentials,
+      Predicate<Command.Request> isSoAlready,
+      Clerk clerk) {
+    this.context = context;
+    this.journal = journal;
+    this.credentials = credentials;
+    this.isSoAlready = isSoAlready;
+    this.clerk = clerk;
+  }
+
+  public Proposals proposals() {
+    return proposals;
+  }
+
+  /** The sender's rights have been checked. */
+  public Result serve(Command.Request request, Sender sender) {
+    proposals.sweep(context.nowMillis());
+    return switch (request) {
+      case Command.Instruct sent when sent.order() instanceof Order.Settle order ->
+          settle(sent, order, sender);
+      case Control control -> control(control, sender);
+      case Approving.Decide word -> decide(word, sender);
+      default -> needsApproval(request) ? propose(request, sender) : carryOut(request, sender);
+    };
+  }
+
+  /** Whether a trade or a transfer must start on hold. No amendment ends the need for approval. */
+  public boolean stops(Command.Instruct request) {
+    return proposals.rule().covers(request.order())
+        || proposals.stopping(request.client(), request.reference(), context.nowMillis()) != null;
+  }
+
+  private Result settle(Command.Instruct request, Order.Settle order, Sender sender) {
+    boolean stopped = stops(request);
+    if (stopped && !proposals.makeRoom(true) && isNew(request)) {
+      return FULL;
+    }
+    Result result = carryOut(request, sender);
+    if (stopped && result instanceof Result.Accepted accepted && accepted.created()) {
+      ask(
+          Proposal.idOf(request),
+          sender,
+          new Command.Cancel(request.client(), request.reference()),
+          order.deadline().epochMillis());
+    }
+    return result;
+  }
+
+  private Result control(Control control, Sender sender) {
+    Proposal stopping =
+        proposals.stopping(control.client(), control.reference(), context.nowMillis());
+    Instruction before = clerk.lookUpBriefly(control.client(), control.reference());
+    if (stopping != null
+        && isOpen(before)
+        && control instanceof Control.Hold hold
+        && !hold.held()) {
+      return new Result.Refused(Refusal.RELEASE_UNAPPROVED, Field.NONE);
+    }
+    Result result = clerk.carryOut(control, sender.grant());
+    if (before != null
+        && result instanceof Result.Accepted after
+        && hasActed(control, before, after.instruction())) {
+      record(Actions.of(sender, control));
+      proposals.remove(isOpen(after.instruction()) ? null : stopping);
+    }
+    return result;
+  }
+
+  private static boolean hasActed(Control control, Instruction before, Instruction after) {
+    Standing was = before.standing();
+    Standing now = after.standing();
+    if (was == null || now == null) {
+      return was != null;
+    }
+    return switch (control) {
+      case Command.Cancel _ -> !before.cancelRequested();
+      case Control.Hold _ -> !was.holdRevision().equals(now.holdRevision());
+      case Control.Prioritise _ -> !was.priorityRevision().equals(now.priorityRevision());
+    };
+  }
+
+  private boolean needsApproval(Command.Request request) {
+    ApprovalRule rule = proposals.rule();
+    return rule.on()
+        && switch (request) {
+          case Command.Instruct sent -> rule.covers(sent.order()) && isNew(sent);
+          case Access.Issue _, Carding.Add _ -> !isSoAlready.test(request);
+          case Approving.SetRule change ->
+              !change.rule().equals(rule)
+                  && (change.revision().equals(proposals.revision())
+                      || change.revision().equals(Revision.ANY));
+          default -> false;
+        };
+  }
+
+  private boolean isNew(Command.Instruct request) {
+    return clerk.rehearse(request, context.nowMillis()) instanceof Result.Done;
+  }
+
+  private Result propose(Command.Request request, Sender sender) {
+    String id = Proposal.idOf(request);
+    Proposal earlier = proposals.find(id, context.nowMillis());
+    if (earlier != null && earlier.state() != Proposal.State.APPROVED) {
+      return earlier.state() == Proposal.State.WAITING ? AWAITS : REJECTED;
+    } else if (!proposals.makeRoom(request instanceof Command.Instruct)) {
+      return FULL;
+    } else if (request instanceof Command.Instruct && !context.memory().hasRoomForInstruction()) {
+      return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
+    }
+    ask(id, sender, request, context.nowMillis() + LAPSE_MILLIS);
+    return AWAITS;
+  }
+
+  private void ask(String id, Sender maker, Command.Request request, long lapsesMillis) {
+    Proposal proposal =
+        new Proposal(id, maker, request, context.nowMillis(), lapsesMillis, Proposal.State.WAITING);
+    proposals.put(proposal);
+    record(Actions.of(maker, Verb.ASK_APPROVAL, proposal));
+  }
+
+  private Result decide(Approving.Decide word, Sender sender) {
+    Proposal proposal = proposals.find(word.id(), context.nowMillis());
+    Proposal.State wanted = word.approves() ? Proposal.State.APPROVED : Proposal.State.REJECTED;
+    if (proposal == null || !proposal.isFor(sender.rights(), sender.subtree())) {
+      return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
+    } else if (word.approves() && sender.name().equals(proposal.maker().name())) {
+      return new Result.Refused(Refusal.OWN_PROPOSAL, Field.NONE);
+    } else if (proposal.state() != Proposal.State.WAITING) {
+      return proposal.state() == wanted
+          ? Result.DONE
+          : new Result.Refused(Refusal.DECIDED_OTHERWISE, Field.NONE);
+    } else if (proposal.request() instanceof Command.Cancel named
+        && !isOpen(clerk.lookUpBriefly(named.client(), named.reference()))) {
+      return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
+    }
+    record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
+    Result result = word.approves() ? approve(proposal) : reject(proposal);
+    if (!(result instanceof Result.Refused refused)) {
+      // A rejected instruction that is matched lives on, and must stay stopped until it ends.
+      boolean ended = result instanceof Result.Accepted after && !isOpen(after.instruction());
+      proposals.put(
+          proposal.in(wanted, ended ? context.nowMillis() + LAPSE_MILLIS : Long.MAX_VALUE));
+      return Result.DONE;
+    } else if (!refused.reason().putsOff()) {
+      proposals.remove(proposal);
+    }
+    return refused;
+  }
+
+  private Result approve(Proposal proposal) {
+    if (proposal.request() instanceof Command.Cancel(var client, var reference)) {
+      // Any other hold on it stays, for whoever may release that.
+      Standing standing = requireNonNull(clerk.lookUpBriefly(client, reference)).standing();
+      return standing != null && standing.cause() == Standing.Cause.APPROVAL
+          ? clerk.carryOut(new Control.Hold(client, reference, false), null)
+          : Result.DONE;
+    }
+    Grant grant = proposal.maker().grant();
+    return grant != null && !credentials.isValid(grant)
+        ? new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE)
+        : carryOut(proposal.request(), proposal.maker());
+  }
+
+  private Result reject(Proposal proposal) {
+    return proposal.request() instanceof Command.Cancel cancel
+        ? clerk.carryOut(cancel, null)
+        : Result.DONE;
+  }
+
+  private Result carryOut(Command.Request request, Sender sender) {
+    boolean repeats = isSoAlready.test(request);
+    Result result =
+        request instanceof Approving.SetRule change
+            ? proposals.change(change)
+            : clerk.carryOut(request, sender.grant());
+    if (result instanceof Result.Accepted accepted
+        ? accepted.created()
+        : result instanceof Result.Done && !repeats) {
+      record(Actions.of(sender, request));
+    }
+    return result;
+  }
+
+  private void record(@Nullable Action action) {
+    if (action != null) {
+      journal.record(action);
+    }
+  }
+
+  private static boolean isOpen(@Nullable Instruction instruction) {
+    return instruction != null && instruction.standing() != null;
+  }
+}

@@ -1,0 +1,82 @@
+package org.tidewater.ledger.oversight;
+
+import java.util.HexFormat;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.Sha256;
+
+/**
+ * Something that one person has asked for, and another must approve.
+ *
+ * @param id a digest of what was asked, so an approval holds for nothing else
+ * @param request what an approval carries out. A trade or a transfer is in the books already, on
+ *     hold, and has here the {@link Command.Cancel} that a rejection carries out
+ */
+public record Proposal(
+    String id,
+    Sender maker,
+    Command.Request request,
+    long madeMillis,
+    long lapsesMillis,
+    Proposal.State state) {
+  /** One that is decided is kept until it lapses, as the answer to copies. */
+  public enum State {
+    WAITING,
+    APPROVED,
+    REJECTED
+  }
+
+  /** Whether a credential may see it. It takes a sub-tree as wide as its maker's. */
+  public boolean isFor(Rights rights, Subtree subtree) {
+    boolean forTraders =
+        request instanceof Command.Cancel
+            || (request instanceof Command.Instruct instruct
+                && instruct.order() instanceof Order.Move);
+    return subtree.covers(maker.subtree()) && (forTraders || rights == Rights.OPERATOR);
+  }
+
+  Proposal in(State next, long atMostUntilMillis) {
+    return new Proposal(
+        id, maker, request, madeMillis, Math.min(lapsesMillis, atMostUntilMillis), next);
+  }
+
+  /** Leaves out what the server draws afresh for each copy. */
+  static String idOf(Command.Request request) {
+    ByteWriter out = new ByteWriter();
+    switch (request) {
+      case Command.Instruct instruct -> {
+        instruct.client().write(out.writeByte(1));
+        instruct.reference().write(out);
+        OrderCodec.write(instruct.order(), out);
+      }
+      case Access.Issue issue -> issue.grant().write(out.writeByte(2));
+      case Carding.Add add -> add.card().write(out.writeByte(3));
+      default -> CommandCodec.write(request, out.writeByte(4));
+    }
+    return HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray()), 0, 16);
+  }
+
+  void write(ByteWriter out) {
+    maker.write(out.writeString(id));
+    CommandCodec.write(request, out);
+    out.writeLong(madeMillis).writeLong(lapsesMillis).writeEnum(state);
+  }
+
+  static Proposal read(ByteReader in) {
+    return new Proposal(
+        in.readString(),
+        Sender.read(in),
+        (Command.Request) CommandCodec.read(in),
+        in.readLong(),
+        in.readLong(),
+        in.readEnum(State.values()));
+  }
+}

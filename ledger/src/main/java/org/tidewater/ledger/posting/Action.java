@@ -1,0 +1,43 @@
+package org.tidewater.ledger.posting;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Actor;
+import org.tidewater.ledger.command.ClientId;
+
+/**
+ * Something that a person or a program did to the ledger.
+ *
+ * @param client whose instruction it concerns, or null if it concerns none
+ * @param subject that instruction's reference, or else the name of what was changed
+ */
+public record Action(
+    Actor actor, Action.Verb verb, @Nullable ClientId client, String subject, String detail) {
+  /** They are stored by number, so they are only ever appended. */
+  public enum Verb {
+    INSTRUCT,
+    AMEND,
+    HOLD,
+    RELEASE,
+    PRIORITISE,
+    CANCEL,
+    OPEN_ACCOUNT,
+    ISSUE_CREDENTIAL,
+    REVOKE_CREDENTIAL,
+    ADD_CARD,
+    REVOKE_CARD,
+    ROTATE_CARD,
+    RETIRE_CARDS,
+    ADMIT,
+    SUSPEND,
+    DRAIN,
+    RESUME,
+    RAISE_LIMIT,
+    SET_PAUSE,
+    SET_TOTALS_RULE,
+    CLEAR_ALARMS,
+    SET_APPROVAL_RULE,
+    ASK_APPROVAL,
+    APPROVE,
+    REJECT
+  }
+}

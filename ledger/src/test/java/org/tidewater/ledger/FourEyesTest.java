@@ -1,0 +1,223 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.CredentialsTest.grant;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.oversight.Proposal;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+
+/**
+ * What one person cannot do alone, and what the ledger records of each. Ann and Bob share a client.
+ */
+class FourEyesTest {
+  private static final AccountPath OTHER = new AccountPath("fund/other");
+  private static final ClientId DESK = new ClientId("desk");
+  private static final Reference REFERENCE = new Reference("it");
+
+  private final TestNetwork net = TestNetwork.standard();
+  private final Grant ann = issue("ann", "desk", Rights.TRADER, "fund");
+  private final Grant bob = issue("bob", "desk", Rights.TRADER, "fund");
+  private final Grant eve = issue("eve", "eve", Rights.TRADER, "elsewhere");
+  private final Grant olga = issue("olga", "olga", Rights.OPERATOR, null);
+  private final Grant otto = issue("otto", "otto", Rights.OPERATOR, null);
+
+  @BeforeEach
+  void setRule() {
+    net.fund("beta", EURO, 1_000);
+    net.apply("beta", new Command.Open(OTHER));
+    ApprovalRule rule = new ApprovalRule(true, true, true, List.of(new Leg(EURO, new Amount(100))));
+    assertThat(as(olga, new Approving.SetRule(rule, Revision.FIRST))).isNull();
+  }
+
+  @Test
+  void aPaymentLeavesOnlyOnceAnotherPersonApprovesIt() {
+    Command.Instruct payment = payment(false);
+    as(ann, payment);
+    as(bob, payment);
+    String id = waiting();
+    net.restoreTwin("beta");
+
+    assertThat(as(ann, new Control.Hold(DESK, REFERENCE, false)))
+        .isEqualTo(Refusal.RELEASE_UNAPPROVED);
+    assertThat(as(olga, new Control.Hold(DESK, REFERENCE, false)))
+        .isEqualTo(Refusal.RELEASE_UNAPPROVED);
+    assertThat(as(ann, new Approving.Decide(id, true))).isEqualTo(Refusal.OWN_PROPOSAL);
+    assertThat(as(eve, new Approving.Decide(id, true))).isEqualTo(Refusal.UNKNOWN_PROPOSAL);
+    assertThat(status()).isEqualTo(Status.HELD);
+
+    assertThat(as(bob, new Approving.Decide(id, true))).isNull();
+    assertThat(status()).isEqualTo(Status.SETTLED);
+    assertThat(as(bob, new Approving.Decide(id, true))).isNull();
+    assertThat(as(ann, new Approving.Decide(id, false))).isEqualTo(Refusal.DECIDED_OTHERWISE);
+    assertThat(recorded("it")).containsExactly("ann INSTRUCT", "ann ASK_APPROVAL", "bob APPROVE");
+  }
+
+  @Test
+  void anApprovalLiftsNoOtherHoldAndALateCopyIsNoAction() {
+    as(ann, payment(false));
+    Control.Hold hold = new Control.Hold(DESK, REFERENCE, true, new Revision(1));
+    as(olga, hold);
+    as(olga, hold);
+    as(bob, new Approving.Decide(waiting(), true));
+    assertThat(status()).isEqualTo(Status.HELD);
+
+    as(otto, new Control.Hold(DESK, REFERENCE, false));
+    assertThat(status()).isEqualTo(Status.SETTLED);
+    as(ann, new Command.Cancel(DESK, REFERENCE));
+    assertThat(recorded("it"))
+        .containsExactly(
+            "ann INSTRUCT", "ann ASK_APPROVAL", "olga HOLD", "bob APPROVE", "otto RELEASE");
+  }
+
+  @Test
+  void aRejectionCancels() {
+    as(ann, payment(true));
+    as(bob, new Approving.Decide(waiting(), false));
+    assertThat(status()).isEqualTo(Status.CANCELLED);
+  }
+
+  @Test
+  void aTradeWaitsAboveItsLimitOrInACurrencyThatHasNone() {
+    net.fund("beta", SHARE, 3);
+    assertThat(net.sell("beta", 1, 100).status()).isEqualTo(Status.PENDING);
+    assertThat(net.sell("beta", 1, 101).status()).isEqualTo(Status.HELD);
+    Order inYen =
+        new Order.Settle(
+            Side.DELIVER,
+            split(SHARE, 1),
+            split(Asset.of("JPY"), 1),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null);
+    assertThat(net.instruct("beta", inYen).status()).isEqualTo(Status.HELD);
+    assertThat(net.expect("beta", EURO, 900).status()).isEqualTo(Status.PENDING);
+  }
+
+  @Test
+  void aMoveInAListIsBookedOnceByItsApproval() {
+    net.withTwin("beta")
+        .forEach(ledger ->
+            ledger.applyAll(
+                net.in(0).epochMillis(),
+                List.of(new Command.InOrder(1, DESK, null), new Access.Signed(ann, move()))));
+    assertThat(as(bob, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
+    assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
+
+    assertThat(as(bob, new Approving.Decide(waiting(), true))).isNull();
+    assertThat(as(ann, move())).isNull();
+    assertThat(net.holding("beta", OTHER, EURO).balance().units()).isEqualTo(7);
+  }
+
+  @Test
+  void whatWasRejectedOrLapsedOrLostItsMakerIsNotCarriedOut() {
+    as(ann, move());
+    String id = waiting();
+    as(bob, new Approving.Decide(id, false));
+    assertThat(as(ann, move())).isEqualTo(Refusal.NOT_APPROVED);
+
+    net.pass(25 * 3_600_000L);
+    assertThat(as(bob, new Approving.Decide(id, true))).isEqualTo(Refusal.UNKNOWN_PROPOSAL);
+    assertThat(as(ann, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
+    as(olga, new Access.Revoke(ann.name()));
+    assertThat(as(bob, new Approving.Decide(id, true))).isEqualTo(Refusal.MAKER_REVOKED);
+    assertThat(books().lookUp(DESK, REFERENCE)).isNull();
+  }
+
+  @Test
+  void oneOperatorCanNeitherMakeASecondPersonNorEndTheRule() {
+    Grant puppet = grant("puppet", "puppet", Rights.OPERATOR, null);
+    for (Command.Request change :
+        List.of(
+            new Access.Issue(puppet), new Approving.SetRule(ApprovalRule.OFF, new Revision(1)))) {
+      assertThat(as(olga, change)).isEqualTo(Refusal.AWAITS_APPROVAL);
+      Approving.Decide word = new Approving.Decide(waiting(), true);
+      assertThat(as(olga, word)).isEqualTo(Refusal.OWN_PROPOSAL);
+      assertThat(as(bob, word)).isEqualTo(Refusal.UNKNOWN_PROPOSAL);
+      assertThat(net.apply("beta", new Access.FromFile(DESK, Rights.TRADER, word)))
+          .isInstanceOf(Result.Refused.class);
+      assertThat(books().proposals().rule().on()).isTrue();
+      assertThat(as(otto, word)).isNull();
+      assertThat(as(olga, change)).isNull();
+    }
+    assertThat(books().credentials().isValid(puppet)).isTrue();
+    assertThat(books().proposals().rule()).isEqualTo(ApprovalRule.OFF);
+    assertThat(recorded("puppet"))
+        .containsExactly("olga ASK_APPROVAL", "otto APPROVE", "olga ISSUE_CREDENTIAL");
+  }
+
+  private Command.Instruct payment(boolean held) {
+    Order.Settle order = Orders.payment(split(EURO, 900), net.expect("alpha", EURO, 900), 0);
+    return new Command.Instruct(DESK, REFERENCE, order.deferred(0, held), null);
+  }
+
+  private static Command.Instruct move() {
+    return new Command.Instruct(
+        DESK, REFERENCE, new Order.Move(MAIN, OTHER, new Leg(EURO, new Amount(7))), null);
+  }
+
+  private Status status() {
+    net.run();
+    return books().lookUp(DESK, REFERENCE).status();
+  }
+
+  private String waiting() {
+    List<Proposal> all = books().proposals().waiting("", books().nowMillis()).toList();
+    assertThat(all).hasSize(1);
+    return all.getFirst().id();
+  }
+
+  private List<String> recorded(String subject) {
+    return books()
+        .postings()
+        .actions(0, Long.MAX_VALUE)
+        .map(JournalLine.Acted::action)
+        .filter(action -> action.subject().equals(subject))
+        .map(action -> action.actor().name() + " " + action.verb())
+        .toList();
+  }
+
+  private LedgerReader books() {
+    return net.ledgers.get("beta");
+  }
+
+  /** Why it was refused, or null. */
+  private Refusal as(Grant signer, Command.Request request) {
+    return net.apply("beta", new Access.Signed(signer, request)) instanceof Result.Refused refused
+        ? refused.reason()
+        : null;
+  }
+
+  private Grant issue(String name, String client, Rights rights, String account) {
+    Grant grant = grant(name, client, rights, account);
+    net.apply("beta", new Access.Issue(grant));
+    return grant;
+  }
+}

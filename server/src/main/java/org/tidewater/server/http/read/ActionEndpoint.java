@@ -1,0 +1,80 @@
+package org.tidewater.server.http.read;
+
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.RecordedAction;
+import org.tidewater.api.json.Statement;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.posting.Action;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.DownloadReply;
+import org.tidewater.server.statement.ActionWriter;
+import org.tidewater.server.statement.Period;
+
+/** Who did what. The loop only notes where the journal ends, and a thread reads it. */
+public final class ActionEndpoint {
+  private ActionEndpoint() {}
+
+  public static void list(Request request, Reply reply) {
+    Caller caller = request.caller();
+    Period period =
+        new Period(request.parameter("from", Period::start), request.parameter("to", Period::end));
+    boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
+    Predicate<RecordedAction> asked =
+        filter(request, "actor", RecordedAction::actor)
+            .and(filter(request, "client", RecordedAction::client))
+            .and(filter(request, "subject", RecordedAction::subject));
+    ReadEndpoints.fresh(
+        caller,
+        Function.identity(),
+        reply,
+        books -> {
+          Postings journal = books.postings();
+          StatementQuery span = period.within(journal.keptFromMillis(), Long.MAX_VALUE, null, null);
+          Predicate<Action> visible = visibleTo(caller, books.credentials());
+          Consumer<Consumer<JournalLine.Acted>> source =
+              each ->
+                  journal
+                      .actions(span.fromMillis(), span.toMillis())
+                      .filter(acted ->
+                          visible.test(acted.action()) && asked.test(ActionWriter.view(acted)))
+                      .forEach(each);
+          String name = "actions-" + caller.replica().name();
+          if (asCsv) {
+            new DownloadReply(caller, reply, HistoryEndpoints.CSV, name + ".csv")
+                .sendFromDisk(out -> ActionWriter.writeCsv(source, out));
+          } else {
+            new DownloadReply(caller, reply, HistoryEndpoints.JSON, name + ".json")
+                .sendFromDisk(out -> ActionWriter.writeJson(source, out));
+          }
+        });
+  }
+
+  /**
+   * An operator sees all. Others see what was done to the instructions of clients that they may
+   * follow.
+   */
+  private static Predicate<Action> visibleTo(Caller caller, Credentials credentials) {
+    Set<ClientId> followed = Set.copyOf(credentials.clientsWithin(caller.subtree()));
+    return action ->
+        action.client() != null
+            ? caller.subtree().isWhole() || followed.contains(action.client())
+            : caller.rights() == Rights.OPERATOR;
+  }
+
+  private static Predicate<RecordedAction> filter(
+      Request request, String parameter, Function<RecordedAction, @Nullable String> field) {
+    String wanted = request.parameter(parameter, Function.identity());
+    return action -> wanted == null || wanted.equals(field.apply(action));
+  }
+}

@@ -1,0 +1,60 @@
+package org.tidewater.server.statement;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.RecordedAction;
+import org.tidewater.files.csv.Cells;
+import org.tidewater.ledger.posting.Action;
+import org.tidewater.ledger.posting.JournalLine;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationFeature;
+
+/** Writes who did what, in constant memory. {@code source} gives the actions to its argument. */
+public final class ActionWriter {
+  private ActionWriter() {}
+
+  public static RecordedAction view(JournalLine.Acted acted) {
+    Action action = acted.action();
+    return new RecordedAction(
+        Instant.ofEpochMilli(acted.timeMillis()),
+        (action.actor().fromFile() ? "file:" : "") + action.actor().name(),
+        Json.name(action.verb()),
+        Objects.toString(action.client(), null),
+        action.subject(),
+        action.detail());
+  }
+
+  public static void writeCsv(Consumer<Consumer<JournalLine.Acted>> source, OutputStream bytes)
+      throws IOException {
+    CsvWriter out = CsvWriter.builder().build(bytes);
+    out.writeRecord("time", "actor", "action", "client", "subject", "detail");
+    source.accept(acted -> {
+      RecordedAction row = view(acted);
+      out.writeRecord(
+          row.time().toString(),
+          row.actor(),
+          row.action(),
+          row.client(),
+          Cells.text(row.subject()),
+          Cells.text(row.detail()));
+    });
+    out.flush();
+  }
+
+  public static void writeJson(Consumer<Consumer<JournalLine.Acted>> source, OutputStream bytes) {
+    // Not closed, since that would end the document even after a failure.
+    JsonGenerator out =
+        Json.MAPPER
+            .writer()
+            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+            .createGenerator(bytes);
+    out.writeStartObject().writeArrayPropertyStart("actions");
+    source.accept(acted -> out.writePOJO(view(acted)));
+    out.writeEndArray().writeEndObject().writeRaw('\n').flush();
+  }
+}

@@ -1,0 +1,32 @@
+// What waits for a second person. It is shown only while there is some.
+
+import { byId, el, quoted, redraw, say } from './dom.js';
+import { Pager } from './pager.js';
+import { Panel } from './panel.js';
+
+/** Returns the part, which can be told to `refresh`. */
+export function watchApprovals(session) {
+  const root = byId('approvals');
+  const verdict = byId('approvals-verdict');
+  const pager = new Pager();
+  const decide = ({ id, text }, approve) => confirm(`${approve ? 'Approve' : 'Reject'} this? ${text}`) &&
+    session.ledger.post('approvals', {}, { id, approve })
+      .then(() => say(verdict, null), (error) => say(verdict, `${error.message} (${text})`))
+      .then(session.changed);
+  const panel = new Panel(root, session, () => session.ledger.get('approvals', { cursor: pager.cursor }), ({ approvals, next }) => {
+    const pages = pager.controls('approvals', next, panel.refresh);
+    root.hidden = approvals.length === 0 && !pages && verdict.hidden;
+    redraw(root.querySelector('tbody'), approvals.map((one) => row(session, one, decide)), pages && el('tr', {}, el('td', { colspan: 4 }, pages)));
+  });
+  return panel;
+}
+
+function row(session, approval, decide) {
+  const isOwn = approval.maker === (session.me.credential ?? session.me.client);
+  const button = (name, approve) => el('button', { 'data-key': name + approval.id, click: () => decide(approval, approve) }, name);
+  return el('tr', {},
+    el('td', {}, approval.maker),
+    el('td', { class: 'clipped' }, approval.reference && quoted(approval.reference)),
+    el('td', { class: 'wrapped' }, quoted(approval.text)),
+    el('td', { class: 'number' }, session.mayTrade && (isOwn ? button('Withdraw', false) : [button('Approve', true), ' ', button('Reject', false)])));
+}

@@ -1,0 +1,35 @@
+// The dialog in which an operator says what needs a second person, and downloads who did what.
+
+import { ApiError } from './api.js';
+import { byId, clearProblem, download, onSubmit, say } from './dom.js';
+import { day } from './format.js';
+
+export function offerOversight({ ledger, me, changed }) {
+  const dialog = byId('oversight');
+  const form = dialog.querySelector('form');
+  let revision;
+  const show = async () => {
+    const { rule, rule_revision: seen } = await ledger.get('approvals/rule');
+    revision = seen;
+    for (const name of ['on', 'payments', 'moves']) form.elements[name].checked = rule[name];
+    form.elements.trades_above.value = Object.entries(rule.trades_above).map((limit) => limit.join('=')).join(' ');
+  };
+  byId('show-oversight').hidden = me.role !== 'operator';
+  byId('show-oversight').addEventListener('click', async () => {
+    clearProblem(form);
+    form.elements.from.value = day(Date.now());
+    await show().catch((error) => say(form.querySelector('.problem'), error.message));
+    dialog.showModal();
+  });
+  onSubmit(form, async (typed, action) => {
+    if (action === 'actions') return download(`actions-${me.ledger}.csv`, await ledger.file('actions', { from: typed.from, format: 'csv' }));
+    await ledger.post('approvals/rule', { rule_revision: revision }, ruleOf(typed)).finally(changed);
+    dialog.close();
+  });
+}
+
+function ruleOf({ on, payments, moves, trades_above: text }) {
+  const limits = text.split(/\s+/).filter(Boolean).map((limit) => limit.split('='));
+  if (limits.some((limit) => limit.length !== 2)) throw new ApiError({ field: 'trades_above', message: 'write each as CURRENCY=AMOUNT' });
+  return { on: Boolean(on), payments: Boolean(payments), moves: Boolean(moves), trades_above: Object.fromEntries(limits) };
+}
