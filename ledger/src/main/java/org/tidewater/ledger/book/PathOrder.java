@@ -57,7 +57,12 @@ final class PathOrder {
     return path != null && place < end() && names.is(accountAt(place), path) ? next(place) : place;
   }
 
-  boolean hasAnyWithin(AccountPath path) {
+  /** Whether every account comes before this path. */
+boolean endsBefore(AccountPath path) {
+return runCount == 0 || names.compare(accountAt(runCount - 1, runs[runCount - 1].length - 1), path) < 0;
+}
+
+boolean hasAnyWithin(AccountPath path) {
     int place = startOf(path);
     return place < end() && names.compare(accountAt(place), path) == 0;
   }
