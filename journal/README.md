@@ -39,6 +39,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The manifest](manifest.md) | How does a start know what its disk should hold? |
 | [Upgrading from copies](upgrade-drafts.md) | How does an upgrade avoid trusting a stale copy? |
 | [Changing the rules](changing-the-rules.md) | How is a log kept from other code than wrote it, and how does a ledger get to a new release? |
+| [Switching while serving](switching.md) | How does a ledger change its release without stopping, or waiting for its neighbours? |
 | [Slow disks](slow-disks.md) | What if a leader's disk is slow but not dead, or a vote takes longer than an election? |
 | [Lost uplinks](lost-uplinks.md) | What if a leader reaches its own group but not a neighbour? |
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |

@@ -106,7 +106,7 @@ public final class UpgradeCommand extends Subcommand {
       return upgradeLive() ? 0 : 1;
     }
     refuseIdle("with --from", "--ledger", "--with", "--stage-only", "--cancel", "--wait");
-    require(configs.isEmpty() || !isGiven("--dir"), "give either --dir or --config");
+
     if (configs.isEmpty()) {
       NetworkFolder folder = new NetworkFolder(directory);
       try (var _ = folder.lock()) {

@@ -81,8 +81,10 @@ public final class Book {
 
   Account findOrAdd(AccountPath path) {
     // A snapshot lists its accounts in order, so that a start need search for hardly any.
-boolean isLast = accounts.order.endsBefore(path);
-int account = isLast ? AccountNames.NONE : accounts.names.find(path); if (account == AccountNames.NONE) { account = accounts.add(path, isLast ? accounts.order.end() : accounts.order.startOf(path));
+    boolean isLast = accounts.order.endsBefore(path);
+    int account = isLast ? AccountNames.NONE : accounts.names.find(path);
+    if (account == AccountNames.NONE) {
+      account = accounts.add(path, isLast ? accounts.order.end() : accounts.order.startOf(path));
       totals.opened(account, path);
     }
     return account(account);

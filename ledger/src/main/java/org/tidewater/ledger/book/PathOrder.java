@@ -58,11 +58,12 @@ final class PathOrder {
   }
 
   /** Whether every account comes before this path. */
-boolean endsBefore(AccountPath path) {
-return runCount == 0 || names.compare(accountAt(runCount - 1, runs[runCount - 1].length - 1), path) < 0;
-}
+  boolean endsBefore(AccountPath path) {
+    return runCount == 0
+        || names.compare(accountAt(runCount - 1, runs[runCount - 1].length - 1), path) < 0;
+  }
 
-boolean hasAnyWithin(AccountPath path) {
+  boolean hasAnyWithin(AccountPath path) {
     int place = startOf(path);
     return place < end() && names.compare(accountAt(place), path) == 0;
   }

@@ -127,6 +127,9 @@ final class Standby {
         // Whichever release starts this process from now on can then run its data.
         var _ = releases.add(RunningRules.place());
       }
+      // An emptied disk can then follow its peers or its keeper, whichever side of the switch they
+      // are on.
+      releases.name(Releases.FIRST, OWN);
       hosts.forEach(RunningHost::prepareSwitch);
       while (!onEveryHost(host -> host.ask(Switchover::isPrepared))) {
         Thread.sleep(PREPARING_MILLIS);

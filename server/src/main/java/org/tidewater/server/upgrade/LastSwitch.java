@@ -59,7 +59,9 @@ public record LastSwitch(int version, String from, String to, Map<LedgerName, Co
     Path data = configFile.toAbsolutePath().resolveSibling(node.dataDirectory());
     List<Path> settings = settingsIn(data, node);
     if (settings.isEmpty()) {
-      return Releases.beside(configFile).named(Releases.FIRST);
+      boolean isRestored =
+          node.loops().stream().anyMatch(loop -> Files.exists(data.resolve(loop.host().value())));
+      return isRestored ? Optional.empty() : Releases.beside(configFile).named(Releases.FIRST);
     }
     String recorded = FixedSettings.read(settings.getFirst()).rules();
     LastSwitch last = in(data);
