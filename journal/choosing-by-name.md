@@ -16,7 +16,8 @@ These were argued, and not measured.
 | A flag on every instruction | A purchase with no ticket was always refused, so it can mean nothing else |
 | **A flag, which is implied wherever 0.3.0 would have refused the request** | Chosen. It reads only the request, so `instruct --check` shows the choice |
 
-The cost is that a file of sales needs `--by-name`, a `by_name` column or a `common_id` column. For the same reason `CmonId` and a trade date are read only in a row that goes by name already.
+The cost is that a file of sales needs `--by-name`, a `by_name` column or a `common_id` column. The first test of a whole day fell into this: its sales with no id got tickets, and used up their references. So that column now speaks for every row, and a file that would go both ways unasked is refused.
+For old programs' sake, `CmonId` and a trade date are read only in a row that goes by name already.
 A column titled `Trade ID` is still passed over. It is as often the desk's own number, which would stop every match.
 
 ## Amending and accepting

@@ -52,7 +52,9 @@ class FourEyesTest {
   void setRule() {
     net.fund("beta", EURO, 1_000);
     net.apply("beta", new Command.Open(OTHER));
-    ApprovalRule rule = new ApprovalRule(true, true, true, List.of(new Leg(EURO, new Amount(100))));
+    ApprovalRule rule =
+        new ApprovalRule(
+            true, true, true, List.of(new ApprovalRule.Ceiling(EURO, new Amount(100))));
     assertThat(as(olga, new Approving.SetRule(rule, Revision.FIRST))).isNull();
   }
 

@@ -25,7 +25,7 @@ class ConsoleOversightTest extends ConsoleFixture {
     browser.click("header", "Oversight");
     browser.sees("#oversight", "Set the rule");
     browser.find("#oversight [name=on]").click();
-    browser.fill("#oversight", "trades_above", "USD=1000");
+    browser.fill("#oversight", "trades_above", "EUR=0 USD=1000");
     browser.click("#oversight", "Set the rule");
     browser.sees("#oversight", "second operator");
     browser.photograph("oversight");

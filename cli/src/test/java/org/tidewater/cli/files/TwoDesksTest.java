@@ -66,6 +66,8 @@ class TwoDesksTest {
     for (String desk : List.of("alder", "birch")) {
       live.succeed("counterparty add --ledger " + desk, cards.toString());
     }
+    // It must leave alder's BIC as it is.
+    live.succeed("counterparty exchange --dir " + live.network().folder().path());
     long shares = balance(LiveNetwork.SHARES);
     long cents = balance(LiveNetwork.CASH);
 

@@ -55,6 +55,10 @@ public final class InstructionFile {
   private final Map<String, Block> blocks = new LinkedHashMap<>();
   private int count;
 
+  // The last rows that name a counterparty, have no ticket, and do not say which way they go.
+  private long impliedByName;
+  private long impliedByTicket;
+
   private InstructionFile(String source, ApiRules rules, int maxRows, boolean byName) {
     this.byName = byName;
     this.rules = rules;
@@ -164,6 +168,7 @@ public final class InstructionFile {
       return;
     }
     tally.add(instruction);
+    noteWay(draft, instruction);
     InstructionRow row =
         new InstructionRow(draft.number(), instruction, draft.get(Column.DEADLINE) != null);
     Block block = blocks.get(instruction.reference());
@@ -176,8 +181,35 @@ public final class InstructionFile {
     }
   }
 
+  private void noteWay(InstructionDraft draft, InstructionRequest instruction) {
+    if (draft.get(Column.BY_NAME) != null
+        || instruction.counterparty() == null
+        || instruction.ticket() != null
+        || instruction.internal() != null) {
+      return;
+    }
+    if (instruction.goesByName()) {
+      impliedByName = draft.number();
+    } else {
+      impliedByTicket = draft.number();
+    }
+  }
+
+  /** Its sender has most likely forgotten the option, and its sales would never match. */
+  private void refuseMixedWays() {
+    if (impliedByName > 0 && impliedByTicket > 0) {
+      problems.add(
+          new Problem(
+              impliedByTicket,
+              Column.BY_NAME.title(),
+              "this row would be given a ticket, while row %d would be matched by name; give --by-name (by_name in the API) to match them all, or send the two kinds apart"
+                  .formatted(impliedByName)));
+    }
+  }
+
   private List<InstructionRow> finish(Declared declared) {
     checkers.catchUp();
+    refuseMixedWays();
     new TreeMap<>(declared.totals())
         .forEach(
             (total, figure) -> tally.check(new Claim(total, List.of(figure), "the sender", 0)));

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
@@ -18,7 +20,19 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param tradesAbove the most that a trade may be in each currency. Unless it is empty, that is
  *     nothing for a currency that it lacks
  */
-public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Leg> tradesAbove) {
+public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Ceiling> tradesAbove) {
+  /** Unlike a leg, it may be of nothing. */
+  public record Ceiling(Asset asset, Amount amount) {
+    void write(ByteWriter out) {
+      asset.write(out);
+      out.writeLong(amount.units());
+    }
+
+    static Ceiling read(ByteReader in) {
+      return new Ceiling(Asset.read(in), new Amount(in.readLong()));
+    }
+  }
+
   public static final ApprovalRule OFF = new ApprovalRule(false, false, false, List.of());
 
   public ApprovalRule {
@@ -47,11 +61,11 @@ public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Leg
     out.writeBoolean(on)
         .writeBoolean(payments)
         .writeBoolean(moves)
-        .writeList(tradesAbove, Leg::write);
+        .writeList(tradesAbove, Ceiling::write);
   }
 
   public static ApprovalRule read(ByteReader in) {
     return new ApprovalRule(
-        in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readList(Leg::read));
+        in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readList(Ceiling::read));
   }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.network.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.CounterpartyCard;
@@ -64,7 +67,20 @@ public final class Introductions {
         both.entrySet(),
         LEDGERS_AT_ONCE,
         each -> {
-          List<CounterpartyCard> theirs = each.getValue().stream().map(cards::get).toList();
+          // Adding a known card again would drop the aliases that it was first given.
+          Set<String> known =
+              clients
+                  .call(each.getKey(), ledger -> ledger.counterparties().list())
+                  .counterparties()
+                  .stream()
+                  .flatMap(one -> Stream.ofNullable(one.card()))
+                  .map(CounterpartyCard::publicKey)
+                  .collect(Collectors.toSet());
+          List<CounterpartyCard> theirs =
+              each.getValue().stream()
+                  .map(name -> requireNonNull(cards.get(name)))
+                  .filter(card -> !known.contains(card.publicKey()))
+                  .toList();
           clients.call(
               each.getKey(),
               ledger ->

@@ -33,7 +33,7 @@ public final class ApprovalViews {
   private ApprovalViews() {}
 
   public static ApprovalRule rule(FourEyes given) {
-    List<Leg> limits = new ArrayList<>();
+    List<ApprovalRule.Ceiling> limits = new ArrayList<>();
     Objects.requireNonNullElse(given.tradesAbove(), Map.<String, String>of())
         .forEach((code, amount) -> {
           Asset currency = Fields.required("trades_above", code, AssetCodes::currency);
@@ -41,7 +41,7 @@ public final class ApprovalViews {
               Fields.required(
                   "trades_above",
                   amount,
-                  text -> new Leg(currency, Decimals.parse(currency, text))));
+                  text -> new ApprovalRule.Ceiling(currency, Decimals.parse(currency, text))));
         });
     return Fields.required(
         "on",

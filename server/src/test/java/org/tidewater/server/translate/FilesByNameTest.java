@@ -94,6 +94,13 @@ class FilesByNameTest {
         .hasMessageContaining("cut off");
   }
 
+  @Test
+  void aDayWhosePurchasesWouldMatchAndWhoseSalesWouldNotIsRefused() {
+    String day = csv(HEADER, SALE + "\n" + SALE.replace("a,sell", "b,buy"));
+    assertThatThrownBy(() -> read(day, false)).hasMessageContaining("give --by-name");
+    assertThat(read(day, true)).containsEntry("by_name", "true");
+  }
+
   private static String csv(String header, String row) {
     return header + "\n" + row + "\n";
   }
