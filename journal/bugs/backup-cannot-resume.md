@@ -14,8 +14,8 @@ The neighbours know the omnibus's movements, but not which accounts they belong 
 
 ## Fix
 
-None yet. It needs a way to rebuild a ledger from its neighbours' postings, and an operator to allocate them. Staying frozen gives no wrong answer.
+The ledger is [rebuilt](../rebuilding.md) from its neighbours' postings. What it cannot place goes to suspense, where instructions that are sent again claim it.
 
 ## Test
 
-`KnownIssuesTest.aBackupFromBeforeTheLastTradeServes`, in `ledger`. It is expected to fail.
+`RebuildTest`, `LostBooksTest` and `RebuildRunbookTest`.

@@ -14,8 +14,8 @@ That child may have booked an outcome that the backup lacks, and only it can say
 
 ## Fix
 
-None yet. Going on without it could settle its open work a second way.
+A [rebuild](../rebuilding.md) goes on without any child. A custodian or a bank learns that child's settlements from its parent. A root holds only the attempts that the child may have seen settle.
 
 ## Test
 
-`KnownIssuesTest.aRestoredLedgerCanDoWithoutAChildThatHadOpenWork`, in `ledger`. It is expected to fail.
+`RebuildTest.aCustodianDoesWithoutAChildThatHadOpenWork` and `theCashRootHoldsOnlyWhatAGoneBankMayHaveSeen`.

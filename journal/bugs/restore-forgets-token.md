@@ -18,14 +18,12 @@ Once a second, each process notes new tokens' marks in `known/`. It refuses to i
 
 For machines that have lost `known/` too, a token now ends with the time at which it was drawn. The client sends its age, and a ledger refuses one that is older than its latest restore. An age, unlike a time, does not depend on the client's clock being right.
 
+A caller that gives no age is refused by a ledger that has ever been restored. We first thought that such a ledger had to accept it, since it cannot tell a revoked token from a new one. It need only ask.
+
 ## Test
 
-`ShutOutTest.aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain` and `norOnMachinesThatHaveLostAllRecordOfIt`.
+`ShutOutTest.aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain`, `norOnMachinesThatHaveLostAllRecordOfIt` and `norThereIfItsAgeIsNotKnown`.
 
 ## Cost
 
 An issue takes one more round trip. A token that was drawn before a restore and never issued is refused too.
-
-## Still open
-
-A caller that draws its own token and gives no age is not covered once `known/` is lost. The restored ledger has the same state and gets the same request whether that token was revoked after the backup or never sent, and must accept the second. A ledger that comes back from its keeper has the revocation, so the keeper must be lost too. `ShutOutTest.norThereIfItsAgeIsNotKnown` is expected to fail.

@@ -54,12 +54,14 @@ import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
 import org.tidewater.cli.operate.PauseCommand;
+import org.tidewater.cli.operate.RebuildCommand;
 import org.tidewater.cli.operate.RequireTotalsCommand;
 import org.tidewater.cli.operate.RestartCommand;
 import org.tidewater.cli.operate.RestoreCommand;
 import org.tidewater.cli.operate.ResumeCommand;
 import org.tidewater.cli.operate.StageCommand;
 import org.tidewater.cli.operate.SuspendCommand;
+import org.tidewater.cli.operate.SuspenseCommand;
 import org.tidewater.cli.operate.UpgradeCommand;
 import org.tidewater.cli.operate.VouchCommand;
 import org.tidewater.cli.oversight.ActionsCommand;
@@ -143,6 +145,8 @@ final class Commands {
                   BackupCommand.class,
                   RecoverCommand.class,
                   RestoreCommand.class,
+                  RebuildCommand.class,
+                  SuspenseCommand.class,
                   AuditCommand.class,
                   ClearAlarmsCommand.class,
                   RequireTotalsCommand.class,

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.message.Message;
 
 /** Applies a log entry's commands: the one way in which a ledger changes. */
 final class Applier {
@@ -52,9 +54,7 @@ final class Applier {
         (command instanceof Command.Tick || command instanceof Command.Widen)
             && parts.nextWorkMillis() > Math.max(timeMillis, parts.context.nowMillis());
     if (!(command instanceof Command.Recovering)) {
-      parts.context.advanceTo(timeMillis);
-      parts.archive.followClock();
-      parts.reception.credentials().followClock();
+      parts.advanceTo(timeMillis);
       parts.trees.runTimers();
       parts.context.runErrands();
       parts.parties.runTimers();
@@ -69,7 +69,11 @@ final class Applier {
       }
       case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);
-      case Command.Recovering finding -> parts.recovery.apply(finding);
+      case Rebuilding step -> parts.rebuild.apply(step);
+      case Command.Recovering finding -> {
+        parts.recovery.apply(finding);
+        parts.rebuild.concludeIfDue();
+      }
       case Command.Widen widen -> parts.parties.widen(widen);
       case Command.Tick _, Command.Stop _ -> {}
     }
@@ -93,7 +97,10 @@ final class Applier {
     int count = delivery.messages().size();
     for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
       parts.context.setMessagePosition(++position);
-      parts.trees.receive(link, inputs.message(first + i));
+      Message message = inputs.message(first + i);
+      if (!parts.rebuild.receive(link, message)) {
+        parts.trees.receive(link, message);
+      }
       parts.context.runErrands();
     }
   }

@@ -38,6 +38,7 @@ import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
@@ -180,6 +181,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Rebuild rebuild() {
+    return parts.rebuild;
+  }
+
+  @Override
   public Closures closures() {
     return parts.context.closures();
   }
@@ -226,8 +232,9 @@ public final class Ledger implements StateMachine {
 
   @Override
   public Balances balances(BalanceQuery query) {
-    if (parts.context.isFrozen()) {
-      return new Balances.Refused(Refusal.FROZEN);
+    Refusal refusal = whyUnreadable(query);
+    if (refusal != null) {
+      return new Balances.Refused(refusal);
     }
     parts.parties.countDues();
     return parts.book.sheet(query).page(positions(child -> parts.links.get(child).sent()));
@@ -235,8 +242,9 @@ public final class Ledger implements StateMachine {
 
   @Override
   public Supplier<Balances> allBalances(BalanceQuery query) {
-    if (parts.context.isFrozen()) {
-      return () -> new Balances.Refused(Refusal.FROZEN);
+    Refusal refusal = whyUnreadable(query);
+    if (refusal != null) {
+      return () -> new Balances.Refused(refusal);
     }
     Map<LedgerName, Long> sent = new LinkedHashMap<>();
     parts.links.all().forEach(link -> sent.put(link.neighbour(), link.sent()));
@@ -244,6 +252,12 @@ public final class Ledger implements StateMachine {
     parts.parties.countDues();
     BalanceSheet sheet = parts.book.frozenSheet(query);
     return () -> sheet.all(positions);
+  }
+
+  private @Nullable Refusal whyUnreadable(BalanceQuery query) {
+    return parts.context.isFrozen()
+        ? Refusal.FROZEN
+        : parts.rebuild.whyUnreadable(query.account(), query::covers);
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {
@@ -431,6 +445,7 @@ public final class Ledger implements StateMachine {
     List<Relay.Tally> tallies = parts.trees.tallies(wallMillis);
     Map<Alarm, Long> alarms = parts.context.alarms();
     alarms.putAll(parts.recovery.standingAlarms());
+    alarms.putAll(parts.rebuild.standingAlarms());
     return new Health(
         parts.book.size(),
         parts.parties.size(),

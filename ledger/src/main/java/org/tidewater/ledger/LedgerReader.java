@@ -32,6 +32,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
@@ -108,6 +109,8 @@ public interface LedgerReader {
   long wideningMillis();
 
   Recovery recovery();
+
+  Rebuild rebuild();
 
   Closures closures();
 

@@ -130,6 +130,8 @@ final class Lookahead {
           Message.Probe _,
           Message.Watermark _,
           Message.Hold _,
+          Message.Resumed _,
+          Message.Restated _,
           Message.Release _ -> {} // They name no record.
       case Message.Decided _, Message.Matched _ -> {} // Only a root is sent them.
       case Message.Mail _ -> {}

@@ -17,8 +17,10 @@ import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.operate.Succession;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Shelf;
@@ -43,6 +45,8 @@ final class Parts {
   final Parties parties;
   final Recovery recovery;
   final Reception reception;
+  final Suspense suspense;
+  final Rebuild rebuild;
 
   Parts(LedgerConfig config, Shelf shelf, Salt salt) {
     this.shelf = shelf;
@@ -60,9 +64,19 @@ final class Parts {
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     recovery = new Recovery(context, links, trees, roster, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
+    suspense = new Suspense(context, book);
+    rebuild = new Rebuild(context, links, book, recovery, suspense, new PartsInRebuild(this));
     reception =
         new Reception(
-            context, restrictions, book, parties, archive, roster, counterparties, journal);
+            context,
+            restrictions,
+            book,
+            parties,
+            archive,
+            roster,
+            counterparties,
+            journal,
+            rebuild);
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
   }
@@ -76,6 +90,12 @@ final class Parts {
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
         + archive.heapBytes();
+  }
+
+  void advanceTo(long timeMillis) {
+    context.advanceTo(timeMillis);
+    archive.followClock();
+    reception.credentials().followClock();
   }
 
   /** The first timer of any trade, transfer or note, or now if a neighbour is owed a SPEAKS. */
@@ -108,7 +128,8 @@ final class Parts {
             reception.proposals().sections(),
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
-            journal.sections())
+            journal.sections(),
+            List.of(suspense.section(), rebuild.section()))
         .flatMap(List::stream)
         .toList();
   }
@@ -126,6 +147,7 @@ final class Parts {
   }
 
   private void changed(Account account, Asset asset) {
+    suspense.changed(account, asset);
     parties.allocator().changed(account, asset);
   }
 

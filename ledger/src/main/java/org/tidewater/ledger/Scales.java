@@ -67,6 +67,8 @@ public final class Scales {
       case Message.Refunded refund -> refund.attempt().hash();
       case Message.Across _,
           Message.Allowance _,
+          Message.Resumed _,
+          Message.Restated _,
           Message.Speaks _,
           Message.Probe _,
           Message.Mail _ ->

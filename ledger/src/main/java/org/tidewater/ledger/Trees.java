@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ import org.tidewater.protocol.value.Tree;
 final class Trees implements Recovery.Children {
   private final Context context;
   private final Book book;
+  private final Links links;
   private final Lag lag;
   private final Mailbox mailbox;
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
@@ -67,6 +69,7 @@ final class Trees implements Recovery.Children {
       IntFunction<Holder.Owner> owners) {
     this.context = context;
     this.book = book;
+    this.links = links;
     this.lag = lag;
     this.mailbox = mailbox;
     LedgerConfig config = context.config();
@@ -80,20 +83,36 @@ final class Trees implements Recovery.Children {
               context, tree, branch, links, book, owners, message -> wake(tree).fromRelay(message));
       relays.put(tree, relay);
       if (config.role().isRoot() || config.role() == Role.INSTITUTION) {
-        Bridge bridge =
-            config.otherRoot() != null
-                ? new Bridge.Remote(links.get(config.otherRoot()), context)
-                : new Bridge.Local(context, message -> wake(tree.other()).fromOtherVenue(message));
-        venues.put(
-            tree,
-            tree == Tree.SECURITIES
-                ? new SecuritiesVenue(context, relay, bridge)
-                : new CashVenue(context, relay, bridge, lag::belowMillis));
+        venues.put(tree, newVenue(tree, relay));
       }
     }
     securities = relays.get(Tree.SECURITIES);
     cash = relays.get(Tree.CASH);
     venuesAwake = config.role().isRoot();
+  }
+
+  private Venue newVenue(Tree tree, Relay relay) {
+    LedgerName otherRoot = context.config().otherRoot();
+    Bridge bridge =
+        otherRoot != null
+            ? new Bridge.Remote(links.get(otherRoot), context)
+            : new Bridge.Local(context, message -> wake(tree.other()).fromOtherVenue(message));
+    return tree == Tree.SECURITIES
+        ? new SecuritiesVenue(context, relay, bridge)
+        : new CashVenue(context, relay, bridge, lag::belowMillis);
+  }
+
+  void forgetRecords() {
+    relays.values().forEach(Relay::forgetRecords);
+    venues.replaceAll((tree, _) -> newVenue(tree, relay(tree)));
+  }
+
+  Collection<Relay> relays() {
+    return relays.values();
+  }
+
+  Collection<Venue> venues() {
+    return venues.values();
   }
 
   Relay relay(Tree tree) {

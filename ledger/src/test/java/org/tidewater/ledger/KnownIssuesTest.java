@@ -21,13 +21,11 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 
 /** Each shows one of the README's known issues. Its name is that of its file in the journal. */
 class KnownIssuesTest {
-  private static final LedgerName GAMMA = new LedgerName("gamma");
 
   private final TestNetwork net = TestNetwork.standard();
 
@@ -45,26 +43,6 @@ class KnownIssuesTest {
     tradeUnheardBy("cust2", "bank2");
 
     assertThat(net.locked("beta", EURO)).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(value = "backup-cannot-resume", withExceptions = AssertionError.class)
-  void aBackupFromBeforeTheLastTradeServes() {
-    net.apply("beta", new Command.Restored());
-    net.apply("beta", new Command.Compared(new LedgerName("cust2"), 1, 1));
-    net.apply("beta", new Command.Compared(new LedgerName("bank2"), 1, 1));
-
-    assertThat(net.ledgers.get("beta").recovery().isServing()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(value = "gone-child-blocks-restore", withExceptions = AssertionError.class)
-  void aRestoredLedgerCanDoWithoutAChildThatHadOpenWork() {
-    net.expect("gamma", SHARE, 1);
-    net.run();
-    net.apply("cust1", new Command.Restored());
-
-    assertThat(net.ledgers.get("cust1").recovery().whyNotExcusable(GAMMA)).isNull();
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.Health;
@@ -209,6 +210,16 @@ final class TestNetwork {
     pass(1);
   }
 
+  /**
+   * The ledger and its twin lose all that followed this snapshot, which must have no sealed page.
+   */
+  void goBack(String ledger, List<byte[]> snapshot) {
+    for (Map<String, Ledger> books : List.of(ledgers, twins)) {
+      books.put(
+          ledger, Ledger.restore(books.get(ledger).config(), snapshot, new HeapShelf(), Salt.NONE));
+    }
+  }
+
   /** Links stop at the first message that matches, until another test replaces this one. */
   void hold(Predicate<Hop> test) {
     held = test;
@@ -223,6 +234,13 @@ final class TestNetwork {
   boolean step(String from, String to) {
     Link outbox = ledgers.get(from).links().get(new LedgerName(to));
     long position = ledgers.get(to).links().get(new LedgerName(from)).received();
+    Ledger receiver = ledgers.get(to);
+    if (!receiver.recovery().isServing()
+        || receiver.links().get(new LedgerName(from)).state() == Link.State.SHUT
+        || position < outbox.acknowledged()
+        || position > outbox.sent()) {
+      return false;
+    }
     List<Message> next = outbox.after(position, 1);
     if (next.isEmpty() || held.test(new Hop(from, to, next.getFirst()))) {
       return false;

@@ -255,7 +255,7 @@ final class HostedReplica implements Replica {
       loop.ports().observer().notice(name() + ": no longer leads");
     }
     if (leadership == null && member.readyLeader() == member.self()) {
-      leadership = new Leadership(member, loop, peers, uplink, tags);
+      leadership = new Leadership(member, loop, peers, uplink, tags, this::wake);
       loop.ports().observer().notice(name() + ": leads in term " + member.raft().term());
     }
     return leadership;
@@ -474,6 +474,23 @@ final class HostedReplica implements Replica {
     loop.ports().observer().warn(name() + ": an operator has given up whatever these books lack");
     leading.acceptLoss();
     return true;
+  }
+
+  @Override
+  public boolean rebuild() {
+    wake();
+    Leadership leading = leadership();
+    if (leading == null || !leading.mayRebuild()) {
+      return false;
+    }
+    loop.ports().observer().warn(name() + ": an operator has asked for these books to be rebuilt");
+    leading.hearing().begin();
+    return true;
+  }
+
+  @Override
+  public List<LedgerName> tooLateFor() {
+    return leadership == null ? List.of() : leadership.hearing().tooLateFor();
   }
 
   @Override

@@ -14,6 +14,8 @@ import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
@@ -36,6 +38,8 @@ import org.tidewater.replica.member.Confirmation;
 import org.tidewater.replica.member.Gate;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.Barriers;
+import org.tidewater.replica.rebuild.Hearing;
+import org.tidewater.replica.rebuild.WitnessStand;
 import org.tidewater.replica.rejoin.RollbackGuard;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.LinkFrame;
@@ -62,6 +66,8 @@ final class Leadership {
   private final LinkEnds links;
   private final Turns turns;
   private final Referee referee;
+  private final Hearing hearing;
+  private final WitnessStand stand;
   private final Intake intake;
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
@@ -93,7 +99,12 @@ final class Leadership {
   private long queuedMillis = Long.MAX_VALUE;
 
   Leadership(
-      GroupMember member, HostContext loop, PeerSender peers, Uplink uplink, RandomGenerator tags) {
+      GroupMember member,
+      HostContext loop,
+      PeerSender peers,
+      Uplink uplink,
+      RandomGenerator tags,
+      Runnable wake) {
     this.member = member;
     this.raft = member.raft();
     this.confirmation = member.confirmation();
@@ -126,6 +137,8 @@ final class Leadership {
             loop.nowMillis());
     this.handover = new Handover(raft);
     this.referee = new Referee(member, barriers, this::log);
+    this.hearing = new Hearing(member, links, uplink, this::log, loop.ports().observer());
+    this.stand = new WitnessStand(member, links, uplink, this::log, loop.ports(), wake);
     uplink.carriers().keySet().forEach(this::watch);
     if (ledger.recovery().isServing() && member.lacksMarkedWork()) {
       haltIndex = log(new Protecting.Halted(Protecting.Cause.GIVEN_UP));
@@ -190,6 +203,17 @@ final class Leadership {
     return turns.mayAcceptLoss();
   }
 
+  /** Not while the keeper may have later books, unless an operator has given those up already. */
+  boolean mayRebuild() {
+    Recovery recovery = ledger.recovery();
+    return ledger.rebuild().whyNot() == null
+        && (recovery.isServing() || recovery.protection().isAdrift() || turns.mayAcceptLoss());
+  }
+
+  Hearing hearing() {
+    return hearing;
+  }
+
   void acceptLoss() {
     guard.acceptLoss();
   }
@@ -226,7 +250,10 @@ final class Leadership {
       return;
     }
     boolean ofTurns = frame instanceof LinkFrame.Swap || frame instanceof LinkFrame.Swapped;
-    if (!guard.admits(neighbour, replica, frame, nowMillis) && !ofTurns) {
+
+    if (!guard.admits(neighbour, replica, frame, nowMillis)
+        && !ofTurns
+        && !isForRebuild(neighbour, frame)) {
       return;
     }
     LinkEnd end = links.to(neighbour);
@@ -245,8 +272,19 @@ final class Leadership {
       }
       case LinkFrame.Swap swap -> referee.receive(end, replica, swap);
       case LinkFrame.Swapped answer -> turns.receive(end, answer, nowMillis);
+      case LinkFrame.Testify question -> stand.receive(neighbour, replica, question, nowMillis);
+      case LinkFrame.Testified answer -> hearing.receive(neighbour, answer, nowMillis);
       case LinkFrame.Enquiry _, LinkFrame.Positions _ -> {}
     }
+  }
+
+  private boolean isForRebuild(LedgerName neighbour, LinkFrame frame) {
+    return switch (frame) {
+      case LinkFrame.Testify _, LinkFrame.Testified _ -> true;
+      case LinkFrame.TimeQuery _, LinkFrame.Time _ ->
+          hearing.needsTime() || ledger.links().get(neighbour).state() == Link.State.SHUT;
+      default -> false;
+    };
   }
 
   void receive(int peer, PeerMessage.Forward batch, long nowMillis) {
@@ -311,8 +349,14 @@ final class Leadership {
       logFindings();
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
-    if (ledger.recovery().isServing()) {
+    if (ledger.recovery().isServing() || hearing.needsTime()) {
       due = Math.min(due, neighbourClocks.step(serving, turns.keeperTripMillis(), nowMillis));
+    }
+    if (!handover.isUnderWay()) {
+      due = Math.min(due, hearing.step(nowMillis));
+      if (turns.isOnRecord() || turns.isStarted() || !ledger.recovery().isServing()) {
+        stand.step(serving, nowMillis);
+      }
     }
     raft.setOpen(serving && turns.isOpen(nowMillis) && raft.clock().hasTime());
     if (!guard.isOpen()) {
@@ -451,7 +495,7 @@ final class Leadership {
 
   /** Before any work, so that every backup has the key of every seal. */
   private void drawSealKey() {
-    if (!ledger.recovery().hasSealKey()) {
+    if (!ledger.recovery().hasSealKey() && ledger.recovery().isServing()) {
       body.add(
           new Command.SealKey(
               new Secret(keys.nextLong(), keys.nextLong(), keys.nextLong(), keys.nextLong())));

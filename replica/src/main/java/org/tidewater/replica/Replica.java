@@ -135,6 +135,17 @@ public interface Replica {
    */
   boolean acceptLoss();
 
+  /**
+   * An operator's word that books which have gone back in time are to be brought level with their
+   * neighbours, and do without whatever only they knew. The leader tries once to log that.
+   *
+   * @return false unless this replica leads such a ledger
+   */
+  boolean rebuild();
+
+  /** At the leader of a rebuild: the neighbours whose journals do not reach back to its books. */
+  List<LedgerName> tooLateFor();
+
   KeeperStatus keeper();
 
   /**

@@ -13,6 +13,7 @@ import org.tidewater.api.json.Done;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.Procedure;
+import org.tidewater.api.json.Suspense;
 import org.tidewater.api.json.UpgradeState;
 import tools.jackson.databind.ObjectReader;
 
@@ -27,6 +28,8 @@ public final class OperatorClient {
   private static final ObjectReader CONDITION = Json.MAPPER.readerFor(Condition.class);
   private static final ObjectReader UPGRADE = Json.MAPPER.readerFor(UpgradeState.class);
   private static final ObjectReader PAUSE = Json.MAPPER.readerFor(PauseSettings.class);
+
+  private static final ObjectReader SUSPENSE = Json.MAPPER.readerFor(Suspense.class);
 
   private final LedgerClient ledger;
   private final Session session;
@@ -132,6 +135,33 @@ public final class OperatorClient {
    */
   public CompletableFuture<Done> acceptLoss() {
     return ledger.post("loss/accept", Map.of(), DONE);
+  }
+
+  /**
+   * Has the leader of books that have gone back in time try once to begin rebuilding them from
+   * their neighbours. {@link #condition} shows how that goes.
+   */
+  public CompletableFuture<Done> rebuild() {
+    return ledger.post("rebuild", Map.of(), DONE);
+  }
+
+  /** A page of what a rebuild has left open: the first, or the one at this cursor. */
+  public CompletableFuture<Suspense> suspense(@Nullable String cursor) {
+    return ledger.get(
+        Session.Lane.LOOKUPS, new Query("suspense").with("cursor", cursor).toString(), SUSPENSE);
+  }
+
+  /**
+   * Books the legs in suspense under a hash, or only this asset's, to an account or to
+   * {@code @child}.
+   */
+  public CompletableFuture<Done> allocate(String hash, @Nullable String asset, String account) {
+    return ledger.post("suspense/allocate", new Suspense.Assignment(hash, asset, account), DONE);
+  }
+
+  /** Ends an attempt that is held because nobody can show its outcome. */
+  public CompletableFuture<Done> decide(String hash, boolean settled) {
+    return ledger.post("suspense/decide", new Suspense.Ruling(hash, settled), DONE);
   }
 
   /** The policy for pauses of an account or a group, or given null of the whole ledger. */

@@ -54,10 +54,12 @@ public record Condition(
      * waiting for a parent.
      */
     UNCONFIRMED,
-    /** It has lost messages that a neighbour has, and will never serve from these books. */
+    /** It has lost messages that a neighbour has, and serves nothing until it is rebuilt. */
     BEHIND,
     /** Its keeper or its referee shows that work may be missing, so it waits for its operator. */
-    HALTED
+    HALTED,
+    /** It is gathering what it has lost from its neighbours. */
+    REBUILDING
   }
 
   /**
@@ -70,6 +72,8 @@ public record Condition(
    * @param excused true if a restored ledger does not wait for this child, and otherwise absent
    * @param unwitnessed true if a restored ledger has had an answer that proves nothing, since the
    *     neighbour is restored or frozen too, and otherwise absent
+   * @param keepsTooLittle true at the leader of a rebuild, if this neighbour's postings do not go
+   *     back to its books
    */
   public record LinkCondition(
       String neighbour,
@@ -81,7 +85,8 @@ public record Condition(
       @Nullable Integer openRecords,
       @Nullable Gap gap,
       @Nullable Boolean excused,
-      @Nullable Boolean unwitnessed) {}
+      @Nullable Boolean unwitnessed,
+      @Nullable Boolean keepsTooLittle) {}
 
   /** At least how many messages this ledger has forgotten that it sent, and that it received. */
   public record Gap(long sent, long received) {

@@ -66,6 +66,8 @@ public enum ErrorCode {
   NOT_APPROVED(409),
   UNKNOWN_APPROVAL(404),
   ALREADY_DECIDED(409),
+  IN_SUSPENSE(409),
+  REBUILD_CONFLICT(409),
 
   OVERLOADED(429),
   /** No replica with a leader was reached. */

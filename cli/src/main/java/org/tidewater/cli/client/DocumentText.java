@@ -113,7 +113,7 @@ public final class DocumentText {
     return text.toString();
   }
 
-  static String table(List<String> headings, List<List<String>> rows, int textColumns) {
+  public static String table(List<String> headings, List<List<String>> rows, int textColumns) {
     return table(Stream.concat(Stream.of(headings), rows.stream()).toList(), textColumns);
   }
 

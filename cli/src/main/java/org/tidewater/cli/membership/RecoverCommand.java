@@ -73,6 +73,12 @@ public final class RecoverCommand extends OperatorCommand {
   private boolean accepted;
 
   @Option(
+      names = "--rebuild",
+      description =
+          "With --accept-local-loss: takes from the neighbours whatever the keeper lacks.")
+  private boolean rebuilds;
+
+  @Option(
       names = "--even-if-running",
       description = "Shuts out replicas that still answer, and does without their disks.")
   private boolean evenIfRunning;
@@ -86,6 +92,7 @@ public final class RecoverCommand extends OperatorCommand {
   @Override
   boolean run(Keyring keyring) throws IOException {
     requireWithin("--wait", waitSeconds, 1, LONGEST_WAIT_SECONDS);
+    require(accepted || !rebuilds, "--rebuild needs --accept-local-loss");
     int replicas = processes().size();
     require(
         hosts.isEmpty() || hosts.size() == replicas,
@@ -109,7 +116,7 @@ public final class RecoverCommand extends OperatorCommand {
       startOrExplain();
     }
     try (LocalNetwork network = LocalNetwork.open(folder().path())) {
-      new RecoveryWatch(network, processes(), accepted, this::say)
+      new RecoveryWatch(network, processes(), accepted, rebuilds, this::say)
           .await(Duration.ofSeconds(waitSeconds));
     }
     Files.deleteIfExists(underWay);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.operate.RebuildWatch;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.cover.Turns;
 
@@ -50,6 +52,9 @@ final class RecoveryWatch {
   private final LocalNetwork network;
   private final List<ProcessPlan> processes;
   private final boolean lossAccepted;
+  private final boolean rebuilds;
+  private final Map<LedgerName, RebuildWatch> watches = new HashMap<>();
+  private final Map<LedgerName, String> rebuilt = new HashMap<>();
   private final Consumer<String> say;
   private final Set<LedgerName> unproved = new HashSet<>();
   private Instant lastUnstuck = Instant.now();
@@ -58,7 +63,9 @@ final class RecoveryWatch {
       LocalNetwork network,
       List<ProcessPlan> processes,
       boolean lossAccepted,
+      boolean rebuilds,
       Consumer<String> say) {
+    this.rebuilds = rebuilds;
     this.network = network;
     this.processes = processes;
     this.lossAccepted = lossAccepted;
@@ -79,17 +86,28 @@ final class RecoveryWatch {
           nextReport = Instant.now().plus(REPORT_EVERY);
         }
         LockSupport.parkNanos(POLL.toNanos());
+        stepThoseAfter(ledger);
       }
       if (unproved.contains(ledger)) {
         // Old machines that were uncovered may answer clients for so long after they are shut out.
         LockSupport.parkNanos(Duration.ofMillis(Turns.LEASE_MILLIS).toNanos());
       }
       say.accept(
-          unproved.contains(ledger)
-              ? ledger
-                  + " is serving, and no neighbour has a message that it lacks. Now follow 'After an unproved recovery' in "
-                  + RUNBOOK
-              : ledger + " is serving, with nothing lost.");
+          rebuilt.getOrDefault(
+              ledger,
+              unproved.contains(ledger)
+                  ? ledger
+                      + " is serving, and no neighbour has a message that it lacks. Now follow 'After an unproved recovery' in "
+                      + RUNBOOK
+                  : ledger + " is serving, with nothing lost."));
+    }
+  }
+
+  /** An institution waits for its funds, which may share its process. */
+  private void stepThoseAfter(LedgerName awaited) throws IOException {
+    List<LedgerName> ledgers = processes.getFirst().ledgers();
+    for (LedgerName later : ledgers.subList(ledgers.indexOf(awaited) + 1, ledgers.size())) {
+      var _ = step(later);
     }
   }
 
@@ -160,16 +178,24 @@ final class RecoveryWatch {
     if (now.alarms().containsKey("restored")) {
       unproved.add(ledger);
     }
-    if (now.stage() == Condition.Stage.BEHIND) {
+    Optional<String> rebuilding =
+        rebuilds
+            ? watches.computeIfAbsent(ledger, _ -> new RebuildWatch(say)).step(leader, now)
+            : Optional.empty();
+    if (rebuilding.isPresent()) {
+      return rebuilding;
+    } else if (now.stage() == Condition.Stage.BEHIND) {
       throw new IOException(
-          "%s is frozen, because its neighbours have messages that its keeper lacks. 'tidewater condition' shows which; see 'If it is behind' in %s"
+          "%s is frozen, because its neighbours have messages that its keeper lacks. If no later disk is left, run 'tidewater rebuild'; see 'If it is behind' in %s"
               .formatted(ledger, RUNBOOK));
     } else if (now.stage() == Condition.Stage.UNCONFIRMED) {
       return Optional.of(ledger + " waits to hear from " + String.join(", ", now.unheard()));
     } else if (!cover.isCovered()) {
       return Optional.of(ledger + " is " + cover.describe());
     }
-    var _ = leader.freshCondition().join();
+    if (leader.freshCondition().join().alarms().containsKey("rebuilt")) {
+      rebuilt.put(ledger, RebuildWatch.summary(now.ledger(), leader.suspense(null).join()));
+    }
     return Optional.empty();
   }
 }

@@ -40,7 +40,9 @@ public final class ConditionCommand extends LedgerCommand {
       new Polling(Duration.ofSeconds(waitSeconds))
           .await(() -> {
             Condition now = client.operator().condition().join();
-            return now.stage() == Condition.Stage.UNCONFIRMED || now.lagging() != null
+            return now.stage() == Condition.Stage.UNCONFIRMED
+                    || now.stage() == Condition.Stage.REBUILDING
+                    || now.lagging() != null
                 ? Optional.of(verdict(now))
                 : Optional.empty();
           });
@@ -128,15 +130,17 @@ public final class ConditionCommand extends LedgerCommand {
           case HALTED ->
               " is halted: its books are from %s, and may lack work that was acknowledged; see docs/runbooks/disaster.md"
                   .formatted(now.booksAt());
+          case REBUILDING ->
+              " is being rebuilt, and waits to hear from " + String.join(", ", now.unheard());
           case BEHIND ->
-              " is frozen: its books are from %s, and it has lost messages since. Only a later disk or backup can bring it back; see docs/runbooks/disaster.md"
+              " is frozen: its books are from %s, and it has lost messages since. Look for a later disk, or run 'tidewater rebuild'; see docs/runbooks/disaster.md"
                   .formatted(now.booksAt());
         };
   }
 
   private static String unwitnessed(Condition now) {
     return now.links().stream().anyMatch(link -> link.unwitnessed() != null)
-        ? ". A neighbour that is restored or frozen too may lack the same messages; if the wait does not end, see 'Neighbours that both went back' in docs/runbooks/disaster.md"
+        ? ". A neighbour that is restored or frozen too may lack the same messages; if the wait does not end, see 'Rebuild a ledger' in docs/runbooks/disaster.md"
         : "";
   }
 
@@ -146,6 +150,12 @@ public final class ConditionCommand extends LedgerCommand {
     }
     return "\nalarms: "
         + String.join(", ", now.alarms().keySet().stream().map(Remedies::explain).toList())
+        + (now.alarms().containsKey("rebuilt")
+            ? "\nIt was rebuilt. Until 'clear-alarms', every new trade and transfer starts on hold"
+            : "")
+        + (now.alarms().containsKey("suspense")
+            ? "\n'tidewater suspense list' shows what is left open"
+            : "")
         + (now.alarms().containsKey("restored")
             ? "\nIt was restored from a backup, or from its keeper without proof: any later changes that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/runbooks/disaster.md"
             : "");

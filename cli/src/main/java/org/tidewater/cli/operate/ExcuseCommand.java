@@ -50,6 +50,6 @@ public final class ExcuseCommand extends LedgerCommand {
             .filter(link -> link.neighbour().equals(child) && link.suspended() != null)
             .anyMatch(link ->
                 now.stage() == Condition.Stage.SERVING
-                    || (now.stage() == Condition.Stage.UNCONFIRMED && link.excused() != null));
+                    || (now.stage() != Condition.Stage.BEHIND && link.excused() != null));
   }
 }

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.operator.Card;
@@ -140,7 +139,6 @@ class ShutOutTest {
   }
 
   @Test
-  @ExpectedToFail(value = "restore-forgets-token", withExceptions = AssertionError.class)
   void norThereIfItsAgeIsNotKnown() throws Exception {
     assertNotIssuedAgain("latest", "another-with-no-date", false);
   }

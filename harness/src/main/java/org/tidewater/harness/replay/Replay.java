@@ -24,8 +24,8 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ItemResult;
-import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
@@ -33,6 +33,7 @@ import org.tidewater.network.client.Clients;
 import org.tidewater.network.holding.Catalogue;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 
 /**
@@ -88,6 +89,7 @@ public final class Replay implements PreparedReplay {
   private int datedTrades;
   private long dateMillis;
   private int heldTrades;
+  private @Nullable Resending resending;
   private Pairing pairing = Pairing.BY_TICKET;
   private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
@@ -121,7 +123,7 @@ public final class Replay implements PreparedReplay {
             1_000L * share.drivers() * targets.driven().size() / REQUESTS_A_SECOND,
             share.drivers() * schedule.meanRate() / RATE_A_MILLISECOND);
     clients.follow(targets.driven());
-    job = clients.startJob(this::onOutcome);
+    job = clients.startJob(outcome -> onOutcome(outcome.reference(), outcome.status()));
   }
 
   /**
@@ -150,6 +152,12 @@ public final class Replay implements PreparedReplay {
   public Replay holdingFirst(int trades) {
     this.heldTrades = trades;
     return this;
+  }
+
+  /** For a ledger that will lose some of its books. Call it before {@link #run}. */
+  public Resending resendingAt(LedgerName ledger) {
+    resending = new Resending(ledger, clients, this::onOutcome);
+    return resending;
   }
 
   /** Of a seller that has instructed on hold. Any thread may call it. */
@@ -288,7 +296,10 @@ public final class Replay implements PreparedReplay {
     LedgerClient client = clients.of(sendQueue.ledger);
     var _ =
         CompletableFuture.supplyAsync(() -> requests(batch, held), client.executor())
-            .thenCompose(client::offer)
+            .thenCompose(
+                resending != null && resending.ledger().equals(sendQueue.ledger)
+                    ? resending::offer
+                    : client::offer)
             .whenComplete((results, failure) -> {
               long atMillis = now();
               mailbox.add(() -> onReply(sendQueue, batch, results, failure, atMillis));
@@ -383,25 +394,28 @@ public final class Replay implements PreparedReplay {
     releaseBuyer(trade);
   }
 
-  private void onOutcome(Outcome outcome) {
+  private void onOutcome(String reference, InstructionStatus status) {
     long atMillis = now();
-    int instruction = job.number(outcome.reference());
+    int instruction = job.number(reference);
     FinalAnswer answer =
-        switch (outcome.status()) {
+        switch (status) {
           case SETTLED -> FinalAnswer.SETTLED;
           case EXPIRED, CANCELLED -> FinalAnswer.REFUNDED;
           default ->
               throw new IllegalStateException(
-                  "trade "
-                      + trades.get(TradeSide.tradeOf(instruction)).id()
-                      + " ended "
-                      + outcome.status());
+                  "trade " + trades.get(TradeSide.tradeOf(instruction)).id() + " ended " + status);
         };
     mailbox.add(
         () -> tell(TradeSide.tradeOf(instruction), TradeSide.of(instruction), answer, atMillis));
   }
 
   private void tell(int trade, TradeSide party, FinalAnswer answer, long atMillis) {
+    if (resending != null
+        && answer == FinalAnswer.REFUNDED
+        && answers.isSettled(trade)
+        && resending.bookAgain(trades.get(trade))) {
+      return;
+    }
     report.tell(trade, party, answer, atMillis);
     share.told(trade, party, answer);
   }

@@ -20,6 +20,9 @@ final class Conservation {
   /** The sum of the other postings at {@code timeMillis}. */
   private final Map<Asset, Long> unbalanced = new TreeMap<>();
 
+  /** The same for a rebuild, whose debits may wait in suspense long after their credits. */
+  private final Map<Asset, Long> rebuilt = new TreeMap<>();
+
   private long timeMillis;
   private long sequence;
 
@@ -38,6 +41,8 @@ final class Conservation {
     boolean isSupply = cause.kind() == Cause.Kind.ISSUE || cause.kind() == Cause.Kind.REDEEM;
     if (cause.parentPosition() > 0 && hasParentFor(posting.asset())) {
       fromParents.merge(posting.asset(), posting.amount(), Conservation::add);
+    } else if (cause.receipt() != null && cause.receipt().rebuilt()) {
+      rebuilt.merge(posting.asset(), posting.amount(), Conservation::add);
     } else if (!isSupply || !parents.isEmpty()) {
       unbalanced.merge(posting.asset(), posting.amount(), Conservation::add);
     }
@@ -45,6 +50,8 @@ final class Conservation {
 
   /** Returns the omnibus in each asset where the export begins, working back from the books. */
   Map<Asset, Long> close(List<JournalLine.Carried> books) {
+    requireBalanced();
+    unbalanced.putAll(rebuilt);
     requireBalanced();
     Map<Asset, Long> totals = new TreeMap<>();
     books.forEach(line -> totals.merge(line.asset(), line.balance(), Conservation::add));

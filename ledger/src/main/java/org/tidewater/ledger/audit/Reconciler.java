@@ -28,6 +28,7 @@ final class Reconciler {
   private long theirReach;
 
   private long compared;
+  private final Stragglers stragglers = new Stragglers();
   private long uncovered;
 
   Reconciler(
@@ -70,6 +71,7 @@ final class Reconciler {
               + nonZero(ourOmnibus));
     }
     compareThrough(received);
+    stragglers.forEachLeft(this::differ);
     for (; ours != null; passOurs()) {
       uncovered++;
     }
@@ -117,14 +119,23 @@ final class Reconciler {
       Settlement theirEnd = theirNext == position ? passTheirs() : null;
       Settlement ourEnd = ourNext == position ? passOurs() : null;
       compared++;
-      if (!Objects.equals(theirEnd, ourEnd)) {
-        fault(
-            "it has "
-                + Objects.toString(theirEnd, "nothing")
-                + " where we have "
-                + Objects.toString(ourEnd, "nothing"));
+      if (Objects.equals(theirEnd, ourEnd)) {
+        continue;
+      }
+      if (received >= Stragglers.FIRST_CUT_POSITION) {
+        stragglers.add(theirEnd, ourEnd);
+      } else {
+        differ(theirEnd, ourEnd);
       }
     }
+  }
+
+  private void differ(@Nullable Settlement theirEnd, @Nullable Settlement ourEnd) {
+    fault(
+        "it has "
+            + Objects.toString(theirEnd, "nothing")
+            + " where we have "
+            + Objects.toString(ourEnd, "nothing"));
   }
 
   /** Books the settlement in hand, takes up the next, and returns the one that was booked. */

@@ -37,6 +37,7 @@ public final class Book {
   private final Totals totals;
   private final BiConsumer<Account, Asset> onChanged;
   private final Recorder recorder;
+  private @Nullable AccountPath reserved;
 
   /** Currencies that have run out since this replica started, so that their gauges fall to zero. */
   private final Set<Asset> spentCurrencies = new TreeSet<>();
@@ -79,6 +80,16 @@ public final class Book {
     return findOrAdd(AccountPath.omnibusOf(child));
   }
 
+  public boolean has(AccountPath path) {
+    return accounts.names.find(path) != AccountNames.NONE;
+  }
+
+  /** Opens the suspense account, to which no client can post. */
+  public Account reserve(AccountPath path) {
+    reserved = path;
+    return findOrAdd(path);
+  }
+
   Account findOrAdd(AccountPath path) {
     // A snapshot lists its accounts in order, so that a start need search for hardly any.
     boolean isLast = accounts.order.endsBefore(path);
@@ -94,6 +105,9 @@ public final class Book {
   public @Nullable Refusal whyUnusable(AccountPath path) {
     if (path.isOmnibus()) {
       return Refusal.OMNIBUS_ACCOUNT;
+    }
+    if (path.equals(reserved)) {
+      return Refusal.SUSPENSE_ACCOUNT;
     }
     if (accounts.names.find(path) != AccountNames.NONE) {
       return null;

@@ -17,6 +17,7 @@ public sealed interface Command {
   sealed interface Request extends Command
       permits Restrict,
           Control,
+          Clearing,
           Access,
           Approving,
           Carding,
@@ -144,7 +145,7 @@ public sealed interface Command {
 
   /** The only commands that a ledger applies while it may have gone back in time. */
   sealed interface Recovering extends Command
-      permits Protecting, SealKey, Restored, Unwitnessed, Unheard, Excused, Compared {}
+      permits Protecting, SealKey, Rebuilding, Restored, Unwitnessed, Unheard, Excused, Compared {}
 
   /**
    * The leader was read from a backup, so the ledger must wait for its neighbours.

@@ -80,6 +80,8 @@ public final class CommandCodec {
           out.writeByte(40).writeLong(widen.extraMillis()).writeLong(widen.leadMillis());
       case Protecting change -> change.write(out.writeByte(36));
       case Command.SealKey drawn -> drawn.key().write(out.writeByte(61));
+      case Rebuilding step -> step.write(out.writeByte(62));
+      case Clearing word -> word.write(out.writeByte(63));
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
       case Command.Restored restored ->
           out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
@@ -152,6 +154,8 @@ public final class CommandCodec {
       case 35 -> new Command.Unwitnessed(LedgerName.read(in));
       case 32 -> Command.Compared.read(in);
       case 61 -> new Command.SealKey(Secret.read(in));
+      case 62 -> Rebuilding.read(in);
+      case 63 -> Clearing.read(in);
       case 34 -> new Command.Excused(LedgerName.read(in));
       case 33 -> new Command.Unheard(LedgerName.read(in));
       default -> throw new MalformedException("no such command: " + tag);

@@ -21,6 +21,7 @@ public enum Field {
   TOKEN_SHA256,
   LEDGER,
   CHILD,
+  HASH,
   LADDER,
   INTERNAL,
   TICKET,

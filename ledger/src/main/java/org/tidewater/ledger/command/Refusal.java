@@ -88,7 +88,21 @@ public enum Refusal {
   TOKEN_USED("this token belongs or once belonged to another credential; draw a new one"),
   NOT_WAITING("only a restored ledger that is waiting for its neighbours can go on without one"),
   CHILD_NEEDED(
-      "only that child's own answer can show that the backup is right about what it holds or has open"),
+      "only that child's own answer can show that the backup is right about what it holds or has open; to do without it, rebuild the ledger"),
+  NOT_BEHIND(
+      "nothing shows that these books have gone back in time, so there is nothing to rebuild"),
+  NO_SEAL_KEY(
+      "these books are empty, or an earlier release wrote them, so they cannot check what their children say; use a later backup"),
+  IN_SUSPENSE(
+      "a debit of this asset is in suspense, so some account here shows too much; send its instruction again, or have an operator allocate it"),
+  CHILD_UNHEARD(
+      "this ledger was rebuilt without that child, whose omnibus may lack transfers until it answers"),
+  SUSPENSE_ACCOUNT(
+      "this account holds what a rebuild could not place, which leaves it only by being allocated"),
+  NOT_IN_SUSPENSE("nothing with this hash is in suspense or held"),
+  ALREADY_ALLOCATED("this has settled, and an operator has booked it from suspense"),
+  DECIDED_ELSEWHERE("only the cash root can end a trade that is held"),
+  NOBODY_SAW_IT_SETTLE("no ledger has shown its secret and its payer, so it can only be refunded"),
   UNCLEAR_REFERENCE(
       "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves"),
   TWIN_REFERENCE(

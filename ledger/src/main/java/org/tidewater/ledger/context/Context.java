@@ -31,6 +31,7 @@ public final class Context {
 
   private final Hasher hasher = new Hasher();
   private final Salt salt;
+  private final Aftermath aftermath = new Aftermath();
   private final Seals seals = new Seals();
   private final Closures closures = new Closures();
   private final RecentCredits recentCredits;
@@ -104,6 +105,10 @@ public final class Context {
     return seals;
   }
 
+  public Aftermath aftermath() {
+    return aftermath;
+  }
+
   public Hasher hasher() {
     return hasher;
   }
@@ -166,6 +171,10 @@ public final class Context {
     if (alarms.merge(alarm, 1L, Long::sum) == 1) {
       alarmRevision = alarmRevision.next();
     }
+  }
+
+  public boolean isRaised(Alarm alarm) {
+    return alarms.containsKey(alarm);
   }
 
   public Map<Alarm, Long> alarms() {

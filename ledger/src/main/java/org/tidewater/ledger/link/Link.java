@@ -17,6 +17,27 @@ import org.tidewater.protocol.wire.ByteReader;
  * change that caused it, and stays until the neighbour has applied it.
  */
 public final class Link {
+  /** Whether a rebuild has stopped it. */
+  public enum State {
+    OPEN,
+    /** The neighbour is being rebuilt, and gets no new work until it sends RESUMED. */
+    CUT,
+    /** This ledger was rebuilt without that neighbour, so nothing crosses until it answers. */
+    SHUT
+  }
+
+  /** More than a link carries. */
+  private static final long POSITIONS_A_MILLISECOND = 1_000;
+
+  private static final long SPARE_POSITIONS = 1_000_000;
+
+  /**
+   * What rebuilds have done to it. The last two are the positions before and after the last cut.
+   */
+  record Cuts(State state, long cutBy, long restarts, long receivedBefore, long receivedAfter) {
+    static final Cuts NONE = new Cuts(State.OPEN, 0, 0, 0, 0);
+  }
+
   private final LedgerName neighbour;
   private final RunningDigest digest;
   private final int number;
@@ -25,6 +46,7 @@ public final class Link {
   private long acknowledged;
   private long received;
   private boolean stalled;
+  private Cuts cuts = Cuts.NONE;
 
   /** Of those two positions, which reads state and neighbours are told. */
   private long checksum;
@@ -76,7 +98,7 @@ public final class Link {
 
   /** Whether new work sent this way would only wait. */
   public boolean isCongested(Limits limits) {
-    return stalled || isFull(limits);
+    return stalled || state() != State.OPEN || isFull(limits);
   }
 
   public boolean isFull(Limits limits) {
@@ -104,7 +126,10 @@ public final class Link {
   /** Returns how many of a delivery's messages, its last, are new, and counts them as applied. */
   public int accept(long first, int count) {
 
-    if (first < 1 || first > received + 1 || received + 1 - first >= count) {
+    if (state() == State.SHUT
+        || first < 1
+        || first > received + 1
+        || received + 1 - first >= count) {
       return 0;
     }
     int fresh = (int) (first + count - 1 - received);
@@ -125,6 +150,75 @@ public final class Link {
     outbox.drop((int) (position - acknowledged));
     checksum += position - acknowledged;
     acknowledged = position;
+  }
+
+  public State state() {
+    return cuts.state();
+  }
+
+  public void become(State next) {
+    cuts = new Cuts(next, cutBy(), restarts(), cuts.receivedBefore(), cuts.receivedAfter());
+  }
+
+  /** The id of the neighbour's latest rebuild, or 0. */
+  public long cutBy() {
+    return cuts.cutBy();
+  }
+
+  public void noteCutBy(long id) {
+    cuts = new Cuts(state(), id, restarts(), cuts.receivedBefore(), cuts.receivedAfter());
+  }
+
+  /** How often its positions have jumped. */
+  public long restarts() {
+    return cuts.restarts();
+  }
+
+  /** The last position of a message that has been applied, which a cut does not move. */
+  public long settledThrough() {
+    return received() == cuts.receivedAfter() ? cuts.receivedBefore() : received();
+  }
+
+  /** A position that no books of either end had reached by this time, even those that are lost. */
+  public static long pastAll(long timeMillis, long position) {
+    return Math.max(timeMillis * POSITIONS_A_MILLISECOND, position);
+  }
+
+  /**
+   * Machines that the neighbour has lost, and frames that are still on their way, then count for
+   * nothing.
+   */
+  public void cut(long id, long itsPosition) {
+    long before = settledThrough();
+    long base = pastAll(id, Math.max(itsPosition, Math.max(sent(), received()))) + SPARE_POSITIONS;
+    restart(base, base);
+    cuts = new Cuts(State.CUT, id, restarts(), before, base);
+  }
+
+  /** Drops the outbox, and goes on after these positions. */
+  public void restart(long lastSent, long lastReceived) {
+    outbox.drop(backlog());
+    acknowledged = lastSent;
+    received = lastReceived;
+    checksum = acknowledged + received;
+    cuts = new Cuts(state(), cutBy(), restarts() + 1, 0, 0);
+  }
+
+  /**
+   * Returns the position of a message that is not sent, and drops the outbox. A neighbour that
+   * listens then finds that it is behind.
+   */
+  public long skip() {
+    restart(sent() + 1, received());
+    return sent();
+  }
+
+  Cuts cuts() {
+    return cuts;
+  }
+
+  void restoreCuts(Cuts stored) {
+    cuts = stored;
   }
 
   /** A full outbox is tens of megabytes, so the loop copies it only once. */

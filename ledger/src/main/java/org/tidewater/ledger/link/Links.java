@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.section.Section;
@@ -55,7 +56,22 @@ public final class Links {
   }
 
   public List<Section> sections() {
-    return List.of(new Section("links", this::freeze, this::restore));
+    return List.of(
+        new Section("links", this::freeze, this::restore),
+        Section.ofRecord(
+            "cuts",
+            StoredCuts.class,
+            this::cuts,
+            stored -> stored.links().forEach((name, cuts) -> get(name).restoreCuts(cuts))));
+  }
+
+  private record StoredCuts(Map<LedgerName, Link.Cuts> links) {}
+
+  private StoredCuts cuts() {
+    Map<LedgerName, Link.Cuts> all = new TreeMap<>();
+    links.forEach((name, link) -> all.put(name, link.cuts()));
+    all.values().removeIf(Link.Cuts.NONE::equals);
+    return new StoredCuts(all);
   }
 
   private Frozen freeze() {

@@ -3,6 +3,7 @@ package org.tidewater.ledger.match;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
@@ -39,7 +40,7 @@ public final class CashVenue implements Venue {
   private final Bridge toSecurities;
   private final LongSupplier lagBelowMillis;
   private final Matcher matcher;
-  private final Hashes wanted;
+  private Hashes wanted;
   private final Bids bids;
 
   /** The memos of attempts that began with READY. No decision waits for one. */
@@ -356,6 +357,16 @@ public final class CashVenue implements Venue {
         Math.min(matcher.nextExpiryMillis(), matcher.nextCutoffMillis()));
   }
 
+  @Override
+  public boolean awaitsDecision() {
+    return matcher.openAttempts() > 0;
+  }
+
+  @Override
+  public void otherRootWentBack() {
+    wanted = new Hashes(context.salt());
+  }
+
   public Health.Attempts attempts() {
     return admission.tally();
   }
@@ -401,5 +412,10 @@ public final class CashVenue implements Venue {
           readied.restore(in);
           readied.restoreMemos(in);
         });
+  }
+
+  @Override
+  public Stream<Attempt> usedAttempts() {
+    return matcher.used().all();
   }
 }

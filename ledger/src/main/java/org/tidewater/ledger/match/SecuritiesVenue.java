@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Agenda;
@@ -171,8 +172,19 @@ public final class SecuritiesVenue implements Venue {
   }
 
   /** Rule 11: whether the cash root may have settled something that is not booked here yet. */
+  @Override
   public boolean awaitsDecision() {
     return matcher.openAttempts() > 0;
+  }
+
+  @Override
+  public void otherRootWentBack() {
+    freshUntilMillis = 0;
+    relay
+        .records()
+        .freeze()
+        .oldestFirst(record -> record.atVenue() == OpenRecord.AtVenue.OFFERED && isWanted(record))
+        .forEach(offer -> toCash.send(new Message.Wanted(offer.hash())));
   }
 
   @Override
@@ -227,5 +239,10 @@ public final class SecuritiesVenue implements Venue {
   @Override
   public Section marks() {
     return matcher.holds();
+  }
+
+  @Override
+  public Stream<Attempt> usedAttempts() {
+    return matcher.used().all();
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
@@ -81,6 +82,12 @@ final class UsedAttempts {
     index.add(digest, slot);
     size++;
     return true;
+  }
+
+  Stream<Attempt> all() {
+    return seconds.values().stream()
+        .map(Second::rows)
+        .flatMap(rows -> rows.slots().mapToObj(slot -> new Member(rows, slot).attempt()));
   }
 
   long digestOf(Attempt attempt) {

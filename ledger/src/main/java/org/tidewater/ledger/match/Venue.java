@@ -1,9 +1,11 @@
 package org.tidewater.ledger.match;
 
+import java.util.stream.Stream;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** The top of one tree: a root, or an institution for the trades inside it. */
@@ -15,6 +17,15 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
   void fromOtherVenue(Message.Across message);
 
   VenueLookahead lookahead(int mostMessages);
+
+  /** Whether a trade is matched here, or about to be, and has no outcome. */
+  boolean awaitsDecision();
+
+  /** Rule 10: at least those whose cut-offs have not passed. */
+  Stream<Attempt> usedAttempts();
+
+  /** The other root is being rebuilt, and has forgotten every EXPECT. */
+  void otherRootWentBack();
 
   void runTimers();
 

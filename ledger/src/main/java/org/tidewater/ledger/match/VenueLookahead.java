@@ -42,6 +42,8 @@ public final class VenueLookahead {
           Message.Speaks _,
           Message.Watermark _,
           Message.Hold _,
+          Message.Resumed _,
+          Message.Restated _,
           Message.Release _,
           Message.Wanted _,
           Message.Unwanted _,

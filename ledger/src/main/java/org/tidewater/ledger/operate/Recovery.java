@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Protecting;
+import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
@@ -27,7 +28,9 @@ import org.tidewater.protocol.value.Secret;
  * of that. Unless it is {@link Stage#SERVING}, the ledger applies nothing else and runs no timer.
  */
 public final class Recovery {
-  /** A restored ledger goes through the first three in turn. {@link #BEHIND} is for good. */
+  /**
+   * A restored ledger goes through the first three in turn. Only a rebuild ends {@link #BEHIND}.
+   */
   public enum Stage {
     SERVING,
     /** Read from a backup, and the log does not say so yet. Only this stage is not replicated. */
@@ -36,7 +39,9 @@ public final class Recovery {
     CONFIRMING,
     BEHIND,
     /** The keeper or the referee shows that work may be missing. An operator can give it up. */
-    HALTED
+    HALTED,
+    /** Gathering from its neighbours all that it has lost of their links. */
+    REBUILDING
   }
 
   /** What the books say of each child. */
@@ -136,7 +141,7 @@ public final class Recovery {
     }
     return switch (stage) {
       case SERVING -> true;
-      case FROM_BACKUP, BEHIND, HALTED -> false;
+      case FROM_BACKUP, BEHIND, HALTED, REBUILDING -> false;
       case CONFIRMING -> {
         LedgerConfig config = context.config();
         if (neighbour.equals(config.otherRoot())) {
@@ -181,6 +186,8 @@ public final class Recovery {
   public @Nullable Refusal whyNotExcusable(LedgerName child) {
     if (links.find(child) == null || context.config().trusts(child)) {
       return Refusal.NOT_A_CHILD;
+    } else if (stage == Stage.REBUILDING) {
+      return null;
     } else if (stage != Stage.CONFIRMING) {
       return Refusal.NOT_WAITING;
     } else if (unwitnessed.contains(child) || disputed.contains(child)) {
@@ -226,7 +233,7 @@ public final class Recovery {
         }
         yield alarms;
       }
-      case FROM_BACKUP, CONFIRMING -> Map.of(Alarm.UNCONFIRMED, 1L);
+      case FROM_BACKUP, CONFIRMING, REBUILDING -> Map.of(Alarm.UNCONFIRMED, 1L);
       case BEHIND -> Map.of(Alarm.BEHIND_NEIGHBOURS, 1L);
       case HALTED -> Map.of(Alarm.HALTED, 1L);
     };
@@ -280,6 +287,7 @@ public final class Recovery {
         }
       }
       case Command.Compared comparison -> note(comparison);
+      case Rebuilding _ -> throw new IllegalArgumentException("a rebuild applies its own steps");
       case Command.SealKey(Secret key) -> context.seals().setKey(key);
       case Command.Excused(LedgerName child) -> {
         if (whyNotExcusable(child) == null && excused.add(child)) {
@@ -292,7 +300,7 @@ public final class Recovery {
   }
 
   private void note(Command.Compared comparison) {
-    if (stage == Stage.HALTED) {
+    if (stage == Stage.HALTED || stage == Stage.REBUILDING) {
       return; // Every neighbour is asked afresh, if an operator lets these books go on.
     }
     LedgerName neighbour = comparison.neighbour();
@@ -347,6 +355,44 @@ public final class Recovery {
 
   void endDispute(LedgerName child) {
     compared.remove(child);
+  }
+
+  /** Whether there is reason to think that these books have gone back in time. */
+  public boolean mayBeRebuilt() {
+    return switch (stage) {
+      case CONFIRMING, BEHIND -> true;
+      case SERVING -> !compared.isEmpty() || awaitsParent();
+      case FROM_BACKUP, HALTED, REBUILDING -> false;
+    };
+  }
+
+  public void beginRebuild(List<Newcomer> admitted) {
+    stage = Stage.REBUILDING;
+    protection.forget();
+    admitted.forEach(roster::admit);
+    compared.clear();
+    unheard.clear();
+    unwitnessed.clear();
+    disputed.clear();
+    context.setAwaitingParent(false);
+  }
+
+  public void endRebuild() {
+    stage = Stage.SERVING;
+    excused.clear();
+    context.raise(Alarm.REBUILT);
+  }
+
+  /** A parent that is being rebuilt has more than these books, or can no longer confirm them. */
+  public void fallBehind() {
+    stage = Stage.BEHIND;
+  }
+
+  /** That link has been cut, so its old positions say nothing. */
+  public void forgetComparison(LedgerName neighbour) {
+    compared.remove(neighbour);
+    unheard.remove(neighbour);
+    context.setAwaitingParent(awaitsParent());
   }
 
   private record Stored(

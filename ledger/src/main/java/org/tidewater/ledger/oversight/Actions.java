@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.Actor;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Grant;
@@ -72,6 +73,11 @@ public final class Actions {
           plain(Verb.SET_PAUSE, name(subtree), policy == null ? "inherit" : lower(policy));
       case Command.RequireTotals rule ->
           plain(Verb.SET_TOTALS_RULE, "", rule.required() ? "required" : "waived");
+      case Clearing.Allocate(var hash, var asset, var account) ->
+          plain(
+              Verb.ALLOCATE, hash.toString(), (asset == null ? "" : asset + " ") + "to " + account);
+      case Clearing.Decide(var hash, var settled) ->
+          plain(Verb.DECIDE_HELD, hash.toString(), settled ? "settled" : "refunded");
       case Command.ClearAlarms _ -> plain(Verb.CLEAR_ALARMS, "", "");
       case Approving.SetRule change -> plain(Verb.SET_APPROVAL_RULE, "", text(change.rule()));
       default -> null;

@@ -35,6 +35,8 @@ public record Action(
     SET_PAUSE,
     SET_TOTALS_RULE,
     CLEAR_ALARMS,
+    ALLOCATE,
+    DECIDE_HELD,
     SET_APPROVAL_RULE,
     ASK_APPROVAL,
     APPROVE,

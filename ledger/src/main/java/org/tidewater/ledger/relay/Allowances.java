@@ -95,6 +95,10 @@ final class Allowances {
     }
   }
 
+  void forget(Child child) {
+    set(child, UNLIMITED);
+  }
+
   private void set(Child child, int allowance) {
     advisedChildren += (allowance == UNLIMITED ? 0 : 1) - (child.allowance == UNLIMITED ? 0 : 1);
     child.allowance = allowance;

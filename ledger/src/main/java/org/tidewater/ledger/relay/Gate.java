@@ -47,7 +47,11 @@ final class Gate {
 
   boolean admitsLock(Holder holder, Attempt attempt, Terms terms) {
     return admitsWork(holder, terms)
-        && (isOwn(holder) || context.memory().hasRoomForLock())
+        && (isOwn(holder)
+            ? context.aftermath().unbooked(terms.leg().asset()) == 0
+            : context.memory().hasRoomForLock())
+        && (attempt.cutoff().epochMillis() > context.aftermath().spentCutoffMillis()
+            || goesToParent(terms.scope()))
         && context.ladder().admits(context.nowMillis(), attempt.cutoff(), terms.deadline());
   }
 

@@ -186,7 +186,8 @@ public final class Relay {
     }
     fromAbove(message, record);
     if (message instanceof Message.Settled posting
-        && posting.balance().units() != book.total(record.asset())) {
+        && posting.balance().units()
+            != book.total(record.asset()) - context.aftermath().unbooked(record.asset())) {
       context.raise(Alarm.OMNIBUS_MISMATCH);
     }
   }
@@ -295,6 +296,27 @@ public final class Relay {
   private void stopIfFull(Holder holder) {
     if (holder instanceof Child child && gate.hasJustFilled(child)) {
       withdrawAll(child);
+    }
+  }
+
+  /** For books that have gone back in time. Nobody is told, and the venue must be made anew. */
+  public void forgetRecords() {
+    for (OpenRecord frozen : records.freeze().oldestFirst(_ -> true)) {
+      OpenRecord record = records.at(frozen.slot());
+      if (record.isPayment()) {
+        book.release(holderOf(record).stake(record.leg()));
+      }
+      records.remove(record);
+    }
+  }
+
+  /** Both ends of a link that has lost messages start again from no allowance. */
+  public void forgetAllowance(Link link) {
+    Child child = children.on(link);
+    if (child != null) {
+      allowances.forget(child);
+    } else if (link.equals(parent)) {
+      allowances.heard(new Message.Allowance(tree, Message.Allowance.UNLIMITED));
     }
   }
 

@@ -84,20 +84,26 @@ public final class Seals {
 
   /** {@code cutoffMillis} is 0 for an EXPECT. */
   public Via via(int holder, HashLock hash, long cutoffMillis) {
-    return hasKey() ? new Via(holder ^ viaMask(hash, cutoffMillis)) : Via.NONE;
+    if (!hasKey()) {
+      return Via.NONE;
+    }
+    ByteBuffer mask = viaMask(hash, cutoffMillis);
+    return new Via(mask.getInt(0) + (mask.getInt(4) | 1) * holder);
   }
 
   /** The code of the holder of a lock that has settled. */
   public int holderOf(Via via, Attempt attempt, Direction direction) {
     long cutoffMillis = direction == Direction.OUT ? attempt.cutoff().epochMillis() : 0;
-    return hasKey() && via.isPresent()
-        ? via.bits() ^ viaMask(attempt.hash(), cutoffMillis)
-        : HolderCode.UNKNOWN;
+    if (!hasKey() || !via.isPresent()) {
+      return HolderCode.UNKNOWN;
+    }
+    ByteBuffer mask = viaMask(attempt.hash(), cutoffMillis);
+    return (via.bits() - mask.getInt(0)) * (int) inverse(mask.getInt(4) | 1);
   }
 
-  private int viaMask(HashLock hash, long cutoffMillis) {
+  private ByteBuffer viaMask(HashLock hash, long cutoffMillis) {
     putMaskBlock(0, hash, cutoffMillis, VIA);
-    return encrypt(masks, BLOCK).getInt(0);
+    return encrypt(masks, BLOCK);
   }
 
   public Memo memo(Attempt attempt, Leg leg, int payer, int receiver) {

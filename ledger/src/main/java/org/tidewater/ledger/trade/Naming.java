@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.command.ByName;
@@ -81,6 +82,16 @@ public final class Naming implements Principals {
       }
     }
     return context.hasher().hash(row.ownSecret());
+  }
+
+  /** The hashes that it may have settled under, as far as its own terms tell. */
+  Stream<HashLock> hashesOf(Order.Settle order, Secret own) {
+    Counterparty other = counterpartyOf(order);
+    Secret guess =
+        other != null && isGuessable(order)
+            ? guess(other, order.holdsSecret(), MatchTerms.of(order))
+            : own;
+    return Stream.of(guess, own).map(context.hasher()::hash);
   }
 
   /** A transfer pays whoever knows its secret, so the payer must not be able to work that out. */

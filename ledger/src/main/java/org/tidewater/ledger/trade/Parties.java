@@ -4,6 +4,7 @@ import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,7 @@ public final class Parties {
   private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
 
   private final ByteWriter scratch = new ByteWriter();
+  private Consumer<PartyRow> onStart = _ -> {};
   private long lastNumber;
   private long weight;
   private long heapBytes;
@@ -124,8 +126,11 @@ public final class Parties {
     add(row, reference);
     row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
+    onStart.accept(row);
     party(row).setHold(hold);
-    pacer.accepted(row);
+    if (!row.isFinished()) {
+      pacer.accepted(row);
+    }
     return row;
   }
 
@@ -273,6 +278,17 @@ public final class Parties {
         context.runErrands();
       }
     }
+  }
+
+  /** It sees each new party before that does anything. */
+  void whenOneStarts(Consumer<PartyRow> listener) {
+    onStart = listener;
+  }
+
+  List<PartyRow> oldestFirst() {
+    return Arrays.stream(table.rows().sortedBy(slot -> table.at(slot).number()))
+        .mapToObj(table::at)
+        .toList();
   }
 
   /** True if the client has an open party, and false if it never had one. */

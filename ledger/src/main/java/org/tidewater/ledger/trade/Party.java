@@ -203,6 +203,30 @@ final class Party implements Holder.Owner {
     backOff();
   }
 
+  /** A rebuild has dropped them, and sends nothing more about them. */
+  void forgetRecords() {
+    if (row.giving() == Giving.LOCKED) {
+      row.become(Giving.OPEN);
+      gate().refunded(row);
+      allocator().refunded(row);
+    }
+    if (row.getting() != Getting.RECEIVED) {
+      row.become(Getting.OPEN);
+      gate().answered(row);
+    }
+  }
+
+  /** This leg settled in books that were lost. */
+  void wasSettled(Direction direction) {
+    parties.dues().booked(row, direction);
+    row.noteLegBooked(context.nowMillis());
+    if (direction == OUT) {
+      row.become(Giving.PAID);
+    } else {
+      row.become(Getting.RECEIVED);
+    }
+  }
+
   /** One that is short takes its place in line. */
   private boolean canLock(Cutoff cutoff) {
     if (!row.isWilling() || !row.has(OUT)) {

@@ -19,6 +19,7 @@ import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -42,6 +43,8 @@ import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.oversight.Sender;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
@@ -63,6 +66,8 @@ public final class Reception implements Clerk {
   private final Vetting vetting;
   private final Restrictions restrictions;
   private final Roster roster;
+  private final Rebuild rebuild;
+  private final LostWork lostWork;
   private final Counterparties counterparties;
   private final PastRefusals refusals;
   private final AccessChanges access;
@@ -83,9 +88,12 @@ public final class Reception implements Clerk {
       Archive archive,
       Roster roster,
       Counterparties counterparties,
-      Journal journal) {
+      Journal journal,
+      Rebuild rebuild) {
     this.counterparties = counterparties;
     this.roster = roster;
+    this.rebuild = rebuild;
+    this.lostWork = new LostWork(context.ladder(), parties, rebuild.suspense());
     this.context = context;
     this.restrictions = restrictions;
     this.book = book;
@@ -161,6 +169,7 @@ public final class Reception implements Clerk {
       case Access.Signed _, Access.FromFile _, Approving _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
+      case Clearing word -> rebuild.clear(word);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
       case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
@@ -222,6 +231,10 @@ public final class Reception implements Clerk {
     return refusal == null ? Result.DONE : new Result.Refused(refusal, Field.ACCOUNT);
   }
 
+  public LostWork lostWork() {
+    return lostWork;
+  }
+
   public Credentials credentials() {
     return credentials;
   }
@@ -278,8 +291,8 @@ public final class Reception implements Clerk {
     }
     return answer != null
         ? answer
-        : vetting
-            .check(instruct.client(), instruct.order(), hashOfSecret(instruct), nowMillis)
+        : lostWork
+            .check(vetting, instruct, hashOfSecret(instruct), nowMillis)
             .filter(refused -> refused.reason() != Refusal.OVERLOADED)
             .map(Result.class::cast)
             .orElse(Result.DONE);
@@ -381,8 +394,7 @@ public final class Reception implements Clerk {
       return new Result.Refused(Refusal.BAD_SECRET, Field.NONE);
     }
     HashLock drawn = hashOfSecret(request);
-    Optional<Result.Refused> refused =
-        vetting.check(request.client(), request.order(), drawn, context.nowMillis());
+    Optional<Result.Refused> refused = lostWork.check(vetting, request, drawn, context.nowMillis());
     if (refused.isPresent()) {
       return refused.get();
     }
@@ -417,8 +429,9 @@ public final class Reception implements Clerk {
     if (order.amendment() > 0) {
       return amendments.replace(request, credentials.subtreeOf(request.client()), stopped);
     }
+    // After a rebuild it may be an old one that is sent again, and whose cancel was lost.
     HoldState hold =
-        order.held()
+        order.held() || context.isRaised(Alarm.REBUILT)
             ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
             : HoldState.NEVER_HELD;
     if (stopped) {

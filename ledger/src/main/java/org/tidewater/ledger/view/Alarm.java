@@ -12,7 +12,10 @@ public enum Alarm {
    * Read from a backup, and waiting for its neighbours to confirm their links. It serves nothing.
    */
   UNCONFIRMED,
-  /** Every replica has lost messages that a neighbour has. The ledger serves nothing, for good. */
+  /**
+   * Every replica has lost messages that a neighbour has. The ledger serves nothing until it is
+   * rebuilt.
+   */
   BEHIND_NEIGHBOURS,
   /** Only a child says so. Its link is shut, and the rest of the ledger carries on. */
   CHILD_AHEAD,
@@ -22,6 +25,10 @@ public enum Alarm {
   PARENT_UNHEARD,
   /** The ledger goes on without its keeper, so losing its machines now would lose work. */
   UNCOVERED,
+  /** Rebuilt from its neighbours. Until this is cleared, a new trade or transfer starts on hold. */
+  REBUILT,
+  /** A rebuild has left legs with no account, records with no outcome, or a child unheard. */
+  SUSPENSE,
   /** These books may lack acknowledged work. They serve nothing until an operator gives it up. */
   HALTED,
   /** A note came that no trusted card's key opens, or that makes no sense. It was dropped. */

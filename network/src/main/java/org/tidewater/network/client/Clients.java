@@ -2,6 +2,7 @@ package org.tidewater.network.client;
 
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ public final class Clients implements AutoCloseable {
   private final Map<LedgerName, LedgerClient> clients = new ConcurrentHashMap<>();
   private final Map<LedgerName, Subscription> streams = new ConcurrentHashMap<>();
   private final Map<String, Consumer<Outcome>> listeners = new ConcurrentHashMap<>();
+  private final Set<LedgerName> goingBack = ConcurrentHashMap.newKeySet();
   private volatile @Nullable RuntimeException brokenStream;
 
   /** {@code connect} is asked once for each ledger, and its owner closes the clients. */
@@ -73,6 +75,20 @@ public final class Clients implements AutoCloseable {
     }
   }
 
+  /** This ledger is about to lose events, so its stream may end once. */
+  public void expectToLose(LedgerName ledger) {
+    goingBack.add(ledger);
+  }
+
+  /** Listens to it again from now, if it was followed. */
+  public void followAgain(LedgerName ledger) {
+    Subscription old = streams.remove(ledger);
+    if (old != null) {
+      old.close();
+      openStream(ledger);
+    }
+  }
+
   /** Ends every event stream, until {@link #follow} is called again. */
   public void unfollow() {
     streams.values().forEach(Subscription::close);
@@ -94,7 +110,9 @@ public final class Clients implements AutoCloseable {
             .ended()
             .exceptionally(cause -> {
               String message = ledger + ": the event stream ended: " + cause.getMessage();
-              brokenStream = new IllegalStateException(message, cause);
+              if (!goingBack.remove(ledger)) {
+                brokenStream = new IllegalStateException(message, cause);
+              }
               return null;
             });
   }

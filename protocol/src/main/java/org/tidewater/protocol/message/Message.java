@@ -9,6 +9,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Seal;
@@ -186,6 +187,16 @@ public sealed interface Message {
       }
     }
   }
+
+  /**
+   * From a rebuilt ledger, after the outcomes that this neighbour lacked: the link takes work
+   * again.
+   */
+  record Resumed() implements Message {}
+
+  /** A leg that was in suspense at a rebuilt parent, and is now in this child's omnibus. */
+  record Restated(Attempt attempt, Secret secret, Kind kind, Direction direction, Leg leg)
+      implements Message {}
 
   /** Measures the queues on one link. It ends no record. */
   sealed interface Probe extends Message {}

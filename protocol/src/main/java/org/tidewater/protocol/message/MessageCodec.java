@@ -22,6 +22,8 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Seal;
@@ -42,7 +44,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41
+    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
@@ -141,6 +143,12 @@ public final class MessageCodec {
         m.envelope().write(out);
       }
       case Message.Reopen _ -> out.writeByte(33);
+      case Message.Restated m -> {
+        m.attempt().cutoff().write(out.writeByte(38));
+        m.secret().write(out);
+        m.leg().write(out.writeEnum(m.kind()).writeEnum(m.direction()));
+      }
+      case Message.Resumed _ -> out.writeByte(37);
       case Message.Hold m -> m.attempt().write(out.writeByte(35));
       case Message.Release m -> m.attempt().write(out.writeByte(36));
     }
@@ -246,20 +254,43 @@ public final class MessageCodec {
       case 33 -> new Message.Reopen();
       case 22 -> new Message.Speaks(in.readByte(), in.readByte());
       case 35 -> new Message.Hold(Attempt.read(in));
+      case 38 -> {
+        Cutoff cutoff = Cutoff.read(in);
+        Secret secret = Secret.read(in);
+        yield new Message.Restated(
+            new Attempt(hasher.hash(secret), cutoff),
+            secret,
+            Kind.read(in),
+            Direction.read(in),
+            Leg.read(in));
+      }
+      case 37 -> new Message.Resumed();
       case 36 -> new Message.Release(Attempt.read(in));
       default -> throw new MalformedException("no such message: " + tag);
     };
   }
 
   private static Via via(ByteReader in, boolean marked) {
-    return marked ? Via.read(in) : Via.NONE;
+    Via via = marked ? Via.read(in) : Via.NONE;
+    checkMark(marked, via.isPresent());
+    return via;
   }
 
   private static Seal seal(ByteReader in, boolean marked) {
-    return marked ? Seal.read(in) : Seal.NONE;
+    Seal seal = marked ? Seal.read(in) : Seal.NONE;
+    checkMark(marked, seal.isPresent());
+    return seal;
   }
 
   private static Memo memo(ByteReader in, boolean marked) {
-    return marked ? Memo.read(in) : Memo.NONE;
+    Memo memo = marked ? Memo.read(in) : Memo.NONE;
+    checkMark(marked, memo.isPresent());
+    return memo;
+  }
+
+  private static void checkMark(boolean marked, boolean present) {
+    if (marked != present) {
+      throw new MalformedException("a mark is never zero");
+    }
   }
 }

@@ -188,7 +188,7 @@ public final class Turns {
     if (!recovery.isServing()) {
       dropFeed(nowMillis);
       member.raft().holdAfter(NEVER);
-      if (keeper == null || protection.haltedBy() == null) {
+      if (keeper == null || (protection.haltedBy() == null && protection.isAdrift())) {
         lastLook = null;
         return NEVER;
       }

@@ -42,9 +42,10 @@ public final class LinkEnd {
   private final Link link;
   private final PathChooser paths;
   private int leader = Vote.NOBODY;
+  private long restarts;
 
   // Outward.
-  private final Clearance clearance;
+  private Clearance clearance;
   private long acknowledged;
   private long sent;
 
@@ -65,7 +66,7 @@ public final class LinkEnd {
   private long held;
 
   /** The neighbour drops what is acknowledged, so a restore from the keeper must have it. */
-  private final Clearance receipts;
+  private Clearance receipts;
 
   private long toldReceived;
   private long ackAt = NEVER;
@@ -75,12 +76,28 @@ public final class LinkEnd {
     this.ledger = ledger;
     this.link = link;
     this.paths = new PathChooser(carrier);
+    stalled = link.isStalled();
+    proposedStalled = stalled;
+    start(cleared);
+  }
+
+  /** A rebuild at either end moves the link's positions. */
+  public void followRestart() {
+    if (restarts != link.restarts()) {
+      start(false);
+    }
+  }
+
+  private void start(boolean cleared) {
+    restarts = link.restarts();
+    unproposed.clear();
+    awaitedSince = NEVER;
+    retryAt = NEVER;
+    logAckAt = NEVER;
     this.clearance = new Clearance(link::sent, link.acknowledged());
     this.receipts = new Clearance(link::received, cleared ? link.received() : 0);
     acknowledged = link.acknowledged();
     sent = acknowledged;
-    stalled = link.isStalled();
-    proposedStalled = stalled;
     held = link.received();
     proposed = held;
     toldReceived = receipts.position();
@@ -93,6 +110,7 @@ public final class LinkEnd {
 
   /** Hears how far the log is applied, cleared, and both cleared and confirmed. */
   void clear(long applied, long cleared, long released) {
+    followRestart();
     clearance.update(applied, released);
     receipts.update(applied, cleared);
   }
@@ -118,6 +136,9 @@ public final class LinkEnd {
 
   /** Tells every replica there who leads here. Only a leader replies. */
   private void announce(long mark) {
+    if (link.state() == Link.State.SHUT) {
+      return;
+    }
     paths.broadcast(new LinkFrame.Resume(receipts.position(), held, true, mark));
   }
 
@@ -231,6 +252,10 @@ public final class LinkEnd {
 
   /** Sends all that is due, and returns when more will be. */
   long step(long nowMillis) {
+    if (link.state() == Link.State.SHUT) {
+      return NEVER;
+    }
+
     // New messages would hide from the next leader how many an unheard parent has that are lost.
     if (leader != Vote.NOBODY && !ledger.recovery().isUnheard(link.neighbour())) {
       long last = Math.min(clearance.position(), acknowledged + WINDOW);
@@ -276,7 +301,7 @@ public final class LinkEnd {
   }
 
   boolean awaitsAcknowledgement() {
-    return acknowledged != link.sent();
+    return acknowledged != link.sent() && link.state() != Link.State.SHUT;
   }
 
   long messagesWaiting() {

@@ -32,7 +32,9 @@ public final class LinkEnds {
   }
 
   public LinkEnd to(LedgerName neighbour) {
-    return Objects.requireNonNull(byNeighbour.get(neighbour));
+    LinkEnd end = Objects.requireNonNull(byNeighbour.get(neighbour));
+    end.followRestart();
+    return end;
   }
 
   /** Sends all that is due from the entries that may leave, and returns when more will be. */

@@ -28,6 +28,8 @@ public enum Fitness {
   UNCONFIRMED(Failure.WITHHELD),
   /** A neighbour has messages that these books have lost. */
   BEHIND(Failure.WITHHELD),
+  /** An operator has given up what only it knew, and it gathers the rest from its neighbours. */
+  REBUILDING(Failure.WITHHELD),
   /** Its books are not the group's. */
   DIVERGED(Failure.UNAVAILABLE);
 
@@ -46,7 +48,7 @@ public enum Fitness {
   public boolean isCaughtUp() {
     return switch (this) {
       case PROBING, WITH_KEEPER, DISKS_OLD, CATCHING_UP, DIVERGED -> false;
-      case PARENT_UNHEARD, SERVING, HALTED, UNCONFIRMED, BEHIND -> true;
+      case PARENT_UNHEARD, SERVING, HALTED, UNCONFIRMED, BEHIND, REBUILDING -> true;
     };
   }
 
@@ -57,6 +59,7 @@ public enum Fitness {
       case FROM_BACKUP, CONFIRMING -> UNCONFIRMED;
       case HALTED -> HALTED;
       case BEHIND -> BEHIND;
+      case REBUILDING -> REBUILDING;
     };
   }
 
@@ -65,9 +68,9 @@ public enum Fitness {
     return switch (this) {
       case PROBING, WITH_KEEPER, DISKS_OLD -> true;
       case CATCHING_UP -> next != PROBING && next != WITH_KEEPER;
-      case PARENT_UNHEARD, SERVING, HALTED, UNCONFIRMED ->
+      case PARENT_UNHEARD, SERVING, HALTED, UNCONFIRMED, BEHIND, REBUILDING ->
           next.isCaughtUp() || next == CATCHING_UP || next == DIVERGED;
-      case BEHIND -> next == BEHIND || next == CATCHING_UP || next == DIVERGED;
+
       case DIVERGED -> next == DIVERGED;
     };
   }

@@ -62,7 +62,8 @@ final class Enquiries {
   }
 
   private void answer(Asker asker) {
-    if (ledger.recovery().stage() != Recovery.Stage.FROM_BACKUP) {
+    if (ledger.recovery().stage() != Recovery.Stage.FROM_BACKUP
+        && asker.end().link().state() != Link.State.SHUT) {
       LinkEnd end = asker.end();
       boolean witness = isWitness(end.link(), asker.enquiry().restored());
       end.reply(

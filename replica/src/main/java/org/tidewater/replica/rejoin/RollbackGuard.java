@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -50,6 +51,7 @@ public final class RollbackGuard {
     final boolean unheardAtElection;
 
     long nonce;
+    long restarts;
 
     /** A neighbour that now holds fewer messages than this has gone back in time itself. */
     long acknowledgedAtEnquiry;
@@ -82,6 +84,7 @@ public final class RollbackGuard {
       this.neighbour = end.link().neighbour();
       this.trusted = ledger.config().trusts(neighbour);
       this.nonces = nonces;
+      this.restarts = end.link().restarts();
       this.sentAtElection = recovery.mostHeldBy(end.link());
       this.unheard = recovery.isUnheard(neighbour);
       this.unheardAtElection = unheard;
@@ -99,13 +102,35 @@ public final class RollbackGuard {
       dueMillis = 0;
     }
 
+    /** A rebuild has given both ends new positions, so all that was found of the old is void. */
+    void followRestart() {
+      if (restarts != end.link().restarts()) {
+        restarts = end.link().restarts();
+        end.followRestart();
+        findings.remove(neighbour);
+        stopping &= !trusted || findings.values().stream().anyMatch(Command.Compared::isGap);
+        heard = true;
+        suspect = false;
+        disputed = false;
+        contradicts = false;
+        unheard = false;
+        unproved = trusted && recovery.isUnproved(neighbour);
+        enquire();
+      }
+    }
+
     void askBy(long millis) {
       askAtMillis = Math.min(askAtMillis, millis);
       dueMillis = Math.min(dueMillis, askAtMillis);
     }
 
     long excess(long held) {
-      return Math.max(0, held - (heard ? end.link().sent() : sentAtElection));
+      return Math.max(
+          0,
+          held
+              - (heard || end.link().state() == Link.State.CUT
+                  ? end.link().sent()
+                  : sentAtElection));
     }
   }
 
@@ -133,6 +158,7 @@ public final class RollbackGuard {
   private boolean stopping;
 
   private boolean lossAccepted;
+  private long restartsSeen;
 
   public RollbackGuard(LedgerReader ledger, RaftGroup raft, boolean firstStart, long nowMillis) {
     this.ledger = ledger;
@@ -183,6 +209,10 @@ public final class RollbackGuard {
   /** Sees each frame first, and returns whether the link may go on to act on it. */
   public boolean admits(LedgerName neighbour, int replica, LinkFrame frame, long nowMillis) {
     Watch watch = requireNonNull(watches.get(neighbour));
+    watch.followRestart();
+    if (watch.end.link().state() == Link.State.SHUT) {
+      return false;
+    }
     if (watch.disputed && isInUse(watch)) {
       // Only an answer shows what this ledger has forgotten that it received.
       watch.disputed = false;
@@ -204,6 +234,8 @@ public final class RollbackGuard {
           LinkFrame.Probe _,
           LinkFrame.Swap _,
           LinkFrame.Swapped _,
+          LinkFrame.Testify _,
+          LinkFrame.Testified _,
           LinkFrame.TimeQuery _,
           LinkFrame.Time _ -> {}
     }
@@ -240,7 +272,8 @@ public final class RollbackGuard {
     if (watch.answered
         || positions.nonce() != watch.nonce
         || recovery.stage() == Recovery.Stage.FROM_BACKUP
-        || recovery.stage() == Recovery.Stage.HALTED) {
+        || recovery.stage() == Recovery.Stage.HALTED
+        || recovery.stage() == Recovery.Stage.REBUILDING) {
       return;
     }
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
@@ -340,6 +373,10 @@ public final class RollbackGuard {
 
   /** Asks and answers what is due, and returns when more will be. */
   public long step(long nowMillis) {
+    if (restartsSeen != ledger.rebuild().restarts()) {
+      restartsSeen = ledger.rebuild().restarts();
+      watches.values().forEach(Watch::followRestart);
+    }
     enquiries.step();
     if (mayBeOld && raft.isMajorityAssured()) {
       mayBeOld = false;

@@ -1,6 +1,7 @@
 package org.tidewater.replica.wire;
 
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.command.Testimony;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -37,6 +38,14 @@ final class LinkCodec {
         m.next().write(out);
       }
       case LinkFrame.Swapped m -> m.held().write(out.writeByte(41).writeLong(m.nonce()));
+      case LinkFrame.Testify m ->
+          m.request().write(out.writeByte(50).writeLong(m.edition()).writeInt(m.page()));
+      case LinkFrame.Testified m ->
+          out.writeByte(51)
+              .writeLong(m.id())
+              .writeLong(m.edition())
+              .writeInt(m.page())
+              .writeNullable(m.testimony(), Testimony::write);
       case LinkFrame.TimeQuery m -> out.writeByte(30).writeLong(m.nonce());
       case LinkFrame.Time m ->
           out.writeByte(31)
@@ -66,6 +75,17 @@ final class LinkCodec {
       case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
       case 40 -> new LinkFrame.Swap(in.readLong(), CoverTag.read(in), CoverTag.read(in));
       case 41 -> new LinkFrame.Swapped(in.readLong(), CoverTag.read(in));
+      case 50 -> {
+        long edition = in.readLong();
+        int page = in.readInt();
+        yield new LinkFrame.Testify(in.read(Testimony.Request::read), edition, page);
+      }
+      case 51 ->
+          new LinkFrame.Testified(
+              in.readLong(),
+              in.readLong(),
+              in.readInt(),
+              in.readNullable(_ -> in.read(Testimony::read)));
       case 30 -> new LinkFrame.TimeQuery(in.readLong());
       case 31 ->
           new LinkFrame.Time(in.readLong(), in.readLong(), in.readNullable(LinkCodec::readDescent));

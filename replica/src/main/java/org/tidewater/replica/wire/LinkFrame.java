@@ -3,6 +3,7 @@ package org.tidewater.replica.wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.command.Testimony;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -75,6 +76,17 @@ public sealed interface LinkFrame extends Frame {
 
   /** The tag that the referee holds for the receiver. */
   record Swapped(long nonce, CoverTag held) implements LinkFrame {}
+
+  /**
+   * From a ledger that is being rebuilt: asks for a page of the receiver's testimony.
+   *
+   * @param edition that of the pages before, if any. A leader that has no such edition begins one
+   */
+  record Testify(Testimony.Request request, long edition, int page) implements LinkFrame {}
+
+  /** The answer. It has no testimony if the sender's journal does not go back far enough. */
+  record Testified(long id, long edition, int page, @Nullable Testimony testimony)
+      implements LinkFrame {}
 
   /** Asks a parent or the other root for its agreed time. */
   record TimeQuery(long nonce) implements LinkFrame {}

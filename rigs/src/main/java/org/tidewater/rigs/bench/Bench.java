@@ -292,6 +292,7 @@ public final class Bench {
       Scenario scenario,
       @Nullable NodeFigures nodeFigures)
       throws IOException, InterruptedException {
+    scenario.prepare(replay);
     BalanceReads reads = new BalanceReads(workload.trades(), probes.readsPerSecond(), clients);
     if (nodeFigures != null) {
       replay.reportingEvery(requireNonNull(probes.every()));

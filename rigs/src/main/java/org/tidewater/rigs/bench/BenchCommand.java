@@ -88,6 +88,12 @@ public final class BenchCommand extends Subcommand {
   @Nullable String wiped;
 
   @Option(
+      names = "--wipe-keeper",
+      description =
+          "With --wipe: its keeper's last ten seconds are lost too, so it is rebuilt from its neighbours, and its instructions are sent again.")
+  boolean keeperWiped;
+
+  @Option(
       names = "--roll",
       paramLabel = "RELEASE",
       description =
@@ -201,6 +207,7 @@ public final class BenchCommand extends Subcommand {
       require(running == null || !isGiven(option), option + " does not go with --running");
     }
     require(warmUpSeconds == null || warmUpSeconds >= 0, "--warm-up must be 0 or more");
+    require(wiped != null || !keeperWiped, "--wipe-keeper needs --wipe");
     require(rolledTo == null || wiped == null, "--roll does not go with --wipe");
     require(
         rolledTo == null || Files.isExecutable(Roll.launcherOf(rolledTo)),
@@ -237,7 +244,7 @@ public final class BenchCommand extends Subcommand {
 
   private Scenario faults(Workload workload) {
     if (wiped != null) {
-      return new Wipe(workload, LeaderKills.find(workload, wiped));
+      return new Wipe(workload, LeaderKills.find(workload, wiped), keeperWiped);
     } else if (!killed.isEmpty()) {
       return new LeaderKills(workload, killed);
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.workload.Trade;
 
 /** What is done to a local network while a workload is replayed on it. */
@@ -27,6 +28,9 @@ public interface Scenario {
       return trade.buyerAtMillis() >= fromMillis && trade.buyerAtMillis() < toMillis;
     }
   }
+
+  /** Hears of the replay that it will run beside, before time zero. */
+  default void prepare(PreparedReplay replay) {}
 
   /** Once it has run: the stretches whose waits are reported apart. */
   default List<Window> windows() {

@@ -13,12 +13,16 @@ import java.util.Locale;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Cover;
 import org.tidewater.cli.Tidewater;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.harness.replay.PreparedReplay;
+import org.tidewater.harness.replay.Replay;
+import org.tidewater.harness.replay.Resending;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -29,20 +33,35 @@ import org.tidewater.protocol.value.Tree;
  * runbook says to.
  */
 final class Wipe implements Scenario {
+  private static final long KEEPERS_LOSS_MILLIS = 10_000;
+
   private final LedgerName ledger;
+  private final boolean withKeeper;
   private final boolean isCashRoot;
   private final long dueMillis;
+  private @Nullable Resending resending;
 
-  Wipe(Workload workload, LedgerName ledger) {
+  Wipe(Workload workload, LedgerName ledger, boolean withKeeper) {
+    this.withKeeper = withKeeper;
     this.ledger = ledger;
     isCashRoot = workload.topology().root(Tree.CASH).equals(ledger);
     dueMillis = workload.trades().stream().mapToLong(Trade::buyerAtMillis).max().orElse(0) / 3;
   }
 
   @Override
+  public void prepare(PreparedReplay replay) {
+    if (withKeeper) {
+      resending = ((Replay) replay).resendingAt(ledger);
+    }
+  }
+
+  @Override
   public String run(LocalNetwork network, CountDownLatch replayEnded, Consumer<String> out)
       throws IOException, InterruptedException {
-    if (replayEnded.await(dueMillis, TimeUnit.MILLISECONDS)) {
+    long lostMillis = withKeeper ? Math.min(KEEPERS_LOSS_MILLIS, dueMillis) : 0;
+    var _ = replayEnded.await(dueMillis - lostMillis, TimeUnit.MILLISECONDS);
+    KeepersPast past = withKeeper ? new KeepersPast(network, ledger) : null;
+    if (replayEnded.await(lostMillis, TimeUnit.MILLISECONDS)) {
       throw new IOException("the run ended before " + ledger + " could be wiped");
     }
     String cover =
@@ -57,31 +76,48 @@ final class Wipe implements Scenario {
       NetworkFolder.deleteTree(process.home());
     }
     out.accept("  killed %s, which was %s, and deleted %s".formatted(ledger, cover, lost));
+    if (past != null) {
+      past.bringBack();
+      out.accept("  its keeper has lost the last " + lostMillis / 1_000 + " s too");
+    }
     try {
       recover(network, out);
     } finally {
       network.adoptSuccessors();
+    }
+    Duration outage = Duration.between(wiped, Instant.now());
+    if (resending != null) {
+      tidewater(network, out, "clear-alarms");
+      out.accept("  sent " + resending.sendAllAgain() + " instructions again");
+      replayEnded.await();
+      out.accept(
+          "  booked "
+              + resending.bookedAgain()
+              + " lost trades between its own accounts again, as moves");
+      tidewater(network, out, "suspense", "list");
     }
     return String.format(
         Locale.ROOT,
         "wiped %s at %d s, and it served again %.1f s later",
         ledger,
         dueMillis / 1_000,
-        Duration.between(wiped, Instant.now()).toMillis() / 1e3);
+        outage.toMillis() / 1e3);
   }
 
   private void recover(LocalNetwork network, Consumer<String> out) throws IOException {
-    List<String> words =
-        new ArrayList<>(
-            List.of(
-                "recover",
-                "--ledger",
-                ledger.value(),
-                "--dir",
-                network.folder().path().toString()));
-    if (isCashRoot) {
-      words.add("--accept-local-loss");
+    if (withKeeper) {
+      tidewater(network, out, "recover", "--accept-local-loss", "--rebuild");
+    } else if (isCashRoot) {
+      tidewater(network, out, "recover", "--accept-local-loss");
+    } else {
+      tidewater(network, out, "recover");
     }
+  }
+
+  private void tidewater(LocalNetwork network, Consumer<String> out, String... command)
+      throws IOException {
+    List<String> words = new ArrayList<>(List.of(command));
+    words.addAll(List.of("--ledger", ledger.value(), "--dir", network.folder().path().toString()));
     out.accept("  tidewater " + String.join(" ", words));
     StringWriter said = new StringWriter();
     int status =
@@ -91,7 +127,8 @@ final class Wipe implements Scenario {
             .execute(words.toArray(String[]::new));
     said.toString().lines().forEach(line -> out.accept("    " + line));
     if (status != 0) {
-      throw new IOException(ledger + " did not come back: 'recover' exited with " + status);
+      throw new IOException(
+          ledger + " did not come back: '" + command[0] + "' exited with " + status);
     }
   }
 

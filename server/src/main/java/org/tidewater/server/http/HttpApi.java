@@ -38,6 +38,7 @@ import org.tidewater.server.http.control.LimitEndpoints;
 import org.tidewater.server.http.control.MembershipEndpoints;
 import org.tidewater.server.http.control.PauseEndpoints;
 import org.tidewater.server.http.control.ProcedureEndpoints;
+import org.tidewater.server.http.control.RebuildEndpoints;
 import org.tidewater.server.http.control.UpgradeEndpoints;
 import org.tidewater.server.http.control.Upgrades;
 import org.tidewater.server.http.read.ActionEndpoint;
@@ -227,6 +228,10 @@ public final class HttpApi {
       case PAUSE -> PauseEndpoints.show(request, reply);
       case SET_PAUSE -> PauseEndpoints.set(request, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
+      case REBUILD -> RebuildEndpoints.rebuild(caller, reply);
+      case SUSPENSE -> RebuildEndpoints.list(request, reply);
+      case ALLOCATE -> RebuildEndpoints.allocate(caller, body, reply);
+      case DECIDE_HELD -> RebuildEndpoints.decide(caller, body, reply);
       case ACCEPT_LOSS -> ProcedureEndpoints.acceptLoss(caller, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);
       case VOUCH_FOR_CLOCKS -> ProcedureEndpoints.vouchForClocks(caller, reply);

@@ -42,6 +42,7 @@ public final class Conditions {
           case FROM_BACKUP, CONFIRMING -> Condition.Stage.UNCONFIRMED;
           case BEHIND -> Condition.Stage.BEHIND;
           case HALTED -> Condition.Stage.HALTED;
+          case REBUILDING -> Condition.Stage.REBUILDING;
         },
         ledger.closures().isDraining(),
         fresh ? ledger.closures().of(null).revision().number() : null,
@@ -52,7 +53,7 @@ public final class Conditions {
         health.openInstructions(),
         health.expects() + health.locks(),
         limits(ledger.limits()),
-        ledger.links().all().stream().map(link -> link(ledger, link, fresh)).toList(),
+        ledger.links().all().stream().map(link -> link(replica, link, fresh)).toList(),
         LedgerViews.cover(replica.keeper()));
   }
 
@@ -64,7 +65,8 @@ public final class Conditions {
     return byName;
   }
 
-  private static Condition.LinkCondition link(LedgerReader ledger, Link link, boolean fresh) {
+  private static Condition.LinkCondition link(Replica replica, Link link, boolean fresh) {
+    LedgerReader ledger = replica.inspect();
     LedgerName neighbour = link.neighbour();
     boolean child = !ledger.config().trusts(neighbour);
 
@@ -76,12 +78,17 @@ public final class Conditions {
         child ? ledger.closures().isSuspended(neighbour) : null,
         child && fresh ? ledger.closures().of(neighbour).revision().number() : null,
         child ? ledger.recordsOf(neighbour) : null,
-        gap(ledger.recovery(), neighbour),
+        gap(ledger, neighbour),
         ledger.recovery().isExcused(neighbour) ? true : null,
-        ledger.recovery().isUnwitnessed(neighbour) ? true : null);
+        ledger.recovery().isUnwitnessed(neighbour) ? true : null,
+        replica.tooLateFor().contains(neighbour) ? true : null);
   }
 
-  private static Condition.@Nullable Gap gap(Recovery recovery, LedgerName neighbour) {
+  private static Condition.@Nullable Gap gap(LedgerReader ledger, LedgerName neighbour) {
+    Recovery recovery = ledger.recovery();
+    if (recovery.stage() == Recovery.Stage.REBUILDING) {
+      return ledger.rebuild().isAbsent(neighbour) ? null : Condition.Gap.NONE;
+    }
     Command.Compared compared = recovery.comparison(neighbour);
     if (compared != null && !recovery.awaits(neighbour)) {
       return new Condition.Gap(compared.lostSent(), compared.lostReceived());

@@ -329,6 +329,16 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public boolean rebuild() {
+    return false;
+  }
+
+  @Override
+  public List<LedgerName> tooLateFor() {
+    return List.of();
+  }
+
+  @Override
   public boolean acceptLoss() {
     return false;
   }

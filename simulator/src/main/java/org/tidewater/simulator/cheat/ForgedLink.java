@@ -56,6 +56,8 @@ final class ForgedLink {
           LinkFrame.Enquiry _,
           LinkFrame.Swap _,
           LinkFrame.Swapped _,
+          LinkFrame.Testify _,
+          LinkFrame.Testified _,
           LinkFrame.TimeQuery _,
           LinkFrame.Time _ ->
           frame;
@@ -77,6 +79,8 @@ final class ForgedLink {
           LinkFrame.Enquiry _,
           LinkFrame.Swap _,
           LinkFrame.Swapped _,
+          LinkFrame.Testify _,
+          LinkFrame.Testified _,
           LinkFrame.TimeQuery _,
           LinkFrame.Time _ ->
           frame;

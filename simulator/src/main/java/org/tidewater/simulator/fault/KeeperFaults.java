@@ -1,10 +1,14 @@
 package org.tidewater.simulator.fault;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Drive;
@@ -72,6 +76,19 @@ public final class KeeperFaults {
         FaultKind.GROUP_ROLLBACK,
         ledger,
         machine -> machine.drive().rollBack(moments.apply(machine)));
+  }
+
+  /** Every machine loses all that it has, and an operator writes this backup into the first. */
+  public Fault restore(LedgerName ledger, byte[] backup) {
+    Fault outage = disaster(FaultKind.OLD_BACKUP, ledger, machine -> machine.drive().wipe());
+    try {
+      new BackupReader(new ByteArrayInputStream(backup))
+          .restore(
+              cluster.layout().config(ledger), cluster.group(ledger).getFirst().mount(), List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return outage;
   }
 
   private Fault disaster(FaultKind kind, LedgerName ledger, Consumer<SimulatedMachine> damage) {

@@ -43,6 +43,7 @@ public final class Transcript implements SimulatedMachine.Watcher {
   private final Map<Ends, Long> left = new HashMap<>();
 
   private final boolean followsWires;
+  private boolean stopped;
 
   Transcript(World world, boolean followsWires) {
     this.world = world;
@@ -54,6 +55,11 @@ public final class Transcript implements SimulatedMachine.Watcher {
     listeners.add(listener);
   }
 
+  /** For a script in which ledgers lose messages that they have sent. */
+  public void stop() {
+    stopped = true;
+  }
+
   /** In the order in which they were committed. */
   public List<Sent> all() {
     return Collections.unmodifiableList(all);
@@ -61,6 +67,9 @@ public final class Transcript implements SimulatedMachine.Watcher {
 
   @Override
   public void turned(SimulatedMachine machine, Host host) {
+    if (stopped) {
+      return;
+    }
     for (Replica replica : host.replicas()) {
       Collection<Link> outboxes = replica.inspect().links().all();
       long[] positions = cursors.computeIfAbsent(replica, _ -> new long[0]);

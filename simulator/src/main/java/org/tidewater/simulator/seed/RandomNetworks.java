@@ -37,6 +37,13 @@ final class RandomNetworks {
     return shapes.place(Layout.of(shapes.sketch)).with(shapes.tuning());
   }
 
+  /** No two ledgers share a machine. */
+  static Layout drawUnpacked(Dice dice) {
+    RandomNetworks shapes = new RandomNetworks(dice);
+    shapes.drawTrees();
+    return Layout.of(shapes.sketch).with(shapes.tuning());
+  }
+
   /** So small that ledgers shed load all the time. */
   static Limits tightLimits(Dice dice) {
     Limits usual = Limits.DEFAULT;

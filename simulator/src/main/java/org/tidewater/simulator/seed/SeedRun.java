@@ -119,17 +119,26 @@ public final class SeedRun {
     }
     simulation.finish();
     RunCounts counts = tally(deals);
+    Dice losses = dice.fork("lost books");
+    if (losses.percent(40)) {
+      LostBooks lost = new LostBooks(losses);
+      counts = counts.plus(runApart(lost.simulation(), "lost books", lost::run));
+    }
     Dice lateness = dice.fork("late copies");
     return lateness.percent(40) ? counts.plus(sendLateCopies(lateness)) : counts;
   }
 
   private RunCounts sendLateCopies(Dice lots) {
     LateCopies late = new LateCopies(lots);
-    Trace trace = late.simulation().world().trace();
+    return runApart(late.simulation(), "late copies", late::run);
+  }
+
+  private RunCounts runApart(Simulation other, String purpose, Runnable script) {
+    Trace trace = other.world().trace();
     trace.continueFrom(simulation.world().trace());
-    trace.note(() -> "a second network, for late copies");
-    late.run();
-    return new RunCounts(0, 0, 0, 0, 0, 0, trace.digest(), late.simulation().faults().counts());
+    trace.note(() -> "another network, for " + purpose);
+    script.run();
+    return new RunCounts(0, 0, 0, 0, 0, 0, trace.digest(), other.faults().counts());
   }
 
   /** From here on, their parents know them only from logs, snapshots and copies. */

@@ -81,6 +81,15 @@ public final class CredentialEndpoints {
     if (ageMillis != null && ageMillis < 0) {
       throw Fields.invalid("token_age_millis", "an age is not negative");
     }
+    if (ageMillis == null
+        && token == null
+        && known.findByToken(grant.tokenSha256()) == null
+        && known.mayHaveForgotten(0)) {
+      throw new ApiException(
+          ErrorCode.CREDENTIAL_CONFLICT,
+          "token_age_millis",
+          "this ledger has been restored, and may have forgotten a token; say how long ago this one was drawn");
+    }
     if (ageMillis != null
         && known.findByToken(grant.tokenSha256()) == null
         && known.mayHaveForgotten(caller.replica().agreedMillis() + CLOCKS_MILLIS - ageMillis)) {

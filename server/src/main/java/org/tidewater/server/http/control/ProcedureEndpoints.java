@@ -81,7 +81,7 @@ public final class ProcedureEndpoints {
   }
 
   /** An issued credential will not do: the restored books may have forgotten its revocation. */
-  private static void requireTokenOnFile(Caller caller) {
+  static void requireTokenOnFile(Caller caller) {
     if (caller.issued() != null) {
       throw new ApiException(ErrorCode.FORBIDDEN, null, "this needs a token from credentials.json");
     }

@@ -70,7 +70,7 @@ public record BookRead(
     Subtree viewer = caller.subtree();
     return switch (answer) {
       case Balances.Page page -> LedgerViews.balances(page, consistency, viewer);
-      case Balances.Refused(Refusal reason) when reason == Refusal.FROZEN ->
+      case Balances.Refused(Refusal reason) when reason != Refusal.UNKNOWN_ACCOUNT ->
           throw new ApiException(Refusals.of(reason, Field.NONE));
       // A desk that has opened no account yet holds nothing, as a new ledger does.
       case Balances.Refused _ when Objects.equals(query.account(), viewer.top()) ->

@@ -84,6 +84,10 @@ public enum Endpoint {
   WAIVE_TOTALS("POST", "totals/waive"),
   EXCUSE("POST", "excuse"),
   ACCEPT_LOSS("POST", "loss/accept"),
+  REBUILD("POST", "rebuild"),
+  SUSPENSE("GET", "suspense"),
+  ALLOCATE("POST", "suspense/allocate"),
+  DECIDE_HELD("POST", "suspense/decide"),
   VOUCH("POST", "vouch"),
   VOUCH_FOR_CLOCKS("POST", "clocks/vouch");
 
@@ -156,6 +160,7 @@ public enum Endpoint {
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
       case PAUSE, SET_PAUSE, SET_APPROVAL_RULE -> true;
+      case REBUILD, SUSPENSE, ALLOCATE, DECIDE_HELD -> true;
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
       case UPGRADE, SWITCH, UNSTAGE -> true;
       default -> false;
@@ -183,6 +188,7 @@ public enum Endpoint {
     return switch (this) {
       case UNSTAGE -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
+      case REBUILD -> true;
       case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
       default -> false;
     };
@@ -196,6 +202,7 @@ public enum Endpoint {
         || this == APPROVALS
         || this == LOCKS
         || this == CREDENTIALS
+        || this == SUSPENSE
         || this == CONDITION
         || this == ADVICES
         || this == HOLDINGS
@@ -219,6 +226,7 @@ public enum Endpoint {
       case RESUME -> List.of("suspension_revision", "drain_revision");
       case CLEAR_ALARMS -> List.of("alarm_revision");
       case PAUSE -> List.of("account");
+      case SUSPENSE -> List.of("cursor");
       case SET_PAUSE -> List.of("pause_revision");
       case REQUIRE_TOTALS, WAIVE_TOTALS -> List.of("totals_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");

@@ -1,0 +1,73 @@
+package org.tidewater.cli.operate;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.OperatorClient;
+import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Suspense;
+
+/** Takes books that have gone back in time through a rebuild, a step at a time. */
+public final class RebuildWatch {
+  /** Books that lack nothing are confirmed well within this, and then need no rebuild. */
+  private static final Duration CONFIRMING = Duration.ofSeconds(10);
+
+  private final Consumer<String> say;
+  private @Nullable Instant unconfirmedSince;
+  private boolean hasAsked;
+
+  public RebuildWatch(Consumer<String> say) {
+    this.say = say;
+  }
+
+  /** Does what can be done now, and says what is still awaited. */
+  public Optional<String> step(OperatorClient operator, Condition now) throws IOException {
+    if (now.stage() == Condition.Stage.REBUILDING) {
+      return Optional.of(awaited(now));
+    }
+    boolean unconfirmed = now.alarms().containsKey("unconfirmed");
+    unconfirmedSince =
+        unconfirmed ? Objects.requireNonNullElseGet(unconfirmedSince, Instant::now) : null;
+    if (now.stage() == Condition.Stage.BEHIND
+        || (!hasAsked && now.alarms().containsKey("child_ahead"))
+        || (unconfirmedSince != null && Instant.now().isAfter(unconfirmedSince.plus(CONFIRMING)))) {
+      operator.rebuild().join();
+      if (!hasAsked) {
+        say.accept(
+            "Rebuilding %s from its neighbours. Its own books are from %s."
+                .formatted(now.ledger(), now.booksAt()));
+      }
+      hasAsked = true;
+      return Optional.of(now.ledger() + " waits for a neighbour to bear out its clocks");
+    }
+    return now.stage() == Condition.Stage.SERVING
+        ? Optional.empty()
+        : Optional.of(now.ledger() + " waits to hear from " + String.join(", ", now.unheard()));
+  }
+
+  private static String awaited(Condition now) throws IOException {
+    boolean isChild = false;
+    for (Condition.LinkCondition link : now.links()) {
+      if (link.keepsTooLittle() != null && link.excused() == null) {
+        throw new IOException(
+            "%s has not kept its postings back to %s, or booked some under an earlier release. Restore later books, and run this again"
+                .formatted(link.neighbour(), now.booksAt()));
+      }
+      isChild |= link.suspended() != null && now.unheard().contains(link.neighbour());
+    }
+    return now.ledger()
+        + " is being rebuilt, and waits to hear from "
+        + String.join(", ", now.unheard())
+        + (isChild ? ". To go on without a child that is gone, use 'tidewater excuse'" : "");
+  }
+
+  /** Of a ledger that serves again. */
+  public static String summary(String ledger, Suspense left) {
+    return "%s is rebuilt, and serving. %s%nNow follow 'After a rebuild' in docs/runbooks/disaster.md"
+        .formatted(ledger, SuspenseCommand.describe(left));
+  }
+}

@@ -1,0 +1,73 @@
+package org.tidewater.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.BIRCH;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.cli.live.Trading;
+import org.tidewater.cli.manual.Manual;
+import org.tidewater.cli.manual.Terminal;
+import org.tidewater.harness.generate.Networks;
+
+/** The runbook's rebuild, as written, on running processes. */
+@Timeout(300)
+class RebuildRunbookTest {
+  private static final Pattern HASH = Pattern.compile("(?m)^[0-9a-f]{64}");
+
+  @Test
+  void anOldBackupIsRebuiltAndItsSuspenseAllocated(@TempDir Path folder) throws Exception {
+    try (LiveNetwork live =
+            LiveNetwork.start(
+                folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
+        Terminal terminal = new Terminal(folder)) {
+      trade(live);
+      follow(terminal, "Back up");
+      trade(live);
+      String balances = "balances --ledger alder --levels 0 --account " + LiveNetwork.ACCOUNT;
+      String before = live.succeed(balances);
+      assertThat(live.succeed("rebuild --ledger alder")).contains("Nothing was rebuilt");
+
+      follow(terminal, "Restore a backup");
+      terminal.type("./tidewater up");
+      live.adoptProcesses();
+      assertThat(live.fail("rebuild --ledger alder")).contains("add --accept-local-loss");
+      assertThat(follow(terminal, "Rebuild a ledger")).contains("alder is rebuilt");
+
+      assertThat(live.fail(balances)).contains("in suspense");
+      String hashes =
+          HASH.matcher(follow(terminal, "After a rebuild"))
+              .results()
+              .map(MatchResult::group)
+              .distinct()
+              .collect(Collectors.joining(" "));
+      assertThat(live.fail("suspense allocate --ledger alder --to nowhere " + hashes))
+          .contains("no such account");
+      live.succeed("suspense allocate --ledger alder --to " + LiveNetwork.ACCOUNT + " " + hashes);
+      live.succeed("clear-alarms --ledger alder");
+      assertThat(live.succeed(balances)).isEqualTo(before);
+      trade(live);
+    }
+  }
+
+  private static void trade(LiveNetwork live) throws Exception {
+    try (Trading trading = live.trade(ALDER, BIRCH)) {
+      trading.awaitMoreSettled();
+      trading.finish();
+    }
+  }
+
+  private static String follow(Terminal terminal, String heading) throws IOException {
+    return terminal.follow(Manual.read("docs/runbooks/disaster.md").under(heading));
+  }
+}

@@ -1,0 +1,78 @@
+package org.tidewater.ledger;
+
+import java.util.Collection;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.match.Venue;
+import org.tidewater.ledger.rebuild.Workings;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.relay.Records;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+
+/** Joins a rebuild to the ledger's other parts. */
+record PartsInRebuild(Parts parts) implements Workings {
+  @Override
+  public Collection<Relay> relays() {
+    return parts.trees.relays();
+  }
+
+  @Override
+  public boolean awaitsDecision() {
+    return parts.trees.venues().stream().anyMatch(Venue::awaitsDecision);
+  }
+
+  @Override
+  public void cut(Link link) {
+    parts.trees.withdrawExpects(link.neighbour());
+    if (link.neighbour().equals(parts.context.config().otherRoot())) {
+      parts.trees.venues().forEach(Venue::otherRootWentBack);
+    }
+  }
+
+  @Override
+  public void reopened(Link link) {
+    relays().forEach(relay -> relay.forgetAllowance(link));
+    parts.context.levels().forget(link.neighbour());
+    parts.counterparties.mailbox().reopened(link);
+  }
+
+  @Override
+  public void startAfresh(long timeMillis) {
+    parts.reception.distrustPast();
+    parts.advanceTo(timeMillis);
+    parts.trees.forgetRecords();
+  }
+
+  @Override
+  public void restateInstructions() {
+    parts.reception.lostWork().restateAll();
+    parts.counterparties.rebuilt();
+  }
+
+  @Override
+  public Stream<Testimony.Awaited> awaitedLegs() {
+    return parts.reception.lostWork().awaitedLegs();
+  }
+
+  @Override
+  public void offer(HashLock hash) {
+    parts.reception.lostWork().offer(hash);
+  }
+
+  @Override
+  public Stream<Attempt> endedAttempts() {
+    return parts.trees.venues().stream()
+        .flatMap(Venue::usedAttempts)
+        .filter(attempt -> relays().stream().noneMatch(relay -> isOpen(relay.records(), attempt)));
+  }
+
+  private static boolean isOpen(Records records, Attempt attempt) {
+    OpenRecord receiver = records.receiver(attempt.hash());
+    return records.lock(attempt, Direction.OUT) != null
+        || (receiver != null && receiver.cutoffMillis() == attempt.cutoff().epochMillis());
+  }
+}

@@ -1,0 +1,52 @@
+package org.tidewater.ledger.audit;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.audit.ParentStatement.Settlement;
+
+/**
+ * Settlements that one end of a link shows where the other does not. After a rebuild neither
+ * journal is in the link's order, and one may give a position from after the cut, so a partner may
+ * yet come.
+ */
+final class Stragglers {
+  /** A cut moves a link's positions far past this, and no traffic does. */
+  static final long FIRST_CUT_POSITION = 1_000_000_000_000_000L;
+
+  private final Map<Settlement, Deque<Settlement>> theirs = new LinkedHashMap<>();
+  private final Map<Settlement, Deque<Settlement>> ours = new LinkedHashMap<>();
+
+  void add(@Nullable Settlement theirEnd, @Nullable Settlement ourEnd) {
+    add(theirEnd, theirs, ours);
+    add(ourEnd, ours, theirs);
+  }
+
+  private static void add(
+      @Nullable Settlement one,
+      Map<Settlement, Deque<Settlement>> own,
+      Map<Settlement, Deque<Settlement>> other) {
+    if (one == null) {
+      return;
+    }
+    Settlement content = new Settlement(0, one.asset(), one.amount(), one.hash());
+    Deque<Settlement> partners = other.getOrDefault(content, new ArrayDeque<>());
+    Settlement partner = partners.peek();
+    if (partner != null
+        && (partner.position() == one.position()
+            || Math.max(partner.position(), one.position()) >= FIRST_CUT_POSITION)) {
+      partners.remove();
+    } else {
+      own.computeIfAbsent(content, _ -> new ArrayDeque<>(1)).add(one);
+    }
+  }
+
+  /** Gives theirs and then ours, each with null for the other. */
+  void forEachLeft(BiConsumer<@Nullable Settlement, @Nullable Settlement> action) {
+    theirs.values().forEach(same -> same.forEach(one -> action.accept(one, null)));
+    ours.values().forEach(same -> same.forEach(one -> action.accept(null, one)));
+  }
+}

@@ -1,0 +1,38 @@
+package org.tidewater.ledger.command;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** An operator's word on what a rebuild has left open. */
+public sealed interface Clearing extends Command.Request {
+  /** Books what is in suspense under this hash to an account: all of it, or only this asset. */
+  record Allocate(HashLock hash, @Nullable Asset asset, AccountPath account) implements Clearing {}
+
+  /** Ends the attempt under this hash, which is held because nobody can show how it ended. */
+  record Decide(HashLock hash, boolean settled) implements Clearing {}
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Allocate(HashLock hash, Asset asset, AccountPath account) -> {
+        hash.write(out.writeByte(1));
+        account.write(out.writeNullable(asset, Asset::write));
+      }
+      case Decide(HashLock hash, boolean settled) -> {
+        hash.write(out.writeByte(2));
+        out.writeBoolean(settled);
+      }
+    }
+  }
+
+  static Clearing read(ByteReader in) {
+    return switch (in.readByte()) {
+      case 1 -> new Allocate(HashLock.read(in), in.readNullable(Asset::read), AccountPath.read(in));
+      case 2 -> new Decide(HashLock.read(in), in.readBoolean());
+      default -> throw new MalformedException("no such way to clear suspense");
+    };
+  }
+}

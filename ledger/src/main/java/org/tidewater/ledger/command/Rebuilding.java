@@ -1,0 +1,53 @@
+package org.tidewater.ledger.command;
+
+import java.util.List;
+import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** What a leader logs to rebuild its ledger, or to answer a neighbour that is being rebuilt. */
+public sealed interface Rebuilding extends Command.Recovering {
+  /**
+   * An operator has given up whatever only these books knew.
+   *
+   * @param forgotten the children that are known to have joined since
+   */
+  record Begin(long timeMillis, List<Newcomer> forgotten) implements Rebuilding {}
+
+  /** That neighbour is being rebuilt, so all that is on its way over their link is dropped. */
+  record Cut(LedgerName asker, Testimony.Request request) implements Rebuilding {}
+
+  /** A page of a neighbour's answer to the request that had this id. */
+  record Heard(LedgerName from, long id, Testimony page) implements Rebuilding {}
+
+  /** A custodian or a bank waits no longer for its children. */
+  record GoOn() implements Rebuilding {}
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Begin(long timeMillis, List<Newcomer> forgotten) ->
+          out.writeByte(1).writeLong(timeMillis).writeList(forgotten, Newcomer::write);
+      case Cut(LedgerName asker, Testimony.Request request) -> {
+        asker.write(out.writeByte(2));
+        request.write(out);
+      }
+      case Heard(LedgerName from, long id, Testimony page) -> {
+        from.write(out.writeByte(3));
+        page.write(out.writeLong(id));
+      }
+      case GoOn() -> out.writeByte(4);
+    }
+  }
+
+  static Rebuilding read(ByteReader in) {
+    return switch (in.readByte()) {
+      case 1 -> new Begin(in.readLong(), in.readList(Newcomer::read));
+      case 2 -> new Cut(LedgerName.read(in), Testimony.Request.read(in));
+      case 3 -> new Heard(LedgerName.read(in), in.readLong(), Testimony.read(in));
+      case 4 -> new GoOn();
+      default -> throw new MalformedException("no such step of a rebuild");
+    };
+  }
+}

@@ -1,0 +1,285 @@
+package org.tidewater.ledger.rebuild;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.rebuild.Witnesses.Witness;
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
+
+/** Works out from the {@link Evidence} what has settled, whose it is, and what nobody can know. */
+final class Inference {
+  private record Holding(int holder, Asset asset) {}
+
+  private final Role role;
+  private final Book book;
+  private final Witnesses witnesses;
+  private final Evidence evidence;
+  private final boolean childrenAreSure;
+  private final boolean otherRootIsSure;
+
+  /** What the new dues will add to each omnibus. */
+  private final Map<Holding, Long> gains = new LinkedHashMap<>();
+
+  Inference(LedgerConfig config, Book book, Witnesses witnesses, Evidence evidence) {
+    this.role = config.role();
+    this.book = book;
+    this.witnesses = witnesses;
+    this.evidence = evidence;
+    this.childrenAreSure = witnesses.children().allMatch(Witness::isSure);
+    Witness otherRoot = witnesses.find(config.otherRoot());
+    this.otherRootIsSure = otherRoot == null || otherRoot.isSure();
+  }
+
+  /** Afterwards the new dues that no parent has stated add up to nothing. */
+  void run() {
+    for (Due due : List.copyOf(evidence.dues.values())) {
+      if (due.local && due.stage == Due.Stage.NEW) {
+        balance(due);
+      }
+    }
+    evidence.dues.values().stream().filter(due -> due.stage == Due.Stage.NEW).forEach(this::count);
+    for (Assertion lock : evidence.asserted()) {
+      Secret secret = lock.key().local() && !lock.isExpect() ? secretIfSettled(lock) : null;
+      if (secret != null) {
+        var _ = settle(lock, secret);
+      }
+    }
+    evidence.dues.values().forEach(this::attribute);
+  }
+
+  private void balance(Due due) {
+    Due opposite = evidence.due(due.settlement.opposite(), true);
+    opposite.name(due.other);
+    opposite.other = due.holder;
+  }
+
+  private void count(Due due) {
+    gains.merge(
+        new Holding(due.holder, due.leg().asset()), due.settlement.signedUnits(), Long::sum);
+  }
+
+  /** Null unless something shows that this attempt settled, other than its leg in this tree. */
+  private @Nullable Secret secretIfSettled(Assertion lock) {
+    if (lock.kind() == Kind.TRADE) {
+      Testimony.Decided decided = evidence.decided.get(lock.attempt());
+      if (decided != null) {
+        return decided.position() != 0 || isUnbooked(lock) ? decided.decision().secret() : null;
+      }
+      for (Due otherLeg : evidence.duesOf(lock.key().hash())) {
+        if (otherLeg.local
+            && otherLeg.settlement.kind() == Kind.TRADE
+            && lock.isOf(otherLeg.attempt())) {
+          return otherLeg.settlement.secret();
+        }
+      }
+    }
+    // A payer learns the secret from SETTLED, and its word costs nobody else anything.
+    boolean decidesAlone =
+        lock.kind() == Kind.TRANSFER
+            ? role.isRoot() && isUnbooked(lock)
+            : role == Role.CENTRAL_BANK && evidence.isUndecided(lock);
+    return decidesAlone
+            && lock.pays()
+            && lock.item() instanceof Testimony.Posted paid
+            && isPaidAsAgreed(lock)
+        ? paid.settlement().secret()
+        : null;
+  }
+
+  /** Had the old books settled it, a child that holds its own records would have no lock open. */
+  private boolean isUnbooked(Assertion lock) {
+    boolean hadEnded =
+        lock.key().cutoffMillis() <= witnesses.of(lock).request.booksMillis()
+            || evidence.ended.contains(lock.attempt());
+    return !hadEnded
+        || sameAttempt(lock)
+            .anyMatch(one -> one.isOpen() && !one.isExpect() && witnesses.of(one).listens());
+  }
+
+  private boolean isPaidAsAgreed(Assertion paid) {
+    Assertion sealed = sealedReceiver(paid);
+    return sealed != null
+        ? sealed.payer().getAsInt() == paid.code() && sealed.leg().equals(paid.leg())
+        : paid.kind() == Kind.TRANSFER
+            || (sameAttempt(paid).allMatch(one -> one.child().equals(paid.child()))
+                && childrenAreSure);
+  }
+
+  private Stream<Assertion> sameAttempt(Assertion lock) {
+    return evidence.assertedOf(lock.key().hash()).stream()
+        .filter(one ->
+            one.key().local()
+                && one.key().tree() == lock.key().tree()
+                && one.kind() == lock.kind()
+                && one.isOf(lock.attempt()));
+  }
+
+  private @Nullable Assertion sealedReceiver(Assertion lock) {
+    return sameAttempt(lock).filter(one -> one.payer().isPresent()).findFirst().orElse(null);
+  }
+
+  /**
+   * Finds the leg in this tree of an attempt that settled, unless it is known. False if none was
+   * found.
+   */
+  boolean settle(Assertion lock, Secret secret) {
+    Attempt attempt = lock.attempt();
+    Tree tree = lock.key().tree();
+    if (evidence.duesOf(attempt.hash()).stream()
+            .anyMatch(due -> due.local && due.leg().tree() == tree && due.attempt().equals(attempt))
+        || evidence.unsentOf(attempt.hash()).stream()
+            .anyMatch(
+                one -> one.message().tree() == tree && one.message().attempt().equals(attempt))) {
+      return false;
+    }
+    Assertion sealed = sealedReceiver(lock);
+    Assertion source =
+        sealed != null
+            ? sealed
+            : sameAttempt(lock).filter(one -> one.pays() && canPay(one)).findFirst().orElse(null);
+    if (source == null) {
+      return false;
+    }
+    Settlement paid = new Settlement(attempt, secret, lock.kind(), Direction.OUT, source.leg());
+    count(
+        sealed != null
+            ? evidence.pair(paid, sealed.payer().getAsInt(), sealed.code())
+            : evidence.pair(paid, source.code(), HolderCode.UNKNOWN));
+    return true;
+  }
+
+  /** Otherwise a child could make value, by owning up to a payment that it cannot meet. */
+  private boolean canPay(Assertion payer) {
+    Asset asset = payer.leg().asset();
+    return book.omnibusOf(payer.child()).available(asset)
+            + gains.getOrDefault(new Holding(payer.code(), asset), 0L)
+        >= payer.leg().amount().units();
+  }
+
+  /**
+   * What no mark names goes to the one child that says it is its own, unless an instruction here
+   * awaits it.
+   */
+  private void attribute(Due due) {
+    List<Assertion> fitting =
+        evidence.assertedOf(due.attempt().hash()).stream().filter(one -> one.fits(due)).toList();
+    var leg =
+        new Testimony.Awaited(due.attempt().hash(), due.leg().tree(), due.settlement.direction());
+    int awaiter = evidence.awaited.getOrDefault(leg, HolderCode.UNKNOWN);
+    boolean isOwnedUpTo =
+        awaiter != HolderCode.OWN && fitting.stream().map(Assertion::child).distinct().count() == 1;
+    due.name(witnesses.known(isOwnedUpTo ? fitting.getFirst().code() : awaiter));
+    for (Assertion one : fitting) {
+      if (one.code() == due.holder) {
+        due.via = one.via();
+        if (one.item() instanceof Testimony.Posted posted) {
+          due.shownPosition = Math.max(due.shownPosition, posted.position());
+          evidence.remove(one);
+        }
+      }
+    }
+    Testimony.Decided decided =
+        due.local && due.settlement.isDebit() ? evidence.decided.get(due.attempt()) : null;
+    if (decided != null && due.abovePosition == 0) {
+      due.abovePosition = decided.position();
+    }
+  }
+
+  /** Of an open record that nothing shows to have settled: whether it may have all the same. */
+  boolean isInDoubt(Assertion open) {
+    if (!open.key().local()) {
+      return false;
+    }
+    if (open.kind() == Kind.TRADE && role == Role.DEPOSITORY) {
+      return evidence.isUndecided(open);
+    }
+    boolean sharesAreFree =
+        open.kind() == Kind.TRADE
+            && role == Role.CENTRAL_BANK
+            && otherRootIsSure
+            && !evidence.isUndecided(open);
+    return !open.isExpect()
+        && !sharesAreFree
+        && isUnbooked(open)
+        && mayHaveSettled(open.attempt(), open.kind());
+  }
+
+  /**
+   * Whether any who could have seen it settle is absent, has forgotten, or says so with no seal.
+   */
+  boolean mayHaveSettled(Attempt attempt, Kind kind) {
+    if (evidence.rulings.containsKey(attempt.hash())) {
+      return false;
+    }
+    List<Assertion> said =
+        evidence.assertedOf(attempt.hash()).stream().filter(one -> one.isOf(attempt)).toList();
+    if ((kind == Kind.TRADE && !otherRootIsSure)
+        || said.stream().anyMatch(one -> !one.isOpen() && !witnesses.of(one).listens())) {
+      return true;
+    }
+    for (Assertion receiver : said) {
+      if (receiver.payer().isPresent() && witnesses.of(receiver).isSure()) {
+        Witness payer = witnesses.childWith(receiver.payer().getAsInt());
+        return payer == null ? receiver.payer().getAsInt() != HolderCode.OWN : !payer.isSure();
+      }
+    }
+    return !childrenAreSure;
+  }
+
+  /** No child has owned up to paying, so one of this ledger's own accounts may have. */
+  private boolean settleFromSuspense(Assertion receiver, Testimony.Posted posted) {
+    if (!receiver.pays()) {
+      var _ = evidence.pair(posted.settlement().opposite(), HolderCode.UNKNOWN, receiver.code());
+    }
+    return !receiver.pays();
+  }
+
+  /** Of a posting that nothing bears out: whether its child could have lost the seal. */
+  boolean awaitsRuling(Assertion posted) {
+    boolean isForCashRoot = role == Role.DEPOSITORY && posted.kind() == Kind.TRADE;
+    return isForCashRoot
+        ? evidence.isUndecided(posted)
+        : !witnesses.of(posted).listens()
+            && role.isRoot()
+            && isUnbooked(posted)
+            && !evidence.rulings.containsKey(posted.key().hash());
+  }
+
+  /** Takes an operator's word on an attempt that is held, or says why not. */
+  @Nullable Refusal rule(Clearing.Decide word) {
+    List<Assertion> said = evidence.assertedOf(word.hash());
+    boolean isTrade =
+        evidence.undecided.stream().anyMatch(attempt -> attempt.hash().equals(word.hash()));
+    if (said.isEmpty() && !isTrade) {
+      return Refusal.NOT_IN_SUSPENSE;
+    }
+    if (isTrade && role == Role.DEPOSITORY) {
+      return Refusal.DECIDED_ELSEWHERE;
+    }
+    if (word.settled()
+        && said.stream()
+            .noneMatch(one ->
+                one.item() instanceof Testimony.Posted posted
+                    && (settle(one, posted.settlement().secret())
+                        || settleFromSuspense(one, posted)))) {
+      return Refusal.NOBODY_SAW_IT_SETTLE;
+    }
+    evidence.rulings.put(word.hash(), word.settled());
+    return null;
+  }
+}

@@ -1,0 +1,351 @@
+package org.tidewater.ledger.rebuild;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rebuild.Witnesses.Witness;
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.seal.Seals;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.ledger.suspense.SuspenseEntry;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Seal;
+
+/** Books what the evidence shows, and sends each neighbour the outcomes that it lacks. */
+final class Restatement {
+  private final Context context;
+  private final Book book;
+  private final Suspense suspense;
+  private final Witnesses witnesses;
+  private final Evidence evidence;
+  private final Renumbering renumbering;
+  private final Inference inference;
+
+  /** The dues that each child is about to be sent, with the records that they end. */
+  private final Map<Witness, Map<Due, Assertion>> lacking = new LinkedHashMap<>();
+
+  Restatement(
+      Context context,
+      Book book,
+      Suspense suspense,
+      Witnesses witnesses,
+      Evidence evidence,
+      Renumbering renumbering) {
+    this.context = context;
+    this.book = book;
+    this.suspense = suspense;
+    this.witnesses = witnesses;
+    this.evidence = evidence;
+    this.renumbering = renumbering;
+    this.inference = new Inference(context.config(), book, witnesses, evidence);
+  }
+
+  void run() {
+    List<Witness> waiting = witnesses.children().filter(Witness::mayYetBeShownMore).toList();
+    inference.run();
+    List<Assertion> unsettled = new ArrayList<>(evidence.asserted());
+    unsettled.removeIf(one -> !one.isOpen() || findOutcome(one));
+    evidence.dues.values().forEach(due -> spareThoseWhoHaveGoneOn(due, waiting));
+    if (context.config().role() == Role.CENTRAL_BANK) {
+      tellDepository(unsettled);
+    } else if (context.config().role() == Role.DEPOSITORY) {
+      tellCashRoot();
+    }
+    lacking.forEach(this::tell);
+    book();
+    unsettled.removeIf(inference::isInDoubt);
+    unsettled.forEach(this::refund);
+    forgetWhatIsDone();
+  }
+
+  private boolean findOutcome(Assertion open) {
+    Witness child = witnesses.of(open);
+    Map<Due, Assertion> its = lacking.computeIfAbsent(child, _ -> new LinkedHashMap<>());
+    Due outcome =
+        evidence.duesOf(open.key().hash()).stream()
+            .filter(due ->
+                open.fits(due)
+                    && due.holder == open.code()
+                    && (due.shownPosition == 0 || !child.listens())
+                    && !its.containsKey(due))
+            .findFirst()
+            .orElse(null);
+    outcome = outcome != null ? outcome : takeUnsent(open);
+    if (outcome == null) {
+      return false;
+    }
+    evidence.remove(open);
+    if (child.listens()) {
+      its.put(outcome, open);
+    }
+    return true;
+  }
+
+  /**
+   * The leg is the child's word. It moves nothing here, and is sealed only if the old seal fits it.
+   */
+  private @Nullable Due takeUnsent(Assertion open) {
+    for (Evidence.Unsent one : evidence.unsentOf(open.key().hash())) {
+      Message.Settled message = one.message();
+      if (one.child().equals(open.child())
+          && open.isOf(message.attempt())
+          && message.tree() == open.key().tree()
+          && message.direction() == open.key().direction()
+          && (!open.isExpect() || one.position() > witnesses.of(open).reached())) {
+        Due due =
+            new Due(
+                new Settlement(
+                    message.attempt(),
+                    message.secret(),
+                    open.kind(),
+                    message.direction(),
+                    open.leg()),
+                open.key().local());
+        due.stage = Due.Stage.BOOKED;
+        due.bookedPosition = one.position();
+        OptionalInt other =
+            context.seals().open(message.seal(), subject(open.code(), one.position(), due));
+        due.other = other.orElse(HolderCode.UNKNOWN);
+        due.holder = other.isPresent() ? open.code() : HolderCode.UNKNOWN;
+        return due;
+      }
+    }
+    return null;
+  }
+
+  private static Seals.Subject subject(int child, long position, Due due) {
+    return new Seals.Subject(
+        child,
+        position,
+        due.attempt(),
+        due.settlement.kind(),
+        due.settlement.direction(),
+        due.leg());
+  }
+
+  /** A child that has had all its outcomes has no record left by which to book a late one. */
+  private void spareThoseWhoHaveGoneOn(Due due, List<Witness> waiting) {
+    Witness child = witnesses.childWith(due.holder);
+    if (due.stage == Due.Stage.NEW
+        && child != null
+        && !waiting.contains(child)
+        && !lacking.getOrDefault(child, Map.of()).containsKey(due)) {
+      due.holder = HolderCode.OWN;
+    }
+  }
+
+  /** Before any watermark, which would refund them all. */
+  private void tellDepository(List<Assertion> unsettled) {
+    Link roots = rootsLink();
+    for (Due due : evidence.dues.values()) {
+      if (due.stage == Due.Stage.NEW
+          && due.settlement.kind() == Kind.TRADE
+          && due.settlement.isDebit()
+          && due.abovePosition == 0) {
+        roots.send(
+            new Message.Decided(
+                due.attempt(),
+                due.settlement.secret(),
+                context.seals().memo(due.attempt(), due.leg(), due.holder, due.other)));
+        due.abovePosition = roots.sent();
+        evidence.undecided.remove(due.attempt());
+      }
+    }
+    unsettled.stream()
+        .filter(one -> one.kind() == Kind.TRADE && inference.isInDoubt(one))
+        .forEach(one -> evidence.undecided.add(one.attempt()));
+    for (Attempt attempt : List.copyOf(evidence.undecided)) {
+      Testimony.Decided decided = evidence.decided.get(attempt);
+      if (decided == null && inference.mayHaveSettled(attempt, Kind.TRADE)) {
+        roots.send(new Message.Hold(attempt));
+      } else {
+        roots.send(decided == null ? new Message.Release(attempt) : decided.decision());
+        evidence.undecided.remove(attempt);
+      }
+    }
+  }
+
+  /** A child that answers late may show the seal of a trade that the cash root holds. */
+  private void tellCashRoot() {
+    for (Due due : evidence.dues.values()) {
+      if (due.settlement.kind() == Kind.TRADE && evidence.undecided.remove(due.attempt())) {
+        rootsLink().send(new Message.Decided(due.attempt(), due.settlement.secret()));
+      }
+    }
+  }
+
+  private Link rootsLink() {
+    return requireNonNull(witnesses.find(context.config().otherRoot())).link;
+  }
+
+  /** Credits go first, so that no balance on the way is below zero. */
+  private void tell(Witness child, Map<Due, Assertion> outcomes) {
+    if (outcomes.isEmpty()) {
+      return;
+    }
+    int code = HolderCode.of(child.name());
+    Account omnibus = book.omnibusOf(child.name());
+    Map<Asset, Long> changes = new TreeMap<>();
+    for (Due due : evidence.dues.values()) {
+      if (due.holder == code && due.stage != Due.Stage.BOOKED) {
+        changes.merge(due.leg().asset(), due.settlement.signedUnits(), Long::sum);
+      }
+    }
+    outcomes
+        .keySet()
+        .forEach(due -> changes.merge(due.leg().asset(), -due.settlement.signedUnits(), Long::sum));
+    for (Due due :
+        outcomes.keySet().stream()
+            .sorted(Comparator.comparing(one -> one.settlement.isDebit()))
+            .toList()) {
+      Settlement settlement = due.settlement;
+      Asset asset = due.leg().asset();
+      if (requireNonNull(outcomes.get(due)).isExpect()) {
+        child.link.send(new Message.Locked(asset.tree(), due.attempt()));
+      }
+      long balance =
+          omnibus.balance(asset) + changes.merge(asset, settlement.signedUnits(), Long::sum);
+      due.shownPosition = child.link.sent() + 1;
+      Seal seal =
+          context.config().role().isHub() || due.holder != code
+              ? Seal.NONE
+              : context
+                  .seals()
+                  .seal(
+                      subject(code, due.shownPosition, due),
+                      due.local ? due.other : HolderCode.ABOVE);
+      child.link.send(
+          new Message.Settled(
+              asset.tree(),
+              due.attempt(),
+              settlement.direction(),
+              settlement.secret(),
+              new Amount(Math.max(0, balance)),
+              seal));
+      if (due.stage == Due.Stage.BOOKED) {
+        renumbering.add(child.name(), due.bookedPosition, due.shownPosition);
+      }
+    }
+  }
+
+  private void book() {
+    List<Due> left = new ArrayList<>();
+    for (Due due : evidence.dues.values()) {
+      Witness child = witnesses.childWith(due.holder);
+      if (child == null && due.stage == Due.Stage.NEW) {
+        suspense.add(new SuspenseEntry(due.settlement, due.placing(), false, null));
+        due.stage = Due.Stage.SUSPENDED;
+      } else if (child != null && due.stage != Due.Stage.BOOKED) {
+        place(due, child);
+        left.add(due);
+      } else if (child != null && due.shownPosition != 0) {
+        renumbering.add(child.name(), due.bookedPosition, due.shownPosition);
+      }
+    }
+    // Their order is lost. Two rounds do, unless nearly 2^63 units are in issue.
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      List<Due> round = left;
+      left = new ArrayList<>();
+      for (Due due : round) {
+        if (tryToPost(due)) {
+          moved = true;
+        } else {
+          left.add(due);
+        }
+      }
+    }
+    for (Due due : left) {
+      Split omnibus = Split.of(due.leg().asset(), due.leg().amount(), omnibusOf(due).path());
+      suspense.add(
+          new SuspenseEntry(
+              due.settlement, due.placing(), false, new SuspenseEntry.Owner(omnibus, null)));
+    }
+  }
+
+  private void place(Due due, Witness child) {
+    if (due.stage == Due.Stage.SUSPENDED) {
+      due.abovePosition = suspense.takeBack(due.settlement) ? due.abovePosition : 0;
+    } else if (!due.local && due.abovePosition == 0) {
+      var _ = suspense.takeBack(due.settlement); // An earlier rebuild knew nothing of this child.
+    }
+    due.bookedPosition = due.shownPosition != 0 ? due.shownPosition : child.link.skip();
+    due.stage = Due.Stage.BOOKED;
+  }
+
+  private Account omnibusOf(Due due) {
+    return book.omnibusOf(requireNonNull(witnesses.childWith(due.holder)).name());
+  }
+
+  private boolean tryToPost(Due due) {
+    Account omnibus = omnibusOf(due);
+    ResolvedLeg stake = ResolvedLeg.of(omnibus, due.leg());
+    if (!Suspense.tryToPost(
+        book, due.settlement, stake, due.placing().causeOf(due.settlement, null))) {
+      return false;
+    }
+    omnibus.markPosted(
+        due.leg().asset(), requireNonNull(witnesses.childWith(due.holder)).link.sent());
+    return true;
+  }
+
+  private void refund(Assertion open) {
+    evidence.remove(open);
+    Due.Key key = open.key();
+    Witness child = witnesses.of(open);
+    if (child.listens()) {
+      child.link.send(
+          open.isExpect()
+              ? new Message.Gone(key.tree(), key.hash())
+              : new Message.Refunded(key.tree(), open.attempt(), key.direction()));
+    }
+  }
+
+  private void forgetWhatIsDone() {
+    boolean awaitsSome = witnesses.children().anyMatch(Witness::isAbsent);
+    evidence
+        .dues
+        .values()
+        .removeIf(due -> {
+          Witness child = witnesses.childWith(due.holder);
+          return child == null ? !awaitsSome || due.holder == HolderCode.OWN : !child.isAbsent();
+        });
+    if (!awaitsSome) {
+      evidence.unsent.clear();
+      evidence.awaited.clear();
+      evidence.decided.clear();
+    }
+    for (Assertion posted : evidence.asserted()) {
+      if (!posted.isOpen() && !inference.awaitsRuling(posted)) {
+        evidence.remove(posted);
+        if (witnesses.of(posted).listens()) {
+          context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+        }
+      }
+    }
+    if (!awaitsSome) {
+      evidence.ended.clear();
+    }
+  }
+}

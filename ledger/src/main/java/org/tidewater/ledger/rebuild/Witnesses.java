@@ -1,0 +1,157 @@
+package org.tidewater.ledger.rebuild;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** The neighbours that a rebuild has asked, and how each has answered. */
+final class Witnesses {
+  /** One of them. */
+  static final class Witness {
+    final Link link;
+    final boolean isChild;
+    Testimony.Request request;
+
+    /** Null until it has said all. */
+    Testimony.@Nullable End end;
+
+    int assertions;
+
+    Witness(Link link, boolean isChild, Testimony.Request request) {
+      this.link = link;
+      this.isChild = isChild;
+      this.request = request;
+    }
+
+    LedgerName name() {
+      return link.neighbour();
+    }
+
+    boolean isAbsent() {
+      return end == null;
+    }
+
+    long reached() {
+      return end == null ? 0 : end.reached();
+    }
+
+    boolean mayYetBeShownMore() {
+      return link.state() == Link.State.SHUT || (link.state() == Link.State.CUT && assertions > 0);
+    }
+
+    boolean isSure() {
+      return end != null && end.sure();
+    }
+
+    /** Whether it holds its records itself, and waits to be told how each ended. */
+    boolean listens() {
+      return end != null && !end.rebuilding();
+    }
+  }
+
+  private final LedgerConfig config;
+  private final Links links;
+  private final Map<LedgerName, Witness> byName = new TreeMap<>();
+
+  /** A code that two children share names neither. */
+  private final Map<Integer, Optional<Witness>> byCode = new TreeMap<>();
+
+  Witnesses(LedgerConfig config, Links links) {
+    this.config = config;
+    this.links = links;
+  }
+
+  /** One that an earlier rebuild never heard is still asked for all that it was asked then. */
+  void askAll(long id, long booksMillis) {
+    Map<LedgerName, Witness> earlier = new TreeMap<>(byName);
+    byName.clear();
+    byCode.clear();
+    for (Link link : links.all()) {
+      Witness old = earlier.get(link.neighbour());
+      boolean sendsOutcomes = config.trusts(link.neighbour()) && config.role() != Role.CENTRAL_BANK;
+      add(
+          link,
+          old != null && old.isAbsent()
+              ? new Testimony.Request(
+                  id,
+                  old.request.since(),
+                  old.request.booksMillis(),
+                  link.sent(),
+                  old.request.acknowledged(),
+                  old.request.received())
+              : new Testimony.Request(
+                  id,
+                  sendsOutcomes ? link.settledThrough() : link.sent(),
+                  booksMillis,
+                  link.sent(),
+                  link.acknowledged(),
+                  link.received()));
+    }
+  }
+
+  private Witness add(Link link, Testimony.Request request) {
+    Witness witness = new Witness(link, !config.trusts(link.neighbour()), request);
+    byName.put(link.neighbour(), witness);
+    if (witness.isChild) {
+      byCode.merge(
+          HolderCode.of(link.neighbour()), Optional.of(witness), (_, _) -> Optional.empty());
+    }
+    return witness;
+  }
+
+  @Nullable Witness find(@Nullable LedgerName name) {
+    return name == null ? null : byName.get(name);
+  }
+
+  Witness of(Assertion assertion) {
+    return requireNonNull(byName.get(assertion.child()));
+  }
+
+  @Nullable Witness childWith(int code) {
+    return byCode.getOrDefault(code, Optional.empty()).orElse(null);
+  }
+
+  /** A code that names nobody here is that of a forgotten child. */
+  int known(int code) {
+    return code == HolderCode.OWN || childWith(code) != null ? code : HolderCode.UNKNOWN;
+  }
+
+  Collection<Witness> all() {
+    return byName.values();
+  }
+
+  Stream<Witness> children() {
+    return all().stream().filter(witness -> witness.isChild);
+  }
+
+  void write(ByteWriter out) {
+    out.writeList(
+        all(),
+        (witness, _) -> {
+          witness.name().write(out);
+          witness.request.write(out);
+          out.writeNullable(witness.end, Testimony.End::write);
+        });
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      Witness witness = add(links.get(LedgerName.read(in)), Testimony.Request.read(in));
+      witness.end = in.readNullable(Testimony.End::read);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.tidewater.ledger.rebuild;
+
+import java.util.Collection;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.HashLock;
+
+/** What a rebuild needs of the rest of the ledger. */
+public interface Workings {
+  Collection<Relay> relays();
+
+  /** At a root: whether a trade is matched here and has no outcome. */
+  boolean awaitsDecision();
+
+  /** Those that were matched here, and have settled or failed ahead of their cut-offs. */
+  Stream<Attempt> endedAttempts();
+
+  /** All that was on its way over this link has been dropped. */
+  void cut(Link link);
+
+  /** It carries work again. */
+  void reopened(Link link);
+
+  /** Holds every instruction, drops every record, and goes on to this time. */
+  void startAfresh(long timeMillis);
+
+  /** The legs of this ledger's open instructions that a parent is to settle. */
+  Stream<Testimony.Awaited> awaitedLegs();
+
+  /** Lets the instruction with this hash take its legs out of suspense, once all are there. */
+  void offer(HashLock hash);
+
+  /** Lets the instructions in the old books take their own legs out of suspense. */
+  void restateInstructions();
+}

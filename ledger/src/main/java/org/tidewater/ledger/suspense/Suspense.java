@@ -1,0 +1,352 @@
+package org.tidewater.ledger.suspense;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * The settlements whose instructions a rebuilt ledger has lost. A credit waits in an account of its
+ * own. No account goes below zero, so a debit waits off the books, and meanwhile the ledger's own
+ * accounts can neither be read nor locked in that asset.
+ */
+public final class Suspense {
+
+  private record Pocket(AccountPath account, Asset asset) {}
+
+  private final Context context;
+  private final Book book;
+  private final NavigableMap<HashLock, List<SuspenseEntry>> entries = new TreeMap<>();
+
+  /** The debits that wait for a credit to each account. */
+  private final Map<Pocket, NavigableSet<HashLock>> waiting =
+      new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
+
+  /** What operators have said, so that a repeat gets the same answer. */
+  private final NavigableMap<HashLock, List<Pocket>> allocated = new TreeMap<>();
+
+  private @Nullable AccountPath account;
+  private int size;
+
+  public Suspense(Context context, Book book) {
+    this.context = context;
+    this.book = book;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public boolean wasEverUsed() {
+    return size > 0 || !allocated.isEmpty();
+  }
+
+  public boolean holds(HashLock hash) {
+    return entries.containsKey(hash);
+  }
+
+  /** In order of hash. */
+  public Stream<SuspenseEntry> after(@Nullable HashLock hash) {
+    return byHashAfter(hash).flatMap(List::stream);
+  }
+
+  public Stream<List<SuspenseEntry>> byHashAfter(@Nullable HashLock hash) {
+    return (hash == null ? entries : entries.tailMap(hash, false))
+        .values().stream().map(List::copyOf);
+  }
+
+  /** The postings that the journal will have once every debit is booked. */
+  public Stream<JournalLine.Posting> unposted() {
+    return after(null).filter(entry -> !entry.parked()).map(SuspenseEntry::asPosting);
+  }
+
+  /** A credit is in no account until {@link #park}. */
+  public void add(SuspenseEntry entry) {
+    entries.computeIfAbsent(entry.hash(), _ -> new ArrayList<>(2)).add(entry);
+    count(entry, 1);
+    pocketsOf(entry)
+        .forEach(pocket -> waiting.computeIfAbsent(pocket, _ -> new TreeSet<>()).add(entry.hash()));
+  }
+
+  private void remove(SuspenseEntry entry) {
+    List<SuspenseEntry> same = requireNonNull(entries.get(entry.hash()));
+    same.remove(entry);
+    if (same.isEmpty()) {
+      entries.remove(entry.hash());
+    }
+    count(entry, -1);
+    for (Pocket pocket : pocketsOf(entry)) {
+      NavigableSet<HashLock> hashes = waiting.get(pocket);
+      boolean isShared = same.stream().anyMatch(other -> pocketsOf(other).contains(pocket));
+      if (hashes != null && !isShared && hashes.remove(entry.hash()) && hashes.isEmpty()) {
+        waiting.remove(pocket);
+      }
+    }
+  }
+
+  private void count(SuspenseEntry entry, int sign) {
+    size += sign;
+    Leg leg = entry.settlement().leg();
+    if (entry.settlement().isDebit()) {
+      context.aftermath().addUnbooked(leg.asset(), sign * leg.amount().units());
+    }
+  }
+
+  private static List<Pocket> pocketsOf(SuspenseEntry entry) {
+    SuspenseEntry.Owner owner = entry.owner();
+    return owner == null
+        ? List.of()
+        : owner.split().allocations().stream()
+            .map(share -> new Pocket(share.account(), owner.split().asset()))
+            .toList();
+  }
+
+  private List<SuspenseEntry> under(HashLock hash) {
+    return List.copyOf(entries.getOrDefault(hash, List.of()));
+  }
+
+  /** Posts each credit that nobody has claimed to the suspense account. */
+  public void park() {
+    for (SuspenseEntry entry : after(null).toList()) {
+      Settlement credit = entry.settlement();
+      if (!credit.isDebit() && !entry.parked() && book.hasRoomFor(credit.leg())) {
+        remove(entry);
+        book.credit(inSuspense(credit), entry.posting().causeOf(credit, null));
+        add(
+            new SuspenseEntry(
+                credit, SuspenseEntry.Placing.inside(credit), true, null, entry.isOffset()));
+      }
+    }
+  }
+
+  /** Cancels a parked leg against the offset that was made for want of it. */
+  public void net(Settlement leg) {
+    SuspenseEntry own = find(leg.attempt().hash(), leg.direction(), leg.leg());
+    SuspenseEntry offset = find(leg.attempt().hash(), leg.opposite().direction(), leg.leg());
+    if (own != null && offset != null && offset.isOffset() && (own.parked() || offset.parked())) {
+      SuspenseEntry debit = leg.isDebit() ? own : offset;
+      remove(own);
+      remove(offset);
+      book.debit(inSuspense(leg), debit.posting().causeOf(debit.settlement(), null));
+    }
+  }
+
+  private ResolvedLeg inSuspense(Settlement credit) {
+    for (int tries = 1; account == null; tries++) {
+      AccountPath name = new AccountPath(tries == 1 ? "suspense" : "suspense-" + tries);
+      account = book.whyUnusable(name) == Refusal.UNKNOWN_ACCOUNT ? name : null;
+    }
+    return ResolvedLeg.of(book.reserve(account), credit.leg());
+  }
+
+  /** The leg that has settled under this hash, and has no instruction. */
+  public @Nullable SuspenseEntry find(HashLock hash, Direction direction, Leg leg) {
+    for (SuspenseEntry entry : under(hash)) {
+      if (entry.settlement().direction() == direction
+          && entry.settlement().leg().equals(leg)
+          && !isClaimed(entry)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isClaimed(SuspenseEntry entry) {
+    return entry.posting().childPosition() != 0
+        || (entry.owner() != null && entry.owner().origin() != null);
+  }
+
+  /**
+   * Whether an operator has booked a settlement with this hash, so that no instruction may repeat
+   * it.
+   */
+  public boolean wasAllocated(HashLock hash) {
+    return allocated.containsKey(hash);
+  }
+
+  /** Books it, now or when those accounts can pay. */
+  public void give(SuspenseEntry entry, SuspenseEntry.Owner owner) {
+    remove(entry);
+    if (!tryToBook(entry, owner)) {
+      add(entry.ownedBy(owner));
+    }
+  }
+
+  private boolean tryToBook(SuspenseEntry entry, SuspenseEntry.Owner owner) {
+    Settlement settlement = entry.settlement();
+    ResolvedLeg stake = book.resolve(owner.split());
+
+    if (entry.parked()) {
+      book.debit(
+          inSuspense(settlement),
+          SuspenseEntry.Placing.inside(settlement).causeOf(settlement, null));
+    }
+    return tryToPost(book, settlement, stake, entry.posting().causeOf(settlement, owner.origin()));
+  }
+
+  /** False if the accounts cannot pay it, or the total has no room for it. */
+  public static boolean tryToPost(
+      Book book, Settlement settlement, ResolvedLeg stake, Cause cause) {
+    if (settlement.isDebit() ? !stake.isFunded() : !book.hasRoomFor(settlement.leg())) {
+      return false;
+    }
+    if (settlement.isDebit()) {
+      book.debit(stake, cause);
+    } else {
+      book.credit(stake, cause);
+    }
+    return true;
+  }
+
+  /** An account may have more to pay with. */
+  public void changed(Account changed, Asset asset) {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    Pocket pocket = new Pocket(changed.path(), asset);
+    if (waiting.containsKey(pocket)) {
+      context.later(() -> retry(pocket));
+    }
+  }
+
+  private void retry(Pocket pocket) {
+    for (HashLock hash :
+        List.copyOf(waiting.getOrDefault(pocket, Collections.emptyNavigableSet()))) {
+      for (SuspenseEntry entry : under(hash)) {
+        if (entry.owner() != null && tryToBook(entry, entry.owner())) {
+          remove(entry);
+        }
+      }
+    }
+  }
+
+  /**
+   * A child that answered late has shown that a leg which came here is its own.
+   *
+   * @return whether nothing had been posted for it
+   */
+  public boolean takeBack(Settlement settlement) {
+    SuspenseEntry entry =
+        find(settlement.attempt().hash(), settlement.direction(), settlement.leg());
+    SuspenseEntry.Placing inside = SuspenseEntry.Placing.inside(settlement);
+    if (entry == null) {
+      add(new SuspenseEntry(settlement.opposite(), inside, false, null, true));
+      return false;
+    }
+    remove(entry);
+    if (entry.parked()) {
+      book.debit(inSuspense(settlement), inside.causeOf(settlement, null));
+    }
+    return !entry.parked();
+  }
+
+  /** {@code child} is the link to the ledger whose omnibus the account is, if it is one. */
+  public Result allocate(Clearing.Allocate request, @Nullable Link child) {
+    Refusal unusable = child == null ? book.whyUnusable(request.account()) : null;
+    if (unusable != null) {
+      return new Result.Refused(unusable, Field.ACCOUNT);
+    }
+    Predicate<Asset> named = asset -> request.asset() == null || request.asset().equals(asset);
+    for (SuspenseEntry entry : under(request.hash())) {
+      Leg leg = entry.settlement().leg();
+      if (named.test(leg.asset())
+          && (child == null ? entry.posting().childPosition() == 0 : !isClaimed(entry))) {
+        Split split = Split.of(leg.asset(), leg.amount(), request.account());
+        give(
+            child == null ? entry : handDown(entry, child),
+            new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
+        List<Pocket> said = allocated.computeIfAbsent(request.hash(), _ -> new ArrayList<>(2));
+        said.removeIf(pocket -> pocket.asset().equals(leg.asset()));
+        said.add(new Pocket(request.account(), leg.asset()));
+      }
+    }
+    boolean done =
+        allocated.getOrDefault(request.hash(), List.of()).stream()
+            .anyMatch(
+                pocket -> named.test(pocket.asset()) && pocket.account().equals(request.account()));
+    return done ? Result.DONE : new Result.Refused(Refusal.NOT_IN_SUSPENSE, Field.HASH);
+  }
+
+  private SuspenseEntry handDown(SuspenseEntry entry, Link child) {
+    Settlement one = entry.settlement();
+    child.send(
+        new Message.Restated(one.attempt(), one.secret(), one.kind(), one.direction(), one.leg()));
+    book.omnibusOf(child.neighbour()).markPosted(one.leg().asset(), child.sent());
+    var placing =
+        new SuspenseEntry.Placing(
+            entry.posting().parentPosition(), child.sent(), entry.posting().receipt());
+    SuspenseEntry told = new SuspenseEntry(one, placing, entry.parked(), null);
+    remove(entry);
+    add(told);
+    return told;
+  }
+
+  public Section section() {
+    return new Section("suspense", this::freeze, this::restore);
+  }
+
+  private Frozen freeze() {
+    List<SuspenseEntry> all = after(null).toList();
+    return Frozen.inOrder(
+        Frozen.copyOf(this::writeAllocated), out -> out.writeList(all, SuspenseEntry::write));
+  }
+
+  private void writeAllocated(ByteWriter out) {
+    out.writeNullable(account, AccountPath::write).writeInt(allocated.size());
+    allocated.forEach((hash, pockets) -> {
+      hash.write(out);
+      out.writeList(
+          pockets,
+          (pocket, _) -> {
+            pocket.account().write(out);
+            pocket.asset().write(out);
+          });
+    });
+  }
+
+  private void restore(ByteReader in) {
+    account = in.readNullable(AccountPath::read);
+    if (account != null) {
+      var _ = book.reserve(account);
+    }
+    for (int left = in.readCount(); left > 0; left--) {
+      allocated.put(
+          HashLock.read(in),
+          new ArrayList<>(in.readList(_ -> new Pocket(AccountPath.read(in), Asset.read(in)))));
+    }
+    in.readList(SuspenseEntry::read).forEach(this::add);
+  }
+}

@@ -1,0 +1,169 @@
+package org.tidewater.simulator.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/**
+ * Judges a network in which whole ledgers have gone back in time, once clients have sent everything
+ * again. Every deal is whole, none that a surviving ledger had booked is undone, and every account
+ * and omnibus holds exactly what the outcomes add up to.
+ */
+public final class RebuildJudge {
+  /** An instruction as its client has it. */
+  public record Paper(LedgerName ledger, Command.Instruct request) {
+    public @Nullable HashLock hash() {
+      if (request.secret() != null) {
+        return request.secret().hash();
+      }
+      return request.order() instanceof Order.Settle settle
+          ? requireNonNull(settle.ticket()).hash()
+          : null;
+    }
+  }
+
+  private record Pocket(LedgerName ledger, AccountPath account, Asset asset) {}
+
+  private final Cluster cluster;
+  private final Set<HashLock> witnessed = new HashSet<>();
+
+  public RebuildJudge(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * Notes what the ledgers that are about to be struck have settled, though it was decided
+   * elsewhere.
+   */
+  public void beforeLossOf(Set<LedgerName> victims, List<Paper> papers) {
+    for (Paper paper : papers) {
+      if (paper.request().order() instanceof Order.Settle order
+          && isSettled(paper)
+          && !victims.contains(deciderOf(paper.ledger(), order))) {
+        witnessed.add(paper.hash());
+      }
+    }
+  }
+
+  private LedgerName deciderOf(LedgerName ledger, Order.Settle order) {
+    Tree tree = order.cash() != null ? Tree.CASH : Tree.SECURITIES;
+    return routeOf(ledger, tree, order.scope()).getLast();
+  }
+
+  private List<LedgerName> routeOf(LedgerName ledger, Tree tree, Scope scope) {
+    List<LedgerName> route = cluster.topology().route(ledger, tree);
+    return scope.isInternal() ? route.subList(0, scope.stepsUp() + 1) : route;
+  }
+
+  private boolean isSettled(Paper paper) {
+    Instruction found =
+        cluster
+            .books(paper.ledger())
+            .lookUpBriefly(paper.request().client(), paper.request().reference());
+    if (found != null && found.status() == Status.IRREGULAR) {
+      throw Promise.NEVER_ONE_LEG.broken(paper.ledger() + " has " + found);
+    }
+    return found != null && found.status() == Status.SETTLED;
+  }
+
+  public void judge(List<Paper> papers) {
+    Map<HashLock, Integer> sides = new TreeMap<>();
+    Map<Pocket, Long> expected = new LinkedHashMap<>();
+    witnessed.forEach(hash -> sides.put(hash, 0));
+    for (Paper paper : papers) {
+      if (isSettled(paper)) {
+        Optional.ofNullable(paper.hash()).ifPresent(hash -> sides.merge(hash, 1, Integer::sum));
+        post(paper, (pocket, units) -> expected.merge(pocket, units, Long::sum));
+      }
+    }
+    sides.forEach((hash, count) -> {
+      if (count != 2) {
+        throw Promise.NEVER_ONE_LEG.broken(
+            "after a rebuild, " + hash + " has settled for " + count + " of its parties");
+      }
+    });
+    for (LedgerName ledger : cluster.topology().names()) {
+      Balances read =
+          cluster.books(ledger).allBalances(new BalanceQuery(null, null, null, 1, null, 1)).get();
+      if (!(read instanceof Balances.Page page)) {
+        throw Promise.CONSERVATION.broken(ledger + " answers " + read);
+      }
+      for (Balances.Row row : page.accounts()) {
+        row.holdings()
+            .forEach(held ->
+                expected.merge(
+                    new Pocket(ledger, row.account(), held.asset()),
+                    -held.balance().units(),
+                    Long::sum));
+      }
+    }
+    expected.values().removeIf(units -> units == 0);
+    if (!expected.isEmpty()) {
+      throw Promise.CONSERVATION.broken("after a rebuild, these lack so much: " + expected);
+    }
+  }
+
+  private void post(Paper paper, BiConsumer<Pocket, Long> books) {
+    LedgerName ledger = paper.ledger();
+    switch (paper.request().order()) {
+      case Order.Issue(AccountPath to, Leg leg) ->
+          books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
+      case Order.Redeem(AccountPath from, Leg leg) ->
+          books.accept(new Pocket(ledger, from, leg.asset()), -leg.amount().units());
+      case Order.Move(AccountPath from, AccountPath to, Leg leg) -> {
+        books.accept(new Pocket(ledger, from, leg.asset()), -leg.amount().units());
+        books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
+      }
+      case Order.Settle order -> {
+        post(ledger, order.scope(), order.gives(), -1, books);
+        post(ledger, order.scope(), order.gets(), 1, books);
+      }
+    }
+  }
+
+  private void post(
+      LedgerName ledger,
+      Scope scope,
+      @Nullable Split split,
+      int sign,
+      BiConsumer<Pocket, Long> books) {
+    if (split == null) {
+      return;
+    }
+    split
+        .allocations()
+        .forEach(share ->
+            books.accept(
+                new Pocket(ledger, share.account(), split.asset()), sign * share.amount().units()));
+    List<LedgerName> route = routeOf(ledger, split.asset().tree(), scope);
+    for (int i = 1; i < route.size(); i++) {
+      books.accept(
+          new Pocket(route.get(i), AccountPath.omnibusOf(route.get(i - 1)), split.asset()),
+          sign * split.leg().amount().units());
+    }
+  }
+}

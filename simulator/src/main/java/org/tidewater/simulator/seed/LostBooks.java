@@ -1,0 +1,200 @@
+package org.tidewater.simulator.seed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.backup.Backup;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.KeeperFaults;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Drive;
+import org.tidewater.simulator.world.SimulatedMachine;
+
+/**
+ * Ledgers of any role, alone or with their neighbours, lose work that others have seen, and are
+ * rebuilt. It has a network of its own, because the other judges allow no loss at all.
+ */
+public final class LostBooks {
+  private static final int BUSY_MILLIS = 1_500;
+
+  /** What a ledger has left. */
+  private enum Remains {
+    BACKUP,
+    OLD_DISKS,
+    LATE_KEEPER
+  }
+
+  private final Dice dice;
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final PaperTrail clients;
+  private final NightShift operators;
+  private final RebuildJudge judge;
+
+  public LostBooks(Dice dice) {
+    this.dice = dice;
+    Layout layout = RandomNetworks.drawUnpacked(dice.fork("shape"));
+    simulation = new Simulation(dice.nextBoolean() ? layout.kept(false) : layout, dice.nextLong());
+    simulation.clients().stopFollowing();
+    simulation.oracle().transcript().stop();
+    cluster = simulation.cluster();
+    clients = new PaperTrail(simulation, dice.fork("clients"));
+    operators = new NightShift(simulation, clients);
+    judge = new RebuildJudge(cluster);
+  }
+
+  public Simulation simulation() {
+    return simulation;
+  }
+
+  public void run() {
+    simulation.boot();
+    clients.fund();
+    for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
+      for (int left = dice.between(30, 150); left > 0; left--) {
+        simulation.after(dice.nextInt(BUSY_MILLIS), clients::dealOnce);
+      }
+      strike(drawVictims());
+      operators.finish();
+      clients.sendAllAgain();
+      simulation.runUntil("all is sent again", clients::isAnswered);
+    }
+    operators.demandEmptySuspense();
+    simulation.heal();
+    judge.judge(clients.papers());
+    simulation.oracle().judge(List.of());
+  }
+
+  private Set<LedgerName> drawVictims() {
+    List<LedgerName> victims = new ArrayList<>(List.of(dice.pick(cluster.topology().names())));
+    while (dice.percent(45)) {
+      victims.add(
+          dice.pick(
+              dice.percent(70) ? neighboursOf(dice.pick(victims)) : cluster.topology().names()));
+      if (victims.stream().anyMatch(victim -> losesItsWitnesses(victim, victims))) {
+        victims.removeLast();
+      }
+    }
+    return new LinkedHashSet<>(victims);
+  }
+
+  /**
+   * Whether it is lost between two others, or is a fund with funds that is lost with its
+   * institution. Value is then conserved, but an instruction may expire before its legs are found.
+   */
+  private boolean losesItsWitnesses(LedgerName ledger, List<LedgerName> victims) {
+    LedgerConfig config = cluster.layout().config(ledger);
+    return victims.stream().anyMatch(config::trusts)
+        && neighboursOf(ledger).stream()
+            .anyMatch(
+                child -> !config.trusts(child) && (victims.contains(child) || config.isFund()));
+  }
+
+  private List<LedgerName> neighboursOf(LedgerName ledger) {
+    return List.copyOf(cluster.layout().config(ledger).neighbours());
+  }
+
+  private void strike(Set<LedgerName> victims) {
+    Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
+    for (LedgerName victim : victims) {
+      simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
+      blows.put(victim, prepare(victim, victims));
+    }
+    simulation.runFor(dice.anyScale(1, BUSY_MILLIS / 3));
+    LedgerName first = victims.iterator().next();
+    if (dice.percent(60)) {
+      // So that one neighbour sees outcomes that another does not.
+      simulation
+          .faults()
+          .cutOneWay(cluster.group(first), cluster.group(dice.pick(neighboursOf(first))));
+      simulation.runFor(dice.anyScale(5, 200));
+    }
+    judge.beforeLossOf(victims, clients.papers());
+    blows.forEach((victim, blow) -> {
+      simulation.after(dice.anyScale(1, 3_000), blow.get()::heal);
+      simulation.oracle().forgetWhatNeverLeft(victim);
+    });
+    operators.workFor(dice.pick(List.of(250, 250, 15_000)));
+    simulation.faults().healAll();
+    for (int left = dice.pick(List.of(0, 0, 3)); left > 0; left--) {
+      operators.workFor(dice.nextInt(3_000));
+      cluster
+          .leader(dice.nextBoolean() ? first : dice.pick(neighboursOf(first)))
+          .filter(_ -> cluster.isWhole())
+          .ifPresent(leader ->
+              simulation.after(dice.anyScale(10, 2_000), simulation.faults().kill(leader)::heal));
+    }
+  }
+
+  /** Fixes what the ledger will have left, and returns the blow. */
+  private Supplier<Fault> prepare(LedgerName ledger, Set<LedgerName> victims) {
+    KeeperFaults faults = simulation.faults().ofKeepers();
+    Remains remains = drawRemains(ledger, victims);
+    simulation.world().trace().note(() -> ledger + " will have only its " + remains);
+    return switch (remains) {
+      case BACKUP -> {
+        byte[] backup = backUp(ledger);
+        yield () -> faults.restore(ledger, backup);
+      }
+      case OLD_DISKS -> {
+        Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
+        cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
+        yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));
+      }
+      case LATE_KEEPER -> {
+        Fault cut = faults.cut(ledger, true, true);
+        yield () -> {
+          cut.heal();
+          return faults.wipe(ledger);
+        };
+      }
+    };
+  }
+
+  /**
+   * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old.
+   */
+  private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims) {
+    if (dice.nextBoolean()) {
+      return Remains.BACKUP;
+    } else if (!cluster.keepers().isEmpty()) {
+      return Remains.LATE_KEEPER;
+    }
+    return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts)
+        ? Remains.BACKUP
+        : Remains.OLD_DISKS;
+  }
+
+  private byte[] backUp(LedgerName ledger) {
+    List<Answer<Backup>> answers = new ArrayList<>();
+    while (answers.isEmpty() || answers.getLast() instanceof Answer.Failed) {
+      int before = answers.size();
+      cluster.leader(ledger).orElseThrow().call(ledger, replica -> replica.backUp(answers::add));
+      simulation.runUntil("the backup is frozen", () -> answers.size() > before);
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try {
+      ((Answer.Ok<Backup>) answers.getLast()).value().writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
+  }
+}

@@ -1,0 +1,231 @@
+package org.tidewater.simulator.seed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/** Every ledger's operator after a disaster, who does what the runbook says. */
+final class NightShift {
+  private static final int POLL_MILLIS = 250;
+  private static final int PATIENCE_MILLIS = 4_000;
+  private static final int LIMIT_MILLIS = 120_000;
+  private static final Set<Alarm> EXPECTED =
+      EnumSet.of(
+          Alarm.RESTORED, Alarm.REBUILT, Alarm.SUSPENSE, Alarm.UNCOVERED, Alarm.PARENT_UNHEARD);
+
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final PaperTrail clients;
+  private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
+
+  NightShift(Simulation simulation, PaperTrail clients) {
+    this.simulation = simulation;
+    this.cluster = simulation.cluster();
+    this.clients = clients;
+  }
+
+  void workFor(long millis) {
+    for (long left = millis; left > 0; left -= POLL_MILLIS) {
+      cluster
+          .topology()
+          .names()
+          .forEach(ledger ->
+              cluster.leader(ledger).ifPresent(leader -> leader.call(ledger, this::attend)));
+      simulation.runFor(POLL_MILLIS);
+    }
+  }
+
+  private void attend(Replica leader) {
+    LedgerReader books = leader.inspect();
+    Recovery recovery = books.recovery();
+    int waited = waitedMillis.merge(leader.name(), POLL_MILLIS, Integer::sum);
+    boolean rebuilds =
+        switch (recovery.stage()) {
+          case SERVING -> {
+            waitedMillis.remove(leader.name());
+            yield recovery.standingAlarms().containsKey(Alarm.CHILD_AHEAD);
+          }
+          case HALTED -> {
+            leader.acceptLoss();
+            yield false;
+          }
+          case CONFIRMING -> waited > PATIENCE_MILLIS;
+          case BEHIND -> true;
+          case FROM_BACKUP, REBUILDING -> false;
+        };
+    if (rebuilds && leader.rebuild()) {
+      simulation.faults().count(FaultKind.REBUILD);
+      waitedMillis.remove(leader.name());
+    } else if (recovery.stage() == Recovery.Stage.REBUILDING && waited > PATIENCE_MILLIS) {
+      books.rebuild().absent().stream()
+          .filter(child -> recovery.whyNotExcusable(child) == null && !recovery.isExcused(child))
+          .forEach(leader::excuse);
+    }
+  }
+
+  /** Of a network whose faults are all healed. It must then stay in order for a while. */
+  void finish() {
+    for (int waited = 0, calm = 0; calm < PATIENCE_MILLIS / 2; waited += POLL_MILLIS) {
+      List<String> troubles = troubles();
+      if (waited > LIMIT_MILLIS) {
+        throw Promise.PROGRESS.broken("long after a disaster: " + troubles);
+      }
+      calm = troubles.isEmpty() ? calm + POLL_MILLIS : 0;
+      if (cluster.isWhole() && cluster.topology().names().stream().noneMatch(this::lacksAChild)) {
+        cluster.topology().names().forEach(this::decideWhatIsHeld);
+      }
+      workFor(POLL_MILLIS);
+    }
+    for (int hops = 0; hops < Ladder.MAX_ROUTE && handDown(); hops++) {
+      simulation.runUntil("every leg is handed down", clients::isAnswered);
+      simulation.runFor(PATIENCE_MILLIS);
+    }
+    cluster.topology().names().forEach(this::reopen);
+    simulation.runUntil("every request is answered", clients::isAnswered);
+  }
+
+  private boolean lacksAChild(LedgerName ledger) {
+    LedgerReader books = cluster.books(ledger);
+    return !books.rebuild().absent().stream().allMatch(books.config()::trusts);
+  }
+
+  private List<String> troubles() {
+    if (!cluster.isWhole()) {
+      return List.of("not every group is whole");
+    }
+    List<String> troubles = new ArrayList<>();
+    for (LedgerName ledger : cluster.topology().names()) {
+      LedgerReader books = cluster.books(ledger);
+      List<LedgerName> stopped =
+          books.links().all().stream()
+              .filter(link -> link.state() != Link.State.OPEN || link.isStalled())
+              .map(Link::neighbour)
+              .toList();
+      if (books.isFrozen()
+          || books.recovery().mayBeRebuilt()
+          || !stopped.isEmpty()
+          || !books.rebuild().held().isEmpty()) {
+        troubles.add(
+            "%s is %s, asks %s, has no link to %s, holds %s, and raised %s"
+                .formatted(
+                    ledger,
+                    books.recovery().stage(),
+                    books.rebuild().absent(),
+                    stopped,
+                    books.rebuild().held(),
+                    books.health(books.nowMillis()).alarms()));
+      }
+    }
+    return troubles;
+  }
+
+  private void decideWhatIsHeld(LedgerName ledger) {
+    Map<HashLock, Boolean> words = new TreeMap<>();
+    cluster
+        .books(ledger)
+        .rebuild()
+        .held()
+        .forEach(held -> words.merge(held.hash(), held.saidSettled(), Boolean::logicalOr));
+    words.forEach((hash, settled) -> {
+      simulation.faults().count(FaultKind.HELD_ATTEMPT);
+      clients.call(ledger, new Clearing.Decide(hash, settled), _ -> {});
+    });
+  }
+
+  /**
+   * A ledger and its child may both have forgotten whose a leg is. The client's ticket shows it.
+   */
+  private boolean handDown() {
+    boolean any = false;
+    for (RebuildJudge.Paper paper : clients.papers()) {
+      if (paper.request().order() instanceof Order.Settle order) {
+        any |= handDown(paper, order.gives(), Direction.OUT);
+        any |= handDown(paper, order.gets(), Direction.IN);
+      }
+    }
+    return any;
+  }
+
+  private boolean handDown(RebuildJudge.Paper paper, @Nullable Split leg, Direction direction) {
+    HashLock hash = requireNonNull(paper.hash());
+    List<LedgerName> route =
+        leg == null ? List.of() : cluster.topology().route(paper.ledger(), leg.asset().tree());
+    for (int up = 1; leg != null && up < route.size(); up++) {
+      if (cluster.books(route.get(up)).rebuild().suspense().find(hash, direction, leg.leg())
+          != null) {
+        if (cluster.books(route.get(up - 1)).rebuild().lostUntilMillis() == 0) {
+          throw Promise.CONSERVATION.broken(
+              route.get(up) + " could not place " + hash + ", though its child lost nothing");
+        }
+        simulation.faults().count(FaultKind.LEG_HANDED_DOWN);
+        clients.call(
+            route.get(up),
+            new Clearing.Allocate(hash, leg.asset(), AccountPath.omnibusOf(route.get(up - 1))),
+            _ -> {});
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Once clients have sent everything again. */
+  void demandEmptySuspense() {
+    Supplier<List<String>> left =
+        () ->
+            cluster.topology().names().stream()
+                .flatMap(ledger ->
+                    cluster
+                        .books(ledger)
+                        .rebuild()
+                        .suspense()
+                        .after(null)
+                        .map(entry ->
+                            ledger + " has " + entry.settlement() + " for " + entry.owner()))
+                .toList();
+    if (!cluster.pollUntil(() -> cluster.isWhole() && left.get().isEmpty(), PATIENCE_MILLIS)) {
+      throw Promise.NEVER_ONE_LEG.broken("nobody claims what is in suspense: " + left.get());
+    }
+  }
+
+  private void reopen(LedgerName ledger) {
+    LedgerReader books = cluster.books(ledger);
+    Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
+    if (!EXPECTED.containsAll(alarms)) {
+      throw Promise.CONSERVATION.broken("after a disaster, " + ledger + " raised " + alarms);
+    }
+    clients.call(ledger, new Command.ClearAlarms(books.alarmRevision()), _ -> {});
+    for (Link link : books.links().all()) {
+      if (books.closures().isSuspended(link.neighbour())) {
+        clients.call(ledger, new Command.Restrict(link.neighbour(), false, Revision.ANY), _ -> {});
+      }
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package org.tidewater.simulator.seed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.world.Dice;
+
+/** Clients that keep all that they have sent, and send it again after a disaster. */
+final class PaperTrail {
+  /** So little of it is in issue that sales wait for purchases. */
+  private static final Asset SCARCE = Asset.of("US5949181045");
+
+  private static final long AMPLE_UNITS = 1_000_000;
+  private static final int RETRY_MILLIS = 300;
+
+  private final Simulation simulation;
+  private final Topology topology;
+  private final Dice dice;
+  private final List<RebuildJudge.Paper> papers = new ArrayList<>();
+  private int pending;
+
+  PaperTrail(Simulation simulation, Dice dice) {
+    this.simulation = simulation;
+    this.topology = simulation.cluster().topology();
+    this.dice = dice;
+  }
+
+  List<RebuildJudge.Paper> papers() {
+    return papers;
+  }
+
+  boolean isAnswered() {
+    return pending == 0;
+  }
+
+  private static List<AccountPath> accountsOf(LedgerName ledger) {
+    return List.of(
+        Simulation.mainAccount(ledger), new AccountPath(ClientHistory.marker(ledger) + "other"));
+  }
+
+  void fund() {
+    Map<LedgerName, List<AccountPath>> accounts = new TreeMap<>();
+    topology.names().forEach(ledger -> accounts.put(ledger, accountsOf(ledger)));
+    simulation.open(accounts);
+    for (Asset asset : List.of(TopologyBuilder.SHARES, SCARCE, TopologyBuilder.CASH)) {
+      LedgerName root = topology.root(asset.tree());
+      for (AccountPath account : accountsOf(root)) {
+        send(
+            root, new Order.Issue(account, new Leg(asset, new Amount(100 * AMPLE_UNITS))), _ -> {});
+      }
+      for (LedgerName holder : membersOf(asset.tree())) {
+        if (!holder.equals(root)) {
+          transfer(root, holder, asset, asset.equals(SCARCE) ? 60 : AMPLE_UNITS, true);
+        }
+      }
+    }
+    simulation.runUntil("the funding is instructed", this::isAnswered);
+    simulation.heal();
+  }
+
+  private List<LedgerName> membersOf(Tree tree) {
+    return topology.names().stream().filter(ledger -> topology.depth(ledger, tree) > 0).toList();
+  }
+
+  /** A trade, a transfer or a move. */
+  void dealOnce() {
+    Asset asset = dice.pick(List.of(TopologyBuilder.SHARES, TopologyBuilder.CASH));
+    List<LedgerName> holders = dice.shuffled(membersOf(asset.tree()));
+    List<LedgerName> institutions = dice.shuffled(topology.names(LedgerKind.INSTITUTION));
+    List<AccountPath> accounts = dice.shuffled(accountsOf(holders.getFirst()));
+    switch (dice.nextInt(10)) {
+      case 0 ->
+          send(
+              holders.getFirst(),
+              new Order.Move(
+                  accounts.getFirst(), accounts.getLast(), new Leg(asset, new Amount(7))),
+              _ -> {});
+      case 1, 2, 3 ->
+          transfer(holders.getFirst(), holders.getLast(), asset, dice.between(2, 50), false);
+      default -> trade(institutions.getFirst(), institutions.getLast());
+    }
+  }
+
+  private void trade(LedgerName seller, LedgerName buyer) {
+    Asset shares = dice.percent(30) ? SCARCE : TopologyBuilder.SHARES;
+    long quantity = dice.between(2, 40);
+    long price = dice.between(2, 500);
+    deal(
+        seller,
+        buyer,
+        (ledger, scope, deadline) ->
+            new Order.Settle(
+                ledger.equals(seller) ? Side.DELIVER : Side.RECEIVE,
+                split(ledger, shares, quantity, false),
+                split(ledger, TopologyBuilder.CASH, price, false),
+                deadline,
+                scope,
+                0,
+                null));
+  }
+
+  private void transfer(
+      LedgerName payer, LedgerName receiver, Asset asset, long units, boolean isBlock) {
+    deal(
+        receiver,
+        payer,
+        (ledger, scope, deadline) -> {
+          Split leg = split(ledger, asset, units, isBlock);
+          boolean isCash = asset.tree() == Tree.CASH;
+          return new Order.Settle(
+              ledger.equals(payer) ? Side.DELIVER : Side.RECEIVE,
+              isCash ? null : leg,
+              isCash ? leg : null,
+              deadline,
+              scope,
+              0,
+              null);
+        });
+  }
+
+  private interface SideOf {
+    Order.Settle at(LedgerName ledger, Scope scope, Deadline deadline);
+  }
+
+  private void deal(LedgerName maker, LedgerName taker, SideOf side) {
+    Deadline deadline = simulation.deadlineIn(dice.pick(List.of(12_000, 25_000)));
+    Order.Settle second = side.at(taker, topology.scope(taker, maker), deadline);
+    send(
+        maker,
+        side.at(maker, topology.scope(maker, taker), deadline),
+        first -> send(taker, second.withTicket(first.ticket()), _ -> {}));
+  }
+
+  private Split split(LedgerName ledger, Asset asset, long units, boolean isBlock) {
+    List<AccountPath> accounts = accountsOf(ledger);
+    return isBlock || dice.percent(20)
+        ? new Split(
+            asset,
+            List.of(
+                new Allocation(accounts.getFirst(), new Amount(units / 2)),
+                new Allocation(accounts.getLast(), new Amount(units - units / 2))))
+        : Split.of(asset, new Amount(units), dice.pick(accounts));
+  }
+
+  /** A server derives the secret from the order, so every copy has the same. */
+  private void send(LedgerName ledger, Order order, Consumer<Instruction> accepted) {
+    Reference reference = new Reference(ClientHistory.marker(ledger) + papers.size());
+    Secret secret =
+        order instanceof Order.Settle settle && settle.holdsSecret()
+            ? new Secret(dice.nextLong(), dice.nextLong(), dice.nextLong(), dice.nextLong())
+            : null;
+    Tag tag = dice.percent(80) ? new Tag(dice.nextLong()) : Tag.NONE;
+    papers.add(
+        new RebuildJudge.Paper(
+            ledger,
+            new Command.Instruct(
+                ClientHistory.client(ledger), reference, order, secret, dice.nextLong(), tag)));
+    deliver(papers.getLast(), accepted);
+  }
+
+  /** And releases whatever is then on hold. */
+  void sendAllAgain() {
+    for (RebuildJudge.Paper paper : List.copyOf(papers)) {
+      deliver(
+          afterRefusal(paper),
+          now -> {
+            if (now.standing() != null && now.standing().held()) {
+              call(
+                  paper.ledger(),
+                  new Control.Hold(paper.request().client(), now.reference(), false),
+                  _ -> {});
+            }
+          });
+    }
+  }
+
+  /** It may have been refused as too late, before its legs were handed down. */
+  private RebuildJudge.Paper afterRefusal(RebuildJudge.Paper paper) {
+    Command.Instruct first = paper.request();
+    long refusal = simulation.cluster().books(paper.ledger()).lastRefusal(first.client());
+    return new RebuildJudge.Paper(
+        paper.ledger(),
+        new Command.Instruct(
+            first.client(),
+            first.reference(),
+            first.order(),
+            first.secret(),
+            first.entropy(),
+            first.tag(),
+            refusal));
+  }
+
+  private void deliver(RebuildJudge.Paper paper, Consumer<Instruction> accepted) {
+    call(
+        paper.ledger(),
+        paper.request(),
+        result -> {
+          if (result instanceof Result.Accepted(Instruction now, _)) {
+            accepted.accept(now);
+          }
+        });
+  }
+
+  /** Until it is answered, and not put off. */
+  void call(LedgerName ledger, Command.Request request, Consumer<Result> done) {
+    boolean[] answered = {false};
+    pending++;
+    simulation
+        .clients()
+        .submit(
+            ledger,
+            List.of(request),
+            results -> {
+              if (answered[0]) {
+                return;
+              }
+              answered[0] = true;
+              if (results.getFirst() instanceof Result.Refused refused
+                  && refused.reason().putsOff()) {
+                simulation.after(
+                    RETRY_MILLIS,
+                    () -> {
+                      call(ledger, request, done);
+                      pending--;
+                    });
+              } else {
+                done.accept(results.getFirst());
+                pending--;
+              }
+            });
+  }
+}
