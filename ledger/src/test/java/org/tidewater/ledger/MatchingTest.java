@@ -6,6 +6,7 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,6 +103,44 @@ class MatchingTest extends NamedDesks {
     net.pass(10_000);
 
     assertThat(allegements("beta")).hasSize(1);
+  }
+
+  @Test
+  void buyersStopBiddingWhileSellersComeLateAndStartAgainAfterwards() {
+    assertThat(bidsFor(0, true)).isLessThan(45);
+    bidsFor(100, false);
+    assertThat(bidsFor(200, false)).isEqualTo(100);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(300);
+  }
+
+  private long bidsFor(int first, boolean sellersAreLate) {
+    net.hops.clear();
+    for (int n = first; n < first + 100; n++) {
+      purchase().id("X" + n).shares(1).cents(1).send();
+      net.pass(sellersAreLate ? 300 : 0);
+      sale().id("X" + n).shares(1).cents(1).send();
+      net.pass(10);
+    }
+    return net.hops.stream()
+        .filter(hop ->
+            hop.from().equals("beta")
+                && hop.message() instanceof Message.Lock lock
+                && lock.tag().isPresent())
+        .count();
+  }
+
+  @Test
+  void fundsOfOneInstitutionThatHaveCardsTradeThroughTheRoots() {
+    Cards.exchange(net, "alpha", "fund1");
+    net.fund("fund1", EURO, 20_000);
+    talk();
+    for (String id : Arrays.asList("X", null)) {
+      new Draft("alpha", Side.DELIVER, "fund1").id(id).send();
+      new Draft("fund1", Side.RECEIVE, "alpha").id(id).send();
+    }
+    talk();
+
+    assertThat(net.balance("fund1", SHARE)).isEqualTo(20);
   }
 
   @Test

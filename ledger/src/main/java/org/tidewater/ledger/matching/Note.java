@@ -2,6 +2,7 @@ package org.tidewater.ledger.matching;
 
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.SettlementDate;
@@ -63,7 +64,11 @@ sealed interface Note {
     return switch (in.readByte()) {
       case 1 -> {
         long answers = in.readLong();
-        yield new Offer(hash, MatchTerms.read(in), answers);
+        MatchTerms terms = MatchTerms.read(in);
+        if (terms.cash() != null && !CurrencyScales.ALL.containsKey(terms.cash().asset())) {
+          throw new MalformedException("no client here could be shown that currency");
+        }
+        yield new Offer(hash, terms, answers);
       }
       case 2 -> new Withdraw(hash);
       case 3 -> new Take(hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in));

@@ -43,6 +43,7 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
   private static final Field PAIRING = LAYOUT.bits(3);
   private static final Field ASKS_TO_CANCEL = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
+  private static final Field HAS_BID = LAYOUT.flag();
   private static final RowLayout.Wide OWN_SECRET = LAYOUT.wide();
 
   static final int NAMED_WORDS = LAYOUT.words();
@@ -98,6 +99,14 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
 
   long guessEndMillis() {
     return isGuessing() ? get(GUESS_END) : Timers.NEVER;
+  }
+
+  boolean hasBid() {
+    return is(HAS_BID);
+  }
+
+  void noteBid() {
+    set(HAS_BID, true);
   }
 
   void guessUntil(long millis) {
@@ -166,7 +175,7 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
   void writeNaming(ByteWriter out) {
     ownSecret().write(out.writeVarint(pair()));
     out.writeInt(original()).writeEnum(pairing()).writeVarint(get(GUESS_END));
-    out.writeBoolean(asksToCancel()).writeBoolean(is(COUNTERPARTY_CANCELS));
+    out.writeBoolean(asksToCancel()).writeBoolean(is(COUNTERPARTY_CANCELS)).writeBoolean(hasBid());
     agreed().write(instructedDeadlineMillis(), out);
   }
 
@@ -176,6 +185,7 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
     set(GUESS_END, in.readVarint());
     set(ASKS_TO_CANCEL, in.readBoolean());
     set(COUNTERPARTY_CANCELS, in.readBoolean());
+    set(HAS_BID, in.readBoolean());
     Match.Agreed agreed = Match.Agreed.read(instructedDeadlineMillis(), in);
     agreeOn(agreed.deadline(), agreed.date());
     if (paysOtherThan(agreed.cashUnits())) {

@@ -37,7 +37,7 @@ public final class Naming implements Principals {
   private final Parties parties;
   private final PartyTable table;
   private final Archive archive;
-  private final GuessSpan span;
+  private final Guesses guesses;
   private final Counterparties counterparties;
   private final Matching matching;
   private final ByteWriter scratch = new ByteWriter(80);
@@ -48,13 +48,13 @@ public final class Naming implements Principals {
     this.parties = parties;
     this.table = parties.table();
     this.archive = archive;
-    this.span = new GuessSpan(context, lag);
+    this.guesses = new Guesses(context, lag);
     this.counterparties = counterparties;
     this.matching = new Matching(context, counterparties, this);
   }
 
-  GuessSpan span() {
-    return span;
+  Guesses guesses() {
+    return guesses;
   }
 
   public Matching matching() {
@@ -77,7 +77,7 @@ public final class Naming implements Principals {
       HashLock hash = context.hasher().hash(guess);
       if (!matching.isAlleged(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
         row.setSecret(guess);
-        row.guessUntil(span.reviewMillis(row));
+        row.guessUntil(guesses.reviewMillis(row));
         return hash;
       }
     }
@@ -114,7 +114,7 @@ public final class Naming implements Principals {
    */
   void reviewGuess(PartyRow row) {
     if (context.nowMillis() >= row.guessEndMillis()) {
-      row.guessUntil(row.guessEndMillis() == 0 ? 0 : span.reviewMillis(row));
+      row.guessUntil(row.guessEndMillis() == 0 ? 0 : guesses.reviewMillis(row));
     }
     if (context.nowMillis() >= row.guessEndMillis() || row.isHeld()) {
       row.become(Pairing.UNLISTED);

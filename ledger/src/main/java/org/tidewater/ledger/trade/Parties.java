@@ -186,7 +186,7 @@ public final class Parties {
     if (row.hasListing()) {
       naming.matching().close(row.number());
     } else if (settled && row.isGuessing()) {
-      naming.span().settled(row);
+      naming.guesses().settled(row);
     }
   }
 
@@ -430,7 +430,7 @@ public final class Parties {
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.add(naming.matching().section());
-    sections.add(naming.span().section());
+    sections.add(naming.guesses().section());
     return sections;
   }
 

@@ -68,7 +68,7 @@ final class Party implements Holder.Owner {
       lock(new Cutoff(Math.max(0, latest.epochMillis() - row.failures())));
       return Phase.LOCKED;
     }
-    Tag tag = row.tag().isPresent() && allocator().mayBid(row) ? row.tag() : Tag.NONE;
+    Tag tag = mayBid() ? row.tag() : Tag.NONE;
     // Rule 14: under the same tag, shares that were matched for this attempt could pay another.
     row.dropTag();
     row.become(Getting.EXPECTING);
@@ -76,11 +76,18 @@ final class Party implements Holder.Owner {
     gate().asks(row);
     send(new Message.Expect(row.hash(), row.terms(IN), tag));
     if (tag.isPresent()) {
+      row.noteBid();
       lock(context.ladder().bidCutoff(context.nowMillis(), row.deadline()), tag);
       return Phase.LOCKED;
     }
     allocator().asks(row);
     return Phase.ASKING;
+  }
+
+  private boolean mayBid() {
+    return row.tag().isPresent()
+        && allocator().mayBid(row)
+        && (!row.isGuessing() || parties.naming().guesses().mayBid(row));
   }
 
   @Override
@@ -190,6 +197,9 @@ final class Party implements Holder.Owner {
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
+      if (row.isGuessing()) {
+        parties.naming().guesses().refunded(row);
+      }
       gate().refunded(row);
       readiness().refunded(row);
       allocator().refunded(row);

@@ -6,15 +6,23 @@ import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.section.Section;
 
 /**
- * How long a guess lasts. Notes cost more than the trade, so in a backlog they would only lengthen
- * the wait that has kept it from settling.
+ * How guesses have lately fared here, and so how long the next lasts and whether it bids. In a
+ * backlog the two sides arrive far apart, and notes or futile bids would only lengthen it.
  */
-final class GuessSpan {
+final class Guesses {
   /** Two sides of one execution seldom instruct further apart. */
   private static final long MARGINS = 20;
 
   private static final long LAGS_A_TRADE = 8;
   private static final long SMOOTHING = 16;
+
+  /** A bid that fails costs about three times the messages that one saves. */
+  private static final int DOUBT_A_REFUND = 3;
+
+  private static final int DOUBT_TO_ASK = 64;
+
+  /** One in so many still bids, to find out when sellers are in time again. */
+  private static final int PROBES = 8;
 
   private final Context context;
   private final Lag lag;
@@ -24,7 +32,10 @@ final class GuessSpan {
 
   private long lastSettledMillis;
 
-  GuessSpan(Context context, Lag lag) {
+  /** Rises with each guessed bid that comes back, and falls with each that settles. */
+  private int doubt;
+
+  Guesses(Context context, Lag lag) {
     this.context = context;
     this.lag = lag;
   }
@@ -43,7 +54,21 @@ final class GuessSpan {
     return Math.min(endMillis(row), context.nowMillis() + leastMillis());
   }
 
+  boolean mayBid(PartyRow row) {
+    return doubt < DOUBT_TO_ASK || row.hash().word0() % PROBES == 0;
+  }
+
+  /** Before its failure is counted. */
+  void refunded(PartyRow row) {
+    doubt = Math.min(doubt + (isOnItsBid(row) ? DOUBT_A_REFUND : 0), DOUBT_TO_ASK + PROBES);
+  }
+
+  private static boolean isOnItsBid(PartyRow row) {
+    return row.hasBid() && row.failures() == 0;
+  }
+
   void settled(PartyRow row) {
+    doubt = Math.max(0, doubt - (isOnItsBid(row) ? 1 : 0));
     long before = recentScaledMillis();
     scaledMillis = before - before / SMOOTHING + context.nowMillis() - row.instructedMillis();
     lastSettledMillis = context.nowMillis();
@@ -60,10 +85,11 @@ final class GuessSpan {
   Section section() {
     return Section.flat(
         "guesses",
-        out -> out.writeLong(scaledMillis).writeLong(lastSettledMillis),
+        out -> out.writeLong(scaledMillis).writeLong(lastSettledMillis).writeInt(doubt),
         in -> {
           scaledMillis = in.readLong();
           lastSettledMillis = in.readLong();
+          doubt = in.readInt();
         });
   }
 }
