@@ -22,6 +22,17 @@ An amendment is then no protocol at all: one party ends with no outcome, and ano
 The first model sent the guessed hash in the ticket, and needed three rules for a ticket that crosses a guess of itself. Now a party whose guess ends takes a hash from its own ledger's key, and those rules are gone. It costs 32 bytes a row.
 A second trade with one id and the same terms is not refused. It only does not guess, so no index of ids is needed, and no desk can probe for another's.
 
+### In an auction
+
+By ticket a buyer cannot come before its seller. By name it can, by many seconds when the network is behind. These are runs of `bench` on `medium-auction --rate 1500`, on 8 cores of a busy machine, one each but for the last.
+
+| Each adds to the one before | Burst settled in | CPU a trade |
+|---|---|---|
+| A guess lasts 5 s and eight lags | 33.9 s, the last tenth by notes at a fifth of the rate | 970 µs |
+| It lasts twice as long as guesses now take to settle | 29.8 s | 698 µs |
+| Buyers ask first while a quarter of guessed bids come back | 14.5 s, 15.6 s | 535 µs, 548 µs |
+| By ticket, to compare | 14.5 s | 543 µs |
+
 ## Terms
 
 Deadlines need not be equal, since two desks that each say "in ten minutes" never agree. The earlier binds. The tolerance is T2S's, in whole units of any currency, and is a constant: a setting would have to agree at every ledger.
@@ -48,6 +59,21 @@ A matched counterparty can still be short, held or out of room. That is still ju
 
 A note that waits is a bit of its row, so a counterparty that reads nothing makes no queue grow. A sender has at most 20,000 offers out to one counterparty, and a receiver raises an alarm at twice that.
 If 20,000 are never matched, later ones of that pair wait behind them. A search reads a few rows for each pair of dates, however many trades are equal.
+
+## What a side costs
+
+The aim was a third of an institution's cost, and a guess as cheap as a ticket. **Both were missed.** `ApplyCost full 1 30000 20` gave these for both institutions of a trade, in single runs side by side on a busy machine, where about 2 µs is noise.
+
+| Change | By name | By ticket |
+|---|---|---|
+| As first built | 57.0 µs, 23.7 KB | 41.8 µs, 13.4 KB |
+| No regex or tree to find a card, HMAC on the ledger's one digest, allegements counted by id | 49.2 µs, 17.2 KB | 43.7 µs, 13.3 KB |
+| The reference kept only among the stored bytes: two live objects for six | 51.2 µs, 17.5 KB | 41.7 µs, 14.0 KB |
+
+The second gained no time. It stays because a checksum now covers the reference. About an eighth of the cost by name is notes, for the few trades that are still unsettled after 5 s.
+
+The profile is flat: no method has 4%. By ticket, reading and looking ahead take 25%, the relay, book and postings 20%, vetting and starting 24%, the party's later steps and its outcome 12%, and timers 9%.
+An entry has 17 inputs, and 600 ledgers take turns, so we think that much of this is each ledger's own objects going cold. A party's records are still rows of the relay, and each step still makes handles and messages. One row for both was not tried.
 
 ## Room for reissues
 

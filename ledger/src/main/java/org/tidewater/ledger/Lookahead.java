@@ -87,6 +87,10 @@ final class Lookahead {
     if (parties == null || !(request.order() instanceof Order.Settle order)) {
       return;
     }
+    if (order.byName() != null) {
+      parties.instruction(request, order);
+      return;
+    }
     HashLock hash =
         order.ticket() != null
             ? order.ticket().hash()

@@ -95,7 +95,7 @@ class CheatingCounterpartyTest extends NamedDesks {
   }
 
   private Draft draft() {
-    return new Draft("alpha", Side.values()[random.nextInt(2)], "gamma")
+    return new Draft("alpha", random.nextBoolean() ? Side.DELIVER : Side.RECEIVE, "gamma")
         .shares(1)
         .id(random.nextBoolean() ? null : "X");
   }

@@ -15,6 +15,8 @@ import org.tidewater.protocol.value.HashLock;
 
 /** Loads what some parties, and some new instructions, are about to need. */
 public final class PartyLookahead implements RecordLookahead.Owners {
+  private static final HashLock ANY_HASH = new HashLock(0, 0, 0, 0);
+
   private final RecentCredits recentCredits;
   private final Parties parties;
   private final PartyTable table;
@@ -57,6 +59,11 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   public void posted(int slot, Direction direction) {
     postings[size] = direction;
     slots[size++] = slot;
+  }
+
+  /** One by name, whose hash would cost more to work out twice than to wait for. */
+  public void instruction(Command.Instruct request, Order.Settle order) {
+    instruction(request, order, ANY_HASH);
   }
 
   public void instruction(Command.Instruct request, Order.Settle order, HashLock hash) {
