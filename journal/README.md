@@ -70,6 +70,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
 | [Lost files](lost-files.md) | How does a running process notice that its files are gone, without slowing a commit? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
+| [Trails](trails.md) | How does a statement read only its own account's pages? |
+| [A long day](a-long-day.md) | What grew with history and size, and what still does? |
 | [Index on disk](index-on-disk.md) | How is a new reference known to be new, with 500 million on disk and fixed memory? |
 | [At most once](at-most-once.md) | What stops a late copy of a write, and how is a refused one tried again? |
 | [One allocator](one-allocator.md) | Who gets an account's funds, and how long is a counterparty waited for? |

@@ -28,12 +28,23 @@ public class LargeBook {
     int holdings = Integer.parseInt(args[1]);
     int shorts = Integer.parseInt(args[2]);
     LedgerConfig config = new LedgerConfig(new LedgerName("csd"), Role.DEPOSITORY,
-        new Branch(null, 1, List.of()), null, new LedgerName("cb"), Ladder.DEFAULT, Limits.DEFAULT);
+        new Branch(null, 1, List.of()), null, new LedgerName("cb"), Ladder.DEFAULT, Limits.DEFAULT.atLeast(java.util.Map.of(Limit.ACCOUNTS, accounts)));
+    // The index reads its own pages back, so those are kept, off the heap.
     Shelf forgetful = new Shelf() {
-      public void write(Series series, long page, byte[] bytes) {}
+      final java.util.Map<String, java.nio.ByteBuffer> index = new java.util.HashMap<>();
+
+      public void write(Series series, long page, byte[] bytes) {
+        if (series.level() > 0) {
+          index.put(series + "/" + page, java.nio.ByteBuffer.allocateDirect(bytes.length).put(bytes));
+        }
+      }
 
       public byte[] read(Series series, long page) {
-        return new byte[Limits.DEFAULT.pageBytes()];
+        byte[] bytes = new byte[Limits.DEFAULT.pageBytes()];
+        if (series.level() > 0) {
+          index.get(series + "/" + page).get(0, bytes);
+        }
+        return bytes;
       }
     };
     ledger = new Ledger(config, forgetful, new Salt(RANDOM.nextLong()));
@@ -59,6 +70,7 @@ public class LargeBook {
     Snapshot snapshot = time("freeze", ledger::freeze);
     List<byte[]> chunks = time("  writing it", snapshot::chunks);
     System.out.println("  bytes " + chunks.stream().mapToLong(chunk -> chunk.length).sum());
+    time("  restoring it", () -> Ledger.restore(config, chunks, forgetful, new Salt(RANDOM.nextLong())));
     var export = time("export", ledger::export);
     long start = System.nanoTime();
     export.writeTo(OutputStream.nullOutputStream());

@@ -109,7 +109,7 @@ final class Figures {
     }
     if (table[row] == FREE) {
       if (4L * (size(table) + 1) > 3L * capacity(table)) {
-        table = resize(table, Math.max(FEWEST_ROWS, 2 * capacity(table)));
+        table = resize(table, 2 * capacity(table));
         row = find(table, key);
       }
       table[0]++;

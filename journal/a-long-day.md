@@ -1,0 +1,45 @@
+# A long day
+
+## The problem
+
+Copies and backups grew with history, and one page of balances could be 22 MB. [Statements](trails.md) and [the index](index-on-disk.md) have pages of their own.
+
+## Decisions
+
+**A backup in a folder carries only new pages.** Page numbers alone would not do, since a restored ledger uses them again for other contents. So each backup has a sealed token with the head of each tape, and the ledger leaves pages out only where its own chain passes through that head.
+Reading the earlier files through at each backup would grow with history again, so only their labels are read. The books themselves are in every file.
+
+**A copy leaves old postings for later,** to the code that already mends pages. Outcomes cannot wait so: any entry may read one, and applying cannot stop for a peer. The price is a time with two copies of old postings, and so an alarm.
+
+**A page of balances has a band of assets.** Refusing a ledger with too many would have been simpler, and would have left it no pages at all. The band is larger than the 12,000 instruments that we aim at, so that few programs meet it.
+
+**An account's first holding gets a table of two rows,** and not four. It takes 91 bytes where it took 139. Restoring a snapshot no longer searches for each account's place: in a prototype of that, 2 million took 4.6 s, against 7.9 s. Both are from `experiments/ledger/LargeBook.java`, once each on a busy machine, and the second figure has both changes in it.
+
+## Measured
+
+Single runs of `scenario long-day`, with nine replicas on 8 cores of a busy machine, before the last of those changes.
+
+| | 100,000 accounts, 300,000 sides | The same, 3 million | 4 million accounts, 600,000 sides |
+|---|---|---|---|
+| Opened; funded, a second | 63,000; 51,000 | | 119,000; 65,000 |
+| Counted memory, MiB | 45 | 68 | 728 |
+| A backup straight after another, MB | 14 | 18 | 61 |
+| A restart, s | 10.2 | 6.7 | 35 |
+| An empty disk serves, s | 5.5 | 8.7 | 27 |
+
+Before copies left postings for later, the empty disk took 4.2 and 9.1 s. So that gains nothing measurable within one day's history, where outcomes are most of it.
+
+## What is left
+
+| Miss | Why, and what to try |
+|---|---|
+| An empty disk's time grows with a day's outcomes, and with the register for ever | Pages come one mebibyte at a round trip. Check an entry's keys before applying it, and fetch only the pages that they hit |
+| Memory grows until the index's filters have their sixteenth of the limit | It is a cache, and bounded |
+| 40 million accounts need a heap of 29 GiB, and not 12 | They would take about 7.8 GB. The rest is room to grow, for a snapshot that shares nothing, and for a second ledger during a copy |
+| Their restart would take at least 90 s, and not 60 | Names are indexed one at a time, and groups are summed as they grow. Do both in bulk. The 35 s above was not split between snapshot and log |
+| Opening and funding are under 200,000 a second | Not profiled |
+| A custodian with 4,000 absent children idles at 1.7 cores over three replicas, and a trade costs it 7 ms | Not profiled. By reading: `LinkEnds` visits every link on each turn, `LinkEnd` asks a silent one every 300 ms for ever, and every replica redials every host within 10 s. Keep a list of links that have work, and back off from children that have never spoken |
+| A start syncs and measures every file of history | That is one for each 16 MiB |
+| `upgrade` from 0.3.0 or earlier copies history | The old release's own jar replays its log, in a copy of the folder, and writes a whole backup |
+| A keeper's new run may need all history again, and a base lists every bundle since the run began | Within a run, a base carries only new pages |
+| There is no object store | `DiskShelf.olderFiles` names the files that no entry needs. Copies, backups and the daily check would have to count stored ones as present |
