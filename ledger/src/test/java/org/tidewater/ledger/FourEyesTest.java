@@ -14,11 +14,13 @@ import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -31,6 +33,7 @@ import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 
 /**
@@ -173,6 +176,49 @@ class FourEyesTest {
     assertThat(books().proposals().rule()).isEqualTo(ApprovalRule.OFF);
     assertThat(recorded("puppet"))
         .containsExactly("olga ASK_APPROVAL", "otto APPROVE", "olga ISSUE_CREDENTIAL");
+  }
+
+  @Test
+  void neitherAnInternalTradeNorTheToleranceGetsRoundTheRule() {
+    net.fund("beta", SHARE, 3);
+    assertThat(net.sell("beta", 3, 1, Scope.internal(0)).status()).isEqualTo(Status.HELD);
+    ApprovalRule rule =
+        new ApprovalRule(
+            true, false, false, List.of(new ApprovalRule.Ceiling(EURO, new Amount(1_000_00))));
+    assertThat(rule.covers(purchaseByName(998_00))).isFalse();
+    assertThat(rule.covers(purchaseByName(998_01))).isTrue();
+  }
+
+  @Test
+  void aCancelLeavesAWaitingMoveAsItIsAndAnApprovalThatFailsIsRecordedSo() {
+    as(ann, move());
+    assertThat(as(ann, new Command.Cancel(DESK, REFERENCE))).isEqualTo(Refusal.MOVE_IS_WAITING);
+    assertThat(as(ann, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
+    as(olga, new Access.Revoke(ann.name()));
+    as(bob, new Approving.Decide(waiting(), true));
+    assertThat(recorded("it")).containsExactly("ann ASK_APPROVAL", "bob APPROVE", "bob FAIL");
+  }
+
+  @Test
+  void aRejectedRuleCanBeAskedForAgainAndTheRuleInForceIsNoChange() {
+    as(olga, new Approving.SetRule(books().proposals().rule(), new Revision(1)));
+    assertThat(recorded("")).containsExactly("olga SET_APPROVAL_RULE");
+    Approving.SetRule off = new Approving.SetRule(ApprovalRule.OFF, new Revision(2));
+    as(olga, off);
+    as(otto, new Approving.Decide(waiting(), false));
+    assertThat(as(olga, off)).isEqualTo(Refusal.AWAITS_APPROVAL);
+  }
+
+  private Order purchaseByName(long cents) {
+    return new Order.Settle(
+            Side.RECEIVE,
+            split(SHARE, 1),
+            split(EURO, cents),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null)
+        .named(new PartyNames(null, new PartyName("alpha"), ByName.PLAIN));
   }
 
   private Command.Instruct payment(boolean held) {

@@ -8,6 +8,7 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tolerance;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -16,13 +17,22 @@ import org.tidewater.protocol.wire.ByteWriter;
  * rule, since any of those would let one person get round it.
  *
  * @param payments transfers out of the ledger, of cash or of securities
- * @param moves with issues and redemptions
+ * @param moves with issues, redemptions, and the internal instructions that could stand for one
  * @param tradesAbove the most that a trade may be in each currency. Unless it is empty, that is
  *     nothing for a currency that it lacks
  */
 public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Ceiling> tradesAbove) {
   /** Unlike a leg, it may be of nothing. */
   public record Ceiling(Asset asset, Amount amount) {
+    boolean admits(Leg cash, boolean mayRise) {
+      long units = cash.amount().units();
+      return asset.equals(cash.asset())
+          && units <= amount.units()
+          && !(mayRise
+              && amount.units() < Long.MAX_VALUE
+              && Tolerance.allows(asset, units, amount.units() + 1));
+    }
+
     void write(ByteWriter out) {
       asset.write(out);
       out.writeLong(amount.units());
@@ -46,15 +56,17 @@ public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Cei
   public boolean covers(Order order) {
     if (!(order instanceof Order.Settle settle)) {
       return moves;
+    } else if (moves && settle.scope().isInternal() && settle.gives() != null) {
+      return true;
     } else if (settle.kind() == Kind.TRANSFER) {
       return payments && settle.gives() != null;
     } else if (tradesAbove.isEmpty()) {
       return false;
     }
     Leg cash = requireNonNull(settle.cash()).leg();
-    return tradesAbove.stream()
-        .noneMatch(limit ->
-            limit.asset().equals(cash.asset()) && cash.amount().units() <= limit.amount().units());
+    // A buyer by name pays the seller's figure, which may be higher by the tolerance.
+    boolean mayRise = settle.byName() != null && settle.side() == Side.RECEIVE;
+    return tradesAbove.stream().noneMatch(limit -> limit.admits(cash, mayRise));
   }
 
   public void write(ByteWriter out) {

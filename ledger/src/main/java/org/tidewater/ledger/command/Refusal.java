@@ -34,6 +34,8 @@ public enum Refusal {
   /** It may yet be carried out. */
   AWAITS_APPROVAL(
       "this waits for a second person, and is carried out if one approves it within a day; send it again to learn whether it was"),
+  MOVE_IS_WAITING(
+      "nothing changed: a move with this reference waits for a second person; to withdraw it, reject it among the approvals"),
   NOT_APPROVED("this needs a second person, and was rejected"),
   RELEASE_UNAPPROVED("this instruction has not been approved, so it cannot be released"),
   OWN_PROPOSAL("you asked for this yourself, so another person must approve it"),

@@ -146,8 +146,15 @@ public final class Oversight {
   private Result propose(Command.Request request, Sender sender) {
     String id = Proposal.idOf(request);
     Proposal earlier = proposals.find(id, context.nowMillis());
-    if (earlier != null && earlier.state() != Proposal.State.APPROVED) {
-      return earlier.state() == Proposal.State.WAITING ? AWAITS : REJECTED;
+    // A rule or a card has no new reference or token under which to be asked for again.
+    boolean staysRejected = request instanceof Command.Instruct || request instanceof Access.Issue;
+    if (earlier != null && earlier.state() == Proposal.State.WAITING) {
+      return AWAITS;
+    } else if (earlier != null && earlier.state() == Proposal.State.REJECTED && staysRejected) {
+      return REJECTED;
+    } else if (request instanceof Command.Instruct move
+        && proposals.hasMove(move.client(), move.reference(), context.nowMillis())) {
+      return new Result.Refused(Refusal.MOVE_IS_WAITING, Field.REFERENCE);
     } else if (!proposals.makeRoom(request instanceof Command.Instruct)) {
       return FULL;
     } else if (request instanceof Command.Instruct && !context.memory().hasRoomForInstruction()) {
@@ -187,7 +194,9 @@ public final class Oversight {
       proposals.put(
           proposal.in(wanted, ended ? context.nowMillis() + LAPSE_MILLIS : Long.MAX_VALUE));
       return Result.DONE;
-    } else if (!refused.reason().putsOff()) {
+    }
+    record(Actions.of(sender, Verb.FAIL, proposal));
+    if (!refused.reason().putsOff()) {
       proposals.remove(proposal);
     }
     return refused;
@@ -214,7 +223,10 @@ public final class Oversight {
   }
 
   private Result carryOut(Command.Request request, Sender sender) {
-    boolean repeats = isSoAlready.test(request);
+    boolean repeats =
+        request instanceof Approving.SetRule same
+            ? same.rule().equals(proposals.rule())
+            : isSoAlready.test(request);
     Result result =
         request instanceof Approving.SetRule change
             ? proposals.change(change)

@@ -34,9 +34,11 @@ public final class Proposals {
   private final NavigableMap<String, Proposal> byId = new TreeMap<>();
   private final NavigableSet<Proposal> byLapse =
       new TreeSet<>(Comparator.comparingLong(Proposal::lapsesMillis).thenComparing(Proposal::id));
-  private final Map<Command.Cancel, Proposal> byInstruction =
+  private final NavigableMap<Command.Cancel, Proposal> byInstruction =
       new TreeMap<>(
           Comparator.comparing(Command.Cancel::client).thenComparing(Command.Cancel::reference));
+  private final Map<Command.Cancel, Proposal> waitingMoves =
+      new TreeMap<>(byInstruction.comparator());
   private final NavigableSet<Proposal> approved = new TreeSet<>(byLapse.comparator());
   private ApprovalRule rule = ApprovalRule.OFF;
   private Revision revision = Revision.FIRST;
@@ -77,6 +79,15 @@ public final class Proposals {
         : unlapsed(byInstruction.get(new Command.Cancel(client, reference)), nowMillis);
   }
 
+  /** Whether a move, an issue or a redemption is waiting under this reference. */
+  public boolean hasMove(ClientId client, Reference reference, long nowMillis) {
+    return unlapsed(waitingMoves.get(new Command.Cancel(client, reference)), nowMillis) != null;
+  }
+
+  private static Command.Cancel keyOf(Command.Instruct move) {
+    return new Command.Cancel(move.client(), move.reference());
+  }
+
   private static @Nullable Proposal unlapsed(@Nullable Proposal found, long nowMillis) {
     return found == null || found.lapsesMillis() <= nowMillis ? null : found;
   }
@@ -98,6 +109,10 @@ public final class Proposals {
     } else if (proposal.request() instanceof Command.Cancel instruction) {
       remove(byInstruction.get(instruction));
       byInstruction.put(instruction, proposal);
+    } else if (proposal.state() == Proposal.State.WAITING
+        && proposal.request() instanceof Command.Instruct move) {
+      remove(waitingMoves.get(keyOf(move)));
+      waitingMoves.put(keyOf(move), proposal);
     }
     byId.put(proposal.id(), proposal);
     byLapse.add(proposal);
@@ -110,6 +125,8 @@ public final class Proposals {
       approved.remove(proposal);
       if (proposal.request() instanceof Command.Cancel instruction) {
         byInstruction.remove(instruction, proposal);
+      } else if (proposal.request() instanceof Command.Instruct move) {
+        waitingMoves.remove(keyOf(move), proposal);
       }
     }
   }

@@ -40,6 +40,8 @@ public record Action(
     SET_APPROVAL_RULE,
     ASK_APPROVAL,
     APPROVE,
-    REJECT
+    REJECT,
+    /** What was just approved could not be carried out. */
+    FAIL
   }
 }

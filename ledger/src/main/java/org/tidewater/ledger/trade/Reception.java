@@ -118,7 +118,8 @@ public final class Reception implements Clerk {
         outOfTurn = true;
       } else if (outOfTurn) {
         return OUT_OF_TURN;
-      } else if (refused.reason() != Refusal.AWAITS_APPROVAL) {
+      } else if (refused.reason() != Refusal.AWAITS_APPROVAL
+          && refused.reason() != Refusal.MOVE_IS_WAITING) {
         refusals.noteItem(request, refused);
       }
     }
@@ -500,6 +501,10 @@ public final class Reception implements Clerk {
   }
 
   private Result unknown(Control control, ClientId sender) {
+    if (sender.equals(control.client())
+        && proposals().hasMove(sender, control.reference(), context.nowMillis())) {
+      return new Result.Refused(Refusal.MOVE_IS_WAITING, Field.REFERENCE);
+    }
     refusals.noteUnknown(control, sender);
     return new Result.Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
   }
