@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.write.SharedBeat;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -83,7 +84,7 @@ public final class Host implements AutoCloseable {
             new Outgoing(),
             agenda,
             new SteadyClock(ports.clock()),
-            new Stalls(),
+            new Stalls(), new SharedBeat(),
             new EntryBody(),
             callbacks::add);
     for (int number = 0; number < config.replicas().size(); number++) {

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.write.SharedBeat;
 import java.util.function.Consumer;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
@@ -23,6 +24,7 @@ record HostContext(
     DueReplicas agenda,
     SteadyClock clock,
     Stalls stalls,
+ SharedBeat beat,
     EntryBody entryBody,
     Consumer<Runnable> later) {
   long nowMillis() {

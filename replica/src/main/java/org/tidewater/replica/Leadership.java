@@ -123,7 +123,7 @@ final class Leadership {
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers =
         new Barriers(ledger, raft, confirmation, gate, turns::confirm, links, uplink::noncesFor);
-    this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
+    this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis, loop.beat());
     this.descent = new DescentGauge(ledger, loop.nowMillis());
     this.neighbourClocks =
         new NeighbourClocks(

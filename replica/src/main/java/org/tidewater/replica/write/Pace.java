@@ -70,6 +70,8 @@ public final class Pace {
   private final Place place;
   private final int nearHoldMillis;
   private final LongSupplier distanceMillis;
+  private final SharedBeat host;
+  private long beatMillis;
 
   /** The first beat that no entry has used. It is ahead of the clock after a burst. */
   private long freeMillis;
@@ -81,7 +83,9 @@ public final class Pace {
   private boolean hadPlenty;
 
   /** {@code distanceMillis} gives the least time that a commit can take. */
-  public Pace(Place place, int depth, LongSupplier distanceMillis) {
+  public Pace(Place place, int depth, LongSupplier distanceMillis, SharedBeat host) {
+ this.host = host;
+ this.beatMillis = place.beatMillis;
     this.place = place;
     int extraLevels = place == Place.LEAF ? Math.max(0, depth - USUAL_DEPTH) : 0;
     this.nearHoldMillis = place.holdMillis - extraLevels * HOLD_MILLIS_A_LEVEL;
@@ -96,9 +100,12 @@ public final class Pace {
     if (leftSomeOut || messagesWaiting >= place.plenty) {
       return 0;
     }
+    if (host.isBusy(queuedMillis)) {
+      return queuedMillis + beatMillis - Math.floorMod(queuedMillis, beatMillis);
+    }
     // Near its followers, a leader hears of the commit within the beat, and packs more meanwhile.
-    long beatMillis = entriesInFlight > 0 ? Math.max(dueMillis, nextBeatMillis) : dueMillis;
-    return Math.min(beatMillis, queuedMillis + holdMillis);
+    long atMillis = entriesInFlight > 0 ? Math.max(dueMillis, nextBeatMillis) : dueMillis;
+    return Math.min(atMillis, queuedMillis + holdMillis);
   }
 
   /**
@@ -126,8 +133,12 @@ public final class Pace {
     long beat = Math.max(1, place.beatMillis / speedUp);
     holdMillis = Math.max(1, nearHoldMillis / speedUp);
     nextBeatMillis = nowMillis + beat - nowMillis % beat;
+    beatMillis = beat;
     leftSomeOut = full;
     hadPlenty = messages >= place.plenty;
+    if (messages > 0 && (place == Place.SHARED_HUB || place == Place.SHARED_LEAF)) {
+ host.proposed(beat, nowMillis);
+}
     if (messages > 0) {
       long aheadMillis = (place.burst - 1) * beat;
       long lastMillis = nextBeatMillis + aheadMillis + (place.holds() ? OVERDRAFT * beat : 0);

@@ -1,5 +1,11 @@
 package org.tidewater.replica.write;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -35,14 +41,14 @@ class PaceTest {
 
   @Test
   void aLeaderFarFromItsFollowersWaitsLess() {
-    assertThat(entriesInThreeSeconds(new Pace(Pace.Place.HUB, 2, () -> 20), 1, false))
+    assertThat(entriesInThreeSeconds(new Pace(Pace.Place.HUB, 2, () -> 20, new SharedBeat()), 1, false))
         .isEqualTo(3_000 / 4 + 7);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 65", "3, 65", "4, 55", "6, 35"})
   void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile(int depth, int holdMillis) {
-    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1);
+    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1, new SharedBeat());
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
@@ -54,7 +60,7 @@ class PaceTest {
 
   @Test
   void aLeafWithAFewEntriesASecondNeverWaits() {
-    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1);
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1, new SharedBeat());
     for (long nowMillis = 3_000; nowMillis < 60_000; nowMillis += 130) {
       assertThat(pace.dueMillis(0, 1, nowMillis)).isLessThanOrEqualTo(nowMillis);
       pace.proposed(1, false, nowMillis);
@@ -64,11 +70,35 @@ class PaceTest {
   @ParameterizedTest
   @EnumSource
   void everyPlaceHasABeatWhenItIsFarFromItsFollowers(Pace.Place place) {
-    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20), 1, false)).isBetween(90, 3_000);
+    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20, new SharedBeat()), 1, false)).isBetween(90, 3_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 75", "20, 150"})
+  void smallLedgersKeepToOneBeatOnlyWhileTheirHostIsBusy(int gapMillis, int turnsWithEntries) {
+    SharedBeat host = new SharedBeat();
+    Pace[] paces = new Pace[100];
+    Arrays.setAll(paces, _ -> new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, host));
+    Map<Pace, Long> queued = new LinkedHashMap<>();
+    Set<Long> turns = new HashSet<>();
+    for (long now = 3_000; now < 7_000; now++) {
+      if (now % gapMillis == 0) {
+        queued.putIfAbsent(paces[(int) (now / gapMillis % paces.length)], now);
+      }
+      for (Pace pace : List.copyOf(queued.keySet())) {
+        if (now >= pace.dueMillis(0, 1, queued.getOrDefault(pace, now))) {
+          pace.proposed(1, false, now);
+          queued.remove(pace);
+          turns.add(now);
+        }
+      }
+    }
+
+    assertThat(turns).filteredOn(at -> at >= 4_000).hasSize(turnsWithEntries);
   }
 
   private static Pace near() {
-    return new Pace(Pace.Place.HUB, 2, () -> 1);
+    return new Pace(Pace.Place.HUB, 2, () -> 1, new SharedBeat());
   }
 
   private static int entriesInThreeSeconds(Pace pace, int messages, boolean full) {
