@@ -33,6 +33,7 @@ final class ClientCalls {
   private final Submissions submissions;
   private final FreshReads reads;
   private final Runnable wake;
+  private final Runnable wakeForWrite;
   private final OverloadFilter overloadFilter = new OverloadFilter(new OwnGroup());
   private final List<Runnable> eventListeners = new ArrayList<>();
   private long notifiedOutcomes;
@@ -43,7 +44,8 @@ final class ClientCalls {
       GroupMember member,
       Submissions submissions,
       FreshReads reads,
-      Runnable wake) {
+      Runnable wake, Runnable wakeForWrite) {
+ this.wakeForWrite = wakeForWrite;
     this.loop = loop;
     this.member = member;
     this.submissions = submissions;
@@ -69,7 +71,7 @@ final class ClientCalls {
       List<? extends Command.Request> requests,
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
-    wake.run();
+    wakeForWrite.run();
     member.noteClient();
     lookInMillis = loop.nowMillis() + LOOK_IN_MILLIS;
     Consumer<Answer<List<Result>>> gate = onceConfirmed(Failure.UNKNOWN_OUTCOME, done);

@@ -28,6 +28,10 @@ final class DueReplicas {
     }
   }
 
+  void wakeBy(int replica, long millis) {
+    alarmMillis[replica] = Math.min(alarmMillis[replica], millis);
+  }
+
   /** Visits each replica that is woken or due. A visit returns when the next one is due. */
   void visit(long nowMillis, IntToLongFunction visitor) {
     for (int replica = 0; replica < alarmMillis.length; replica++) {

@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import java.util.function.IntConsumer;
+import java.util.BitSet;
 import org.tidewater.replica.write.SharedBeat;
 import static java.util.Objects.requireNonNull;
 
@@ -64,6 +66,7 @@ public final class Host implements AutoCloseable {
   private final IntToLongFunction stepper = this::step;
   private final Runnable releaseHeld = this::releaseHeld;
 
+  private final BitSet advanced = new BitSet();
   private long turnMillis;
   private boolean stopped;
 
@@ -247,16 +250,32 @@ public final class Host implements AutoCloseable {
   private long step(int number) {
     HostedReplica replica = replicas.get(number);
     long due = replica.step(turnMillis);
+    noteIfAdvanced(replica);
     if (replica.hasUnapplied()) {
       unapplied.add(replica);
     }
     return due;
   }
 
+  private void noteIfAdvanced(HostedReplica replica) {
+    if (replica.takeAdvance()) {
+      advanced.set(replica.number());
+    }
+  }
+
+  /** Gives the place in {@link #replicas} of each whose books have changed since the last call. */
+  public void takeAdvanced(IntConsumer taker) {
+    for (int number = advanced.nextSetBit(0); number >= 0; number = advanced.nextSetBit(number + 1)) {
+      taker.accept(number);
+    }
+    advanced.clear();
+  }
+
   private void applyAtFollowers() {
     for (long left = APPLIED_BYTES_A_TURN; left > 0 && !unapplied.isEmpty(); ) {
       HostedReplica replica = unapplied.getFirst();
       left -= replica.applyCommitted(left);
+ noteIfAdvanced(replica);
       if (!replica.hasUnapplied()) {
         unapplied.removeFirst();
       }

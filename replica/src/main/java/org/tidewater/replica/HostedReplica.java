@@ -61,6 +61,7 @@ final class HostedReplica implements Replica {
   private @Nullable Leadership leadership;
   private Position awaitedOnDisk = Position.START;
   private long awakeUntilMillis;
+  private long reportedIndex;
 
   /** {@code number} is its place among the host's replicas. */
   HostedReplica(HostContext loop, int number) {
@@ -89,7 +90,7 @@ final class HostedReplica implements Replica {
             submissions,
             this::wake);
     tags = loop.ports().randomness().stream("tags/" + name);
-    clients = new ClientCalls(loop, member, submissions, reads, this::wake);
+    clients = new ClientCalls(loop, member, submissions, reads, this::wake, () -> wakeForWork(0));
     uplink.meet(member.ledger().joined(), this::met);
   }
 
@@ -144,7 +145,11 @@ final class HostedReplica implements Replica {
   }
 
   void receive(Envelope envelope) {
-    wake();
+    if (envelope.frame() instanceof LinkFrame.Messages work) {
+      wakeForWork(work.messages().size());
+    } else if (!(envelope.frame() instanceof KeeperFrame.Kept && leadership != null && leadership.awaitsCommit())) {
+      wake();
+    }
     int sender = envelope.replica();
     switch (envelope.frame()) {
       case Frame.Hello hello -> member.receive(sender, hello);
@@ -312,6 +317,17 @@ final class HostedReplica implements Replica {
     return leading != null;
   }
 
+  int number() {
+    return number;
+  }
+
+  /** Whether it has applied anything since the last call. */
+  boolean takeAdvance() {
+    long before = reportedIndex;
+    reportedIndex = member.appliedIndex();
+    return reportedIndex != before;
+  }
+
   boolean hasUnapplied() {
     return member.hasUnapplied();
   }
@@ -322,6 +338,16 @@ final class HostedReplica implements Replica {
     uplink.meet(member.ledger().joined(), this::met);
     clients.tell();
     return bytes;
+  }
+
+  /** A visit to a replica that has gone cold costs more than most of its frames do. */
+  private void wakeForWork(int messages) {
+    long beatMillis = leadership == null ? 0 : leadership.queue(messages, loop.nowMillis());
+    if (beatMillis == 0) {
+      wake();
+    } else {
+      loop.agenda().wakeBy(number, beatMillis);
+    }
   }
 
   private void wake() {

@@ -81,6 +81,9 @@ final class Leadership {
   private final Pace pace;
   private long proposedTimeMillis;
 
+  /** Those that have come since the last step. */
+  private long unseenMessages;
+
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
 
@@ -366,6 +369,7 @@ final class Leadership {
       raft.assure();
     }
     referee.step(nowMillis);
+    unseenMessages = 0;
     due =
         Math.min(
             due, links.step(member.appliedIndex(), gate.clearedIndex(), gate.index(), nowMillis));
@@ -379,6 +383,19 @@ final class Leadership {
     }
     watchOrRest();
     return Math.min(due, barriers.step(nowMillis));
+  }
+
+  /** Hears that work has come. Returns until when it would only wait for the beat, or 0. */
+  long queue(int messages, long nowMillis) {
+    unseenMessages += messages;
+    long beatMillis = pace.sharedBeatMillis(links.messagesWaiting() + unseenMessages, nowMillis);
+    queuedMillis = beatMillis == 0 ? queuedMillis : Math.min(queuedMillis, nowMillis);
+    return beatMillis;
+  }
+
+  /** Whether nothing waits for the keeper but an entry that is yet to commit. */
+  boolean awaitsCommit() {
+    return entriesInFlight() > 0 && isCleared() && !barriers.isBusy();
   }
 
   /** Until when this leader could do nothing with more messages or batches. */
@@ -472,7 +489,7 @@ final class Leadership {
 
   /** Any entry lets time pass, so a tick is needed only while none is in flight. */
   private long proposeTick(long nowMillis) {
-    long timerMillis = isIdle() ? ledger.nextTimerMillis() : Long.MAX_VALUE;
+    long timerMillis = isIdle() ? member.nextTimerMillis() : Long.MAX_VALUE;
     OptionalLong agreed =
         timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
     if (agreed.isEmpty()) {
@@ -511,7 +528,7 @@ final class Leadership {
   }
 
   private boolean isTimerNear() {
-    long timerMillis = ledger.nextTimerMillis();
+    long timerMillis = member.nextTimerMillis();
     return timerMillis != Long.MAX_VALUE
         && timerMillis - NEAR_TIMER_MILLIS < raft.agreedMillis().orElse(timerMillis);
   }

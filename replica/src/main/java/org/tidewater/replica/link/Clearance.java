@@ -32,4 +32,8 @@ final class Clearance {
   long position() {
     return position;
   }
+
+  boolean holdsBack() {
+    return position != marked;
+  }
 }

@@ -44,6 +44,12 @@ public final class LinkEnd {
   private int leader = Vote.NOBODY;
   private long restarts;
 
+  /** A root has thousands of ends, so those that nothing has changed are passed over until then. */
+  private long restUntilMillis;
+
+  private long steppedIndex;
+  private boolean unacknowledged;
+
   // Outward.
   private Clearance clearance;
   private long acknowledged;
@@ -144,6 +150,7 @@ public final class LinkEnd {
 
   /** Asks who leads there, and returns when other paths will be tried if nobody says. */
   public long seekLeader(long nowMillis) {
+    restUntilMillis = 0;
     announce(sent + rewound);
     return paths.awaitAnswer(nowMillis);
   }
@@ -194,6 +201,7 @@ public final class LinkEnd {
   }
 
   public void receive(Path path, int replica, LinkFrame.Probe probe, long nowMillis) {
+    restUntilMillis = 0;
     if (paths.receive(path, replica, probe, nowMillis)) {
       seekLeader(nowMillis);
     }
@@ -227,6 +235,7 @@ public final class LinkEnd {
   }
 
   private void heard(int replica, long position, long nowMillis) {
+    restUntilMillis = 0;
     // Beyond the outbox it is a lie, or this whole ledger has gone back in time.
     if (position > acknowledged && position <= link.sent()) {
       acknowledged = position;
@@ -248,6 +257,20 @@ public final class LinkEnd {
 
   private void sendResume(long mark) {
     sendToLeader(new LinkFrame.Resume(receipts.position(), held, false, mark));
+  }
+
+  long stepIfDue(long applied, long cleared, long released, long nowMillis) {
+    if (nowMillis >= restUntilMillis || applied != steppedIndex) {
+      clear(applied, cleared, released);
+      restUntilMillis = step(nowMillis);
+      steppedIndex = clearance.holdsBack() || receipts.holdsBack() ? -1 : applied;
+      unacknowledged = awaitsAcknowledgement();
+    }
+    return restUntilMillis;
+  }
+
+  boolean wasUnacknowledged() {
+    return unacknowledged;
   }
 
   /** Sends all that is due, and returns when more will be. */
@@ -310,7 +333,7 @@ public final class LinkEnd {
 
   /** Whether this end has something that is worth an entry of its own. */
   boolean needsEntry(long nowMillis) {
-    return !unproposed.isEmpty() || stalled != proposedStalled || mustLogAck(nowMillis);
+    return held != proposed || stalled != proposedStalled || mustLogAck(nowMillis);
   }
 
   private boolean mustLogAck(long atMillis) {

@@ -44,11 +44,10 @@ public final class LinkEnds {
     messagesWaiting = 0;
     awaitsAcknowledgement = false;
     for (LinkEnd end : ends) {
-      end.clear(applied, cleared, released);
-      due = Math.min(due, end.step(nowMillis));
+      due = Math.min(due, end.stepIfDue(applied, cleared, released, nowMillis));
       needsEntry |= end.needsEntry(nowMillis);
       messagesWaiting += end.messagesWaiting();
-      awaitsAcknowledgement |= end.awaitsAcknowledgement();
+      awaitsAcknowledgement |= end.wasUnacknowledged();
     }
     return due;
   }

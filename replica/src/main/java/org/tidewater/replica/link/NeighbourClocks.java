@@ -26,6 +26,9 @@ public final class NeighbourClocks {
   private static final int WORRIED_MILLIS = 1_000;
   private static final int HURRIED_MILLIS = 250;
 
+  /** Clocks that agreed are not compared again sooner, unless a neighbour speaks of its own. */
+  private static final int LOOK_MILLIS = 100;
+
   /** Claims and timers must go on while a parent is away, so a leap waits only this long. */
   private static final int SILENCE_MILLIS = 1_000;
 
@@ -95,6 +98,8 @@ public final class NeighbourClocks {
   private long unsureSinceMillis = NEVER;
 
   private long servingSinceMillis = NEVER;
+  private long calmUntilMillis = Long.MIN_VALUE;
+  private long dueMillis;
   private boolean warned;
   private boolean vetoedByKeeper;
 
@@ -130,6 +135,9 @@ public final class NeighbourClocks {
    */
   public long step(boolean serving, long keeperTripMillis, long nowMillis) {
     servingSinceMillis = serving ? Math.min(servingSinceMillis, nowMillis) : NEVER;
+    if (nowMillis < calmUntilMillis) {
+      return dueMillis;
+    }
     OptionalLong leap = clock.leapMillis();
     if (leap.isPresent() && isBorneOut(leap.getAsLong(), nowMillis)) {
       clock.accept(leap.getAsLong());
@@ -154,7 +162,9 @@ public final class NeighbourClocks {
       askedMillis = nowMillis;
       parents.forEach(parent -> parent.ask(nowMillis));
     }
-    return askedMillis + pauseMillis;
+    dueMillis = askedMillis + pauseMillis;
+    calmUntilMillis = Math.min(dueMillis, nowMillis + LOOK_MILLIS);
+    return dueMillis;
   }
 
   /** Otherwise news would wait for a question at each ledger on its way down. */
@@ -311,6 +321,7 @@ public final class NeighbourClocks {
 
   /** One that waits to leap says where to, since two roots may be waiting for each other. */
   public void receive(LinkEnd from, int replica, LinkFrame.TimeQuery query) {
+    calmUntilMillis = Long.MIN_VALUE;
     LedgerName asker = from.link().neighbour();
     // A parent asks only for the time, and the descent would tell it of the other tree.
     boolean fromAbove = ledger.config().trusts(asker) && !asker.equals(ledger.config().otherRoot());
@@ -327,6 +338,7 @@ public final class NeighbourClocks {
   }
 
   public void receive(LinkEnd from, LinkFrame.Time answer, long nowMillis) {
+    calmUntilMillis = Long.MIN_VALUE;
     children.receive(from.link().neighbour(), answer, nowMillis);
     for (Parent parent : parents) {
       if (!parent.end.equals(from)) {

@@ -39,6 +39,8 @@ final class AppliedLog {
   private long digest;
   private int commitTerm;
   private long lastBatchIndex;
+  private long timerMillis;
+  private boolean timerKnown;
   private Position mark;
   private Position lastFilled;
 
@@ -59,6 +61,7 @@ final class AppliedLog {
     ledger = replay.ledger();
     applied = replay.applied();
     lastFilled = applied;
+ timerKnown = false;
     lineage = replay.lineage();
     digest = ledger.digest();
     lastBatchIndex = applied.index();
@@ -121,6 +124,7 @@ final class AppliedLog {
     }
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
+ timerKnown = false;
     lastFilled = entry.body().length > 0 ? applied : lastFilled;
     commitTerm = raft.term();
     digest = ledger.digest();
@@ -211,6 +215,13 @@ final class AppliedLog {
   /** The books as they are, with no entries after them. */
   LogReplay books() {
     return new LogReplay(ledger, applied, lineage);
+  }
+
+  /** Finding it reads a dozen tables, and it changes only with an entry. */
+  long nextTimerMillis() {
+    timerMillis = timerKnown ? timerMillis : ledger.nextTimerMillis();
+    timerKnown = true;
+    return timerMillis;
   }
 
   RaftGroup raft() {

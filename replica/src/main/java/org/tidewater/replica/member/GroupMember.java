@@ -340,7 +340,7 @@ public final class GroupMember {
     if (isDiverged()) {
       return Long.MAX_VALUE;
     }
-    if (stage == Stage.RUNNING && ledger().nextTimerMillis() != Long.MAX_VALUE) {
+    if (stage == Stage.RUNNING && log.nextTimerMillis() != Long.MAX_VALUE) {
       raft().clock().saveIfQuiet(ledger().nowMillis());
     }
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
@@ -616,6 +616,10 @@ public final class GroupMember {
   /** Null unless this start is waiting for the keeper. */
   public @Nullable KeeperStatus comebackStatus() {
     return comeback == null ? null : comeback.status();
+  }
+
+  public long nextTimerMillis() {
+    return log.nextTimerMillis();
   }
 
   public Position mark() {

@@ -40,6 +40,7 @@ public final class Outgoing {
     byte[] address = PacketCodec.address(to, from, replica);
     List<Lane.Destination> earlyTargets = hosts.stream().map(early::to).toList();
     List<Lane.Destination> syncedTargets = hosts.stream().map(synced::to).toList();
+    int fullBytes = from.equals(to) ? FULL_BYTES : FULL_ON_A_LINK_BYTES;
     return new Route() {
       @Override
       public int replicas() {
@@ -56,7 +57,6 @@ public final class Outgoing {
         if (frame instanceof Frame.Hello) {
           greetedNext.add(late.host);
         }
-        int fullBytes = from.equals(to) ? FULL_BYTES : FULL_ON_A_LINK_BYTES;
         ByteWriter packet = (waits ? late : earlyTargets.get(target)).open(fullBytes);
         PacketCodec.write(frame, packet.writeRaw(address, 0, address.length));
       }
@@ -79,7 +79,7 @@ public final class Outgoing {
   }
 
   private boolean isGreeted(HostId host) {
-    return greetedNext.contains(host) || greetedHeld.contains(host);
+    return (!greetedNext.isEmpty() && greetedNext.contains(host)) || (!greetedHeld.isEmpty() && greetedHeld.contains(host));
   }
 
   /** Lets go what need not wait for a sync. The network must not send on these routes meanwhile. */

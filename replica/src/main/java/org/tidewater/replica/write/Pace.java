@@ -101,11 +101,20 @@ public final class Pace {
       return 0;
     }
     if (host.isBusy(queuedMillis)) {
-      return queuedMillis + beatMillis - Math.floorMod(queuedMillis, beatMillis);
+return beatAfter(queuedMillis);
     }
     // Near its followers, a leader hears of the commit within the beat, and packs more meanwhile.
     long atMillis = entriesInFlight > 0 ? Math.max(dueMillis, nextBeatMillis) : dueMillis;
     return Math.min(atMillis, queuedMillis + holdMillis);
+  }
+
+  /** When so many messages, coming now, will be proposed on a busy host; or 0 if it may be sooner. */
+  public long sharedBeatMillis(long messagesWaiting, long nowMillis) {
+    return host.isBusy(nowMillis) && !leftSomeOut && messagesWaiting < place.plenty ? beatAfter(nowMillis) : 0;
+  }
+
+  private long beatAfter(long millis) {
+    return millis + beatMillis - Math.floorMod(millis, beatMillis);
   }
 
   /**

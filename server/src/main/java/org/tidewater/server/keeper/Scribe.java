@@ -29,6 +29,11 @@ final class Scribe implements Closeable {
   /** Starts a round early. */
   private static final long ROUND_BYTES = 4 << 20;
 
+  /** Each file costs a round five system calls, so with more than this, rounds are longer. */
+  private static final int FILES_A_ROUND = 16;
+
+  private static final int LONGEST_STRETCH = 4;
+
   /**
    * One operator's files are all synced in each round. A rig's hundreds take turns, since they
    * share a disk with the logs that trades wait for.
@@ -59,6 +64,7 @@ final class Scribe implements Closeable {
   /** Files and folders, oldest change first. */
   private final SequencedSet<Path> unsynced = new LinkedHashSet<>();
 
+  private volatile int stretch = 1;
   private volatile boolean diskFull;
   private volatile boolean closing;
 
@@ -76,7 +82,8 @@ final class Scribe implements Closeable {
     long heapBytes = (long) bytes + RECORD_OVERHEAD_BYTES;
     long before = unwrittenBytes.getAndAdd(heapBytes);
     tasks.add(new Task.Write(file, heapBytes));
-    if (before < ROUND_BYTES && before + heapBytes >= ROUND_BYTES) {
+    long roundBytes = stretch * ROUND_BYTES;
+if (before < roundBytes && before + heapBytes >= roundBytes) {
       wake.release();
     }
   }
@@ -96,8 +103,8 @@ final class Scribe implements Closeable {
   private void run(Consumer<Throwable> onHalt) {
     try {
       while (!closing) {
-        if (unwrittenBytes.get() < ROUND_BYTES) {
-          var _ = wake.tryAcquire(ROUND_MILLIS, TimeUnit.MILLISECONDS);
+        if (unwrittenBytes.get() < stretch * ROUND_BYTES) {
+          var _ = wake.tryAcquire(stretch * ROUND_MILLIS, TimeUnit.MILLISECONDS);
         }
         wake.drainPermits();
         checkFolder();
@@ -141,6 +148,7 @@ final class Scribe implements Closeable {
         }
       }
     }
+    stretch = Math.clamp(counts.size() / FILES_A_ROUND, 1, LONGEST_STRETCH);
     writeAll(counts);
     unwrittenBytes.addAndGet(-heapBytes);
   }

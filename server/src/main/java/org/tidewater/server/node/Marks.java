@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -48,6 +49,9 @@ final class Marks implements Closeable {
   private final Path path;
   private List<Replica> replicas = List.of();
   private Position[] written = {};
+  private byte[] lines = {};
+  private int changedFrom = Integer.MAX_VALUE;
+  private int changedTo;
   private @Nullable RandomAccessFile file;
   private volatile boolean failing;
   private boolean unsynced;
@@ -82,27 +86,34 @@ final class Marks implements Closeable {
     Path draft = folder.resolve(path.getFileName() + ".new");
     file = new RandomAccessFile(draft.toFile(), "rw");
     file.setLength(0);
+    lines = new byte[written.length * LINE_BYTES];
     for (int number = 0; number < written.length; number++) {
-      write(file, number);
+      spell(number);
     }
+    write(file);
     file.getFD().sync();
     Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
     Sync.one(folder);
   }
 
-  /** Call it after each turn. */
+  /** For each replica that has applied anything in this turn. */
+  void note(int number) {
+    Position mark = replicas.get(number).mark();
+    if (!mark.equals(written[number])) {
+      written[number] = mark;
+      spell(number);
+    }
+  }
+
+  /** Call it after each turn. One write covers all that was noted. */
   void keep() {
-    for (int number = 0; file != null && number < written.length; number++) {
-      Position mark = replicas.get(number).mark();
-      if (!mark.equals(written[number])) {
-        written[number] = mark;
-        unsynced = true;
-        try {
-          write(file, number);
-          failing = false;
-        } catch (IOException e) {
-          warnOnce(e);
-        }
+    if (file != null && changedTo > 0) {
+      unsynced = true;
+      try {
+        write(file);
+        failing = false;
+      } catch (IOException e) {
+        warnOnce(e);
       }
     }
   }
@@ -130,12 +141,25 @@ final class Marks implements Closeable {
     }
   }
 
-  private void write(RandomAccessFile to, int number) throws IOException {
+  private void spell(int number) {
     Position mark = written[number];
     String text = replicas.get(number).name() + " " + mark.term() + " " + mark.index();
-    String line = text + " " + checksum(text);
-    to.seek((long) number * LINE_BYTES);
-    to.write((line + " ".repeat(LINE_BYTES - 1 - line.length()) + "\n").getBytes(ISO_8859_1));
+    byte[] line = (text + " " + checksum(text)).getBytes(ISO_8859_1);
+    int start = number * LINE_BYTES;
+    Arrays.fill(lines, start, start + LINE_BYTES, (byte) ' ');
+    System.arraycopy(line, 0, lines, start, line.length);
+    lines[start + LINE_BYTES - 1] = '\n';
+    changedFrom = Math.min(changedFrom, start);
+    changedTo = Math.max(changedTo, start + LINE_BYTES);
+  }
+
+  private void write(RandomAccessFile to) throws IOException {
+    int from = changedFrom;
+    int length = changedTo - from;
+    changedFrom = Integer.MAX_VALUE;
+    changedTo = 0;
+    to.seek(from);
+    to.write(lines, from, length);
   }
 
   private static long checksum(String text) {

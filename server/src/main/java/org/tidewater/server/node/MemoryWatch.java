@@ -18,6 +18,10 @@ import org.tidewater.server.config.ProcessMemory;
 final class MemoryWatch {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryWatch.class);
   private static final long PERIOD_MILLIS = 20;
+  /** Books that have not changed are cold, so a loop with many looks at them less often. */
+  private static final long MILLIS_A_REPLICA = 5;
+
+  private static final long LONGEST_PERIOD_MILLIS = 200;
   private static final long RENEWAL_MILLIS = Memory.SQUEEZE_MILLIS / 3;
 
   /** What a ledger was last told to refuse, and when it is to be told again. */
@@ -30,6 +34,7 @@ final class MemoryWatch {
   private final Map<LedgerName, Squeezed> squeezed = new HashMap<>();
 
   private long nextCheckMillis;
+  private boolean submitted;
 
   MemoryWatch(List<Replica> replicas, Clock clock, ProcessMemory memory) {
     this.replicas = replicas;
@@ -37,14 +42,21 @@ final class MemoryWatch {
     this.memory = memory;
   }
 
-  /** Call it before each turn. Returns when it needs the next, even if nothing else does. */
+  /** For a replica that has just applied something. */
+  void check(int number) {
+    check(replicas.get(number), clock.monotonicMillis());
+  }
+
+  /** Call it after each turn. Returns when it needs the next, even if nothing else does. */
   long checkIfDue() {
     long nowMillis = clock.monotonicMillis();
     if (nowMillis >= nextCheckMillis) {
-      nextCheckMillis = nowMillis + PERIOD_MILLIS;
+      nextCheckMillis = nowMillis + Math.clamp(MILLIS_A_REPLICA * replicas.size(), PERIOD_MILLIS, LONGEST_PERIOD_MILLIS);
       replicas.forEach(replica -> check(replica, nowMillis));
     }
-    return squeezed.isEmpty() ? Long.MAX_VALUE : nextCheckMillis;
+    long dueMillis = submitted ? nowMillis : nextCheckMillis;
+    submitted = false;
+    return squeezed.isEmpty() ? Long.MAX_VALUE : dueMillis;
   }
 
   private void check(Replica replica, long nowMillis) {
@@ -66,6 +78,7 @@ final class MemoryWatch {
     }
     if (before == null || worse || nowMillis >= before.renewalMillis()) {
       squeezed.put(replica.name(), new Squeezed(shortage, nowMillis + RENEWAL_MILLIS));
+      submitted = true;
       replica.submit(List.of(new Command.Squeeze(shortage)), _ -> {});
     }
   }

@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -199,9 +200,15 @@ final class RunningHost implements AutoCloseable {
     }
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
     MemoryWatch memory = new MemoryWatch(host.replicas(), clock, ProcessMemory.OWN);
+    IntConsumer onAdvance = number -> {
+memory.check(number);
+marks.note(number);
+};
     loop.drive(
         () -> {
-          long dueMillis = Math.min(memory.checkIfDue(), host.turn());
+          long dueMillis = host.turn();
+host.takeAdvanced(onAdvance);
+dueMillis = Math.min(dueMillis, memory.checkIfDue());
           alarms.checkIfDue();
           marks.keep();
           return Math.min(dueMillis, marks.sync(background, clock.monotonicMillis()));

@@ -160,14 +160,14 @@ public final class CredentialEndpoints {
       clients.addAll(caller.ledger().fileClients());
     }
     Map<String, Long> lastEvents = new TreeMap<>();
-    clients.forEach(client -> lastEvents.put(client.value(), ledger.events(client, 0, 1).last()));
+    clients.forEach(client -> lastEvents.put(client.value(), ledger.events(client, 0, 0).last()));
     return new WhoAmI(
         ledger.config().name().value(),
         caller.client().value(),
         caller.issued() == null ? null : caller.issued().name().value(),
         Grants.role(caller.rights()),
         Grants.account(caller.subtree()),
-        ledger.events(caller.client(), 0, 1).last(),
+        ledger.events(caller.client(), 0, 0).last(),
         ledger.lastRefusal(caller.client()),
         List.copyOf(lastEvents.keySet()),
         lastEvents);
