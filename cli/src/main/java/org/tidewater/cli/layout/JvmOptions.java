@@ -123,7 +123,8 @@ public final class JvmOptions {
         : with(
             "-XX:+UseG1GC",
             "-XX:ParallelGCThreads=2",
-            "-Xms32m",
+            // In a small heap, what waits to be written sets off one marking after another.
+            replicaOptions.contains("-Xms32m") ? "-Xms32m" : "-Xms384m",
             "-Xmx512m",
             "-XX:MaxGCPauseMillis=20");
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.server.config.Address;
 
@@ -46,6 +47,16 @@ public final class KeeperPlacement {
   public static void placeLocally(NetworkFolder folder, Plan plan, Address address)
       throws IOException {
     folder.keeper(LOCAL).place(folder, plan.processes(), address, null);
+  }
+
+  /** The same with one for each operator, since one loop could not keep a packed network. */
+  public static void placeEachLocally(NetworkFolder folder, Plan plan, Supplier<Address> addresses)
+      throws IOException {
+    for (List<ProcessPlan> group : plan.byOperator().values()) {
+      folder
+          .keeper(KeeperFolder.nameFor(group.getFirst().operator()))
+          .place(folder, group, addresses.get(), null);
+    }
   }
 
   /** Writes the keeper of each operator that has none. */

@@ -97,12 +97,20 @@ public final class LocalNetwork implements AutoCloseable {
     NetworkFolder folder = new NetworkFolder(directory);
     PortLease ports = new PortLease();
     try {
-      ports.take(packing.portsNeeded() + 1);
+      int operators = packing.operators().size();
+      int keepers = operators < topology.members().size() ? operators : 1;
+      ports.take(packing.portsNeeded() + keepers);
       Plan plan = packing.plan((_, _) -> ports.next());
       new Provisioner(folder, topology, plan, settings, null)
           .write(
               jvmOptions.apply(plan),
-              () -> KeeperPlacement.placeLocally(folder, plan, ports.next()));
+              () -> {
+                if (keepers == 1) {
+                  KeeperPlacement.placeLocally(folder, plan, ports.next());
+                } else {
+                  KeeperPlacement.placeEachLocally(folder, plan, ports::next);
+                }
+              });
       ports.reserveFor(directory);
       return new LocalNetwork(folder, ports);
     } catch (IOException | RuntimeException e) {
