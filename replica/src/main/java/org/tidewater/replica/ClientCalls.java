@@ -44,8 +44,9 @@ final class ClientCalls {
       GroupMember member,
       Submissions submissions,
       FreshReads reads,
-      Runnable wake, Runnable wakeForWrite) {
- this.wakeForWrite = wakeForWrite;
+      Runnable wake,
+      Runnable wakeForWrite) {
+    this.wakeForWrite = wakeForWrite;
     this.loop = loop;
     this.member = member;
     this.submissions = submissions;

@@ -1,19 +1,18 @@
 package org.tidewater.replica;
 
-import java.util.function.IntConsumer;
-import java.util.BitSet;
-import org.tidewater.replica.write.SharedBeat;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.view.RecentPeak;
@@ -32,6 +31,7 @@ import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Outgoing;
 import org.tidewater.replica.wire.PacketCodec;
+import org.tidewater.replica.write.SharedBeat;
 
 /**
  * One event loop's replicas. It has no thread, clock or I/O of its own, and the same inputs give
@@ -67,6 +67,7 @@ public final class Host implements AutoCloseable {
   private final Runnable releaseHeld = this::releaseHeld;
 
   private final BitSet advanced = new BitSet();
+  private final Gathering gathering = new Gathering();
   private long turnMillis;
   private boolean stopped;
 
@@ -87,12 +88,14 @@ public final class Host implements AutoCloseable {
             new Outgoing(),
             agenda,
             new SteadyClock(ports.clock()),
-            new Stalls(), new SharedBeat(),
+            new Stalls(),
+            new SharedBeat(),
             new EntryBody(),
             callbacks::add);
     for (int number = 0; number < config.replicas().size(); number++) {
       HostedReplica replica = new HostedReplica(loop, number);
       replicas.add(replica);
+      gathering.add(config.replicas().get(number).members(), replica);
       byName.put(replica.name(), replica);
     }
     switchover = new Switchover(loop, replicas);
@@ -211,6 +214,7 @@ public final class Host implements AutoCloseable {
       }
       long now = loop.nowMillis();
       turnMillis = now;
+      gathering.step(now);
       loop.agenda().visit(now, stepper);
       loop.outgoing().releaseEarly(outlet);
       if (loop.store().isIdle()) {
@@ -265,7 +269,9 @@ public final class Host implements AutoCloseable {
 
   /** Gives the place in {@link #replicas} of each whose books have changed since the last call. */
   public void takeAdvanced(IntConsumer taker) {
-    for (int number = advanced.nextSetBit(0); number >= 0; number = advanced.nextSetBit(number + 1)) {
+    for (int number = advanced.nextSetBit(0);
+        number >= 0;
+        number = advanced.nextSetBit(number + 1)) {
       taker.accept(number);
     }
     advanced.clear();
@@ -275,7 +281,7 @@ public final class Host implements AutoCloseable {
     for (long left = APPLIED_BYTES_A_TURN; left > 0 && !unapplied.isEmpty(); ) {
       HostedReplica replica = unapplied.getFirst();
       left -= replica.applyCommitted(left);
- noteIfAdvanced(replica);
+      noteIfAdvanced(replica);
       if (!replica.hasUnapplied()) {
         unapplied.removeFirst();
       }

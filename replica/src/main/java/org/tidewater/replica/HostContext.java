@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.write.SharedBeat;
 import java.util.function.Consumer;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
@@ -9,6 +8,7 @@ import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Outgoing;
+import org.tidewater.replica.write.SharedBeat;
 
 /**
  * What a host's replicas share.
@@ -24,7 +24,7 @@ record HostContext(
     DueReplicas agenda,
     SteadyClock clock,
     Stalls stalls,
- SharedBeat beat,
+    SharedBeat beat,
     EntryBody entryBody,
     Consumer<Runnable> later) {
   long nowMillis() {

@@ -147,7 +147,9 @@ final class HostedReplica implements Replica {
   void receive(Envelope envelope) {
     if (envelope.frame() instanceof LinkFrame.Messages work) {
       wakeForWork(work.messages().size());
-    } else if (!(envelope.frame() instanceof KeeperFrame.Kept && leadership != null && leadership.awaitsCommit())) {
+    } else if (!(envelope.frame() instanceof KeeperFrame.Kept
+        && leadership != null
+        && leadership.awaitsCommit())) {
       wake();
     }
     int sender = envelope.replica();
@@ -315,6 +317,19 @@ final class HostedReplica implements Replica {
       leading.stop(next);
     }
     return leading != null;
+  }
+
+  int leader() {
+    return member.readyLeader();
+  }
+
+  void gatherAt(int host) {
+    if (host != member.self()
+        && leadership != null
+        && !leadership.isOver()
+        && leadership.mayYieldTo(host, loop.nowMillis())) {
+      var _ = handOver(host);
+    }
   }
 
   int number() {

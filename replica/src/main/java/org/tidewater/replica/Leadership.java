@@ -53,6 +53,7 @@ final class Leadership {
   /** A timer this near would be missed if the leader of a resting group fell silent. */
   private static final int NEAR_TIMER_MILLIS = 2 * RaftGroup.REST_MILLIS;
 
+  private static final int SETTLED_MILLIS = 10_000;
   private static final int ROLL_CALL_MILLIS = 500;
 
   private final GroupMember member;
@@ -60,6 +61,7 @@ final class Leadership {
   private final Confirmation confirmation;
   private final LedgerReader ledger;
   private final int term;
+  private final long electedMillis;
   private final PeerSender peers;
   private final EntryBody body;
   private final Gate gate;
@@ -113,6 +115,7 @@ final class Leadership {
     this.confirmation = member.confirmation();
     this.ledger = member.ledger();
     this.term = raft.term();
+    this.electedMillis = loop.nowMillis();
     this.peers = peers;
     this.uplink = uplink;
     this.keys = loop.ports().randomness().stream("seals/" + ledger.config().name());
@@ -126,7 +129,8 @@ final class Leadership {
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers =
         new Barriers(ledger, raft, confirmation, gate, turns::confirm, links, uplink::noncesFor);
-    this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis, loop.beat());
+    this.pace =
+        new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis, loop.beat());
     this.descent = new DescentGauge(ledger, loop.nowMillis());
     this.neighbourClocks =
         new NeighbourClocks(
@@ -186,6 +190,11 @@ final class Leadership {
 
   private void watch(LedgerName neighbour) {
     guard.watch(links.to(neighbour), uplink.noncesFor(neighbour));
+  }
+
+  /** Not soon after its election, whose cause may not be over. */
+  boolean mayYieldTo(int follower, long nowMillis) {
+    return nowMillis - electedMillis >= SETTLED_MILLIS && handover.isFit(follower);
   }
 
   void handOver(int successor, long nowMillis) {

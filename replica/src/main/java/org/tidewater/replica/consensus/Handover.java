@@ -27,6 +27,10 @@ public final class Handover {
     }
   }
 
+  public boolean isFit(int follower) {
+    return raft.slowDiskHandover().isFit(follower);
+  }
+
   public boolean isUnderWay() {
     return successor != Vote.NOBODY;
   }

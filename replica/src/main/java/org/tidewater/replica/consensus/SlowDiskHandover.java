@@ -42,6 +42,11 @@ final class SlowDiskHandover {
     stolenPercent[follower] = itsStolenPercent;
   }
 
+  /** Whether it is following, and would have no cause to hand over in its turn. */
+  boolean isFit(int follower) {
+    return withQuickDisks().contains(follower) && stolenPercent[follower] < ROBBED_PERCENT;
+  }
+
   /** A follower that would do better, or {@link Vote#NOBODY} if this leader stays. */
   int successor() {
     if (disk.isSlow()) {

@@ -61,7 +61,7 @@ final class AppliedLog {
     ledger = replay.ledger();
     applied = replay.applied();
     lastFilled = applied;
- timerKnown = false;
+    timerKnown = false;
     lineage = replay.lineage();
     digest = ledger.digest();
     lastBatchIndex = applied.index();
@@ -124,7 +124,7 @@ final class AppliedLog {
     }
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
- timerKnown = false;
+    timerKnown = false;
     lastFilled = entry.body().length > 0 ? applied : lastFilled;
     commitTerm = raft.term();
     digest = ledger.digest();

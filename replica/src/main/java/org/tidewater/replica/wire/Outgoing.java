@@ -79,7 +79,8 @@ public final class Outgoing {
   }
 
   private boolean isGreeted(HostId host) {
-    return (!greetedNext.isEmpty() && greetedNext.contains(host)) || (!greetedHeld.isEmpty() && greetedHeld.contains(host));
+    return (!greetedNext.isEmpty() && greetedNext.contains(host))
+        || (!greetedHeld.isEmpty() && greetedHeld.contains(host));
   }
 
   /** Lets go what need not wait for a sync. The network must not send on these routes meanwhile. */

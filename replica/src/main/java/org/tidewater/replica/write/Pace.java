@@ -84,8 +84,8 @@ public final class Pace {
 
   /** {@code distanceMillis} gives the least time that a commit can take. */
   public Pace(Place place, int depth, LongSupplier distanceMillis, SharedBeat host) {
- this.host = host;
- this.beatMillis = place.beatMillis;
+    this.host = host;
+    this.beatMillis = place.beatMillis;
     this.place = place;
     int extraLevels = place == Place.LEAF ? Math.max(0, depth - USUAL_DEPTH) : 0;
     this.nearHoldMillis = place.holdMillis - extraLevels * HOLD_MILLIS_A_LEVEL;
@@ -101,16 +101,20 @@ public final class Pace {
       return 0;
     }
     if (host.isBusy(queuedMillis)) {
-return beatAfter(queuedMillis);
+      return beatAfter(queuedMillis);
     }
     // Near its followers, a leader hears of the commit within the beat, and packs more meanwhile.
     long atMillis = entriesInFlight > 0 ? Math.max(dueMillis, nextBeatMillis) : dueMillis;
     return Math.min(atMillis, queuedMillis + holdMillis);
   }
 
-  /** When so many messages, coming now, will be proposed on a busy host; or 0 if it may be sooner. */
+  /**
+   * When so many messages, coming now, will be proposed on a busy host; or 0 if it may be sooner.
+   */
   public long sharedBeatMillis(long messagesWaiting, long nowMillis) {
-    return host.isBusy(nowMillis) && !leftSomeOut && messagesWaiting < place.plenty ? beatAfter(nowMillis) : 0;
+    return host.isBusy(nowMillis) && !leftSomeOut && messagesWaiting < place.plenty
+        ? beatAfter(nowMillis)
+        : 0;
   }
 
   private long beatAfter(long millis) {
@@ -146,8 +150,8 @@ return beatAfter(queuedMillis);
     leftSomeOut = full;
     hadPlenty = messages >= place.plenty;
     if (messages > 0 && (place == Place.SHARED_HUB || place == Place.SHARED_LEAF)) {
- host.proposed(beat, nowMillis);
-}
+      host.proposed(beat, nowMillis);
+    }
     if (messages > 0) {
       long aheadMillis = (place.burst - 1) * beat;
       long lastMillis = nextBeatMillis + aheadMillis + (place.holds() ? OVERDRAFT * beat : 0);

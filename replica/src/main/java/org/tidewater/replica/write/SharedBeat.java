@@ -22,7 +22,8 @@ public final class SharedBeat {
 
   void proposed(long beatMillis, long nowMillis) {
     long now = nowMillis * ENTRIES_A_BEAT;
-    usedUntil = Math.min(Math.max(usedUntil, now) + beatMillis, now + (BURST + OVERDRAFT) * beatMillis);
+    usedUntil =
+        Math.min(Math.max(usedUntil, now) + beatMillis, now + (BURST + OVERDRAFT) * beatMillis);
     busyUntilMillis = (usedUntil - BURST * beatMillis) / ENTRIES_A_BEAT;
   }
 

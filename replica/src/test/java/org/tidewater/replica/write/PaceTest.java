@@ -1,13 +1,13 @@
 package org.tidewater.replica.write;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +41,9 @@ class PaceTest {
 
   @Test
   void aLeaderFarFromItsFollowersWaitsLess() {
-    assertThat(entriesInThreeSeconds(new Pace(Pace.Place.HUB, 2, () -> 20, new SharedBeat()), 1, false))
+    assertThat(
+            entriesInThreeSeconds(
+                new Pace(Pace.Place.HUB, 2, () -> 20, new SharedBeat()), 1, false))
         .isEqualTo(3_000 / 4 + 7);
   }
 
@@ -70,7 +72,8 @@ class PaceTest {
   @ParameterizedTest
   @EnumSource
   void everyPlaceHasABeatWhenItIsFarFromItsFollowers(Pace.Place place) {
-    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20, new SharedBeat()), 1, false)).isBetween(90, 3_000);
+    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20, new SharedBeat()), 1, false))
+        .isBetween(90, 3_000);
   }
 
   @ParameterizedTest

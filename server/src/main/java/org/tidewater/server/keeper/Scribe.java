@@ -83,7 +83,7 @@ final class Scribe implements Closeable {
     long before = unwrittenBytes.getAndAdd(heapBytes);
     tasks.add(new Task.Write(file, heapBytes));
     long roundBytes = stretch * ROUND_BYTES;
-if (before < roundBytes && before + heapBytes >= roundBytes) {
+    if (before < roundBytes && before + heapBytes >= roundBytes) {
       wake.release();
     }
   }

@@ -18,6 +18,7 @@ import org.tidewater.server.config.ProcessMemory;
 final class MemoryWatch {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryWatch.class);
   private static final long PERIOD_MILLIS = 20;
+
   /** Books that have not changed are cold, so a loop with many looks at them less often. */
   private static final long MILLIS_A_REPLICA = 5;
 
@@ -51,7 +52,10 @@ final class MemoryWatch {
   long checkIfDue() {
     long nowMillis = clock.monotonicMillis();
     if (nowMillis >= nextCheckMillis) {
-      nextCheckMillis = nowMillis + Math.clamp(MILLIS_A_REPLICA * replicas.size(), PERIOD_MILLIS, LONGEST_PERIOD_MILLIS);
+      nextCheckMillis =
+          nowMillis
+              + Math.clamp(
+                  MILLIS_A_REPLICA * replicas.size(), PERIOD_MILLIS, LONGEST_PERIOD_MILLIS);
       replicas.forEach(replica -> check(replica, nowMillis));
     }
     long dueMillis = submitted ? nowMillis : nextCheckMillis;

@@ -1,6 +1,5 @@
 package org.tidewater.server.node;
 
-import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Certificates;
@@ -200,15 +200,16 @@ final class RunningHost implements AutoCloseable {
     }
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
     MemoryWatch memory = new MemoryWatch(host.replicas(), clock, ProcessMemory.OWN);
-    IntConsumer onAdvance = number -> {
-memory.check(number);
-marks.note(number);
-};
+    IntConsumer onAdvance =
+        number -> {
+          memory.check(number);
+          marks.note(number);
+        };
     loop.drive(
         () -> {
           long dueMillis = host.turn();
-host.takeAdvanced(onAdvance);
-dueMillis = Math.min(dueMillis, memory.checkIfDue());
+          host.takeAdvanced(onAdvance);
+          dueMillis = Math.min(dueMillis, memory.checkIfDue());
           alarms.checkIfDue();
           marks.keep();
           return Math.min(dueMillis, marks.sync(background, clock.monotonicMillis()));

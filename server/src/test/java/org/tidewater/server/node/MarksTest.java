@@ -35,7 +35,7 @@ class MarksTest {
       marks.begin(List.of(replica(ALDER, () -> first), replica(BIRCH, moving::get)));
       marks.keep();
       moving.set(second);
-marks.note(1);
+      marks.note(1);
       marks.keep();
 
       assertThat(new Marks(home, host).read()).isEqualTo(Map.of(ALDER, first, BIRCH, second));
@@ -65,7 +65,7 @@ marks.note(1);
       marks.begin(List.of(replica(ALDER, moving::get)));
       for (int index = 1; index <= 2; index++) {
         moving.set(new Position(1, index));
-marks.note(0);
+        marks.note(0);
         marks.keep();
         marks.sync(background, index);
       }
