@@ -24,6 +24,11 @@ public record Packing(List<Operator> operators, int replicas) {
   /** What a loop of followers takes of a core, beside a loop of leaders that has a whole one. */
   private static final double FOLLOWER_CORES = 0.5;
 
+  /**
+   * Packets grow with the square of the loops, so past this many, followers get whole cores too.
+   */
+  private static final int MOST_CROWDED_LOOPS = 8;
+
   /** An operator runs one process for each replica, and each has these loops. */
   public record Operator(String name, List<List<LedgerName>> loops) {
     String process(int replica) {
@@ -60,7 +65,9 @@ public record Packing(List<Operator> operators, int replicas) {
   public static Packing toFit(Topology topology, int replicas, int cores, Traffic traffic) {
     List<LedgerName> rest = new ArrayList<>(topology.names());
     double coresEach = 1 + FOLLOWER_CORES * (replicas - 1);
-    int loops = Math.clamp(Math.round(cores / coresEach), 1, rest.size());
+    double crowded = Math.min(cores / coresEach, MOST_CROWDED_LOOPS);
+    int loops =
+        Math.clamp(Math.round(Math.max(crowded, (double) cores / replicas)), 1, rest.size());
     List<Operator> operators = new ArrayList<>();
     if (loops >= LOOPS_FOR_LONE_ROOTS) {
       List<LedgerName> roots = List.of(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
