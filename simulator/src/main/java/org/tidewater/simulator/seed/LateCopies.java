@@ -103,6 +103,7 @@ final class LateCopies {
   private void awaitAnswers() {
     simulation.faults().healAll();
     simulation.runUntil("every copy has its answer", () -> pending == 0);
+    simulation.oracle().awaitRecovery(0);
     simulation.heal();
   }
 
