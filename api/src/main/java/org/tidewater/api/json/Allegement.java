@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param side the one that this ledger would take
  * @param hasCommonId the id itself does not travel
+ * @param resemblesOwn whether an unmatched instruction here may be meant as its other side
  */
 public record Allegement(
     String id,
@@ -22,7 +23,8 @@ public record Allegement(
     @Nullable String settlementDate,
     String deadline,
     boolean hasCommonId,
-    Instant receivedAt) {
+    Instant receivedAt,
+    boolean resemblesOwn) {
 
   /**
    * Some of a ledger's allegements.
@@ -30,6 +32,13 @@ public record Allegement(
    * @param next the cursor of the next page, absent on the last
    */
   public record Page(List<Allegement> allegements, @Nullable String next) {}
+
+  /** What to tell somebody who may accept it, or nothing. */
+  public String warning() {
+    return resemblesOwn
+        ? "one of your unmatched instructions is like it; amend that instead if it is this trade"
+        : "";
+  }
 
   /** A reference under which accepting it twice is one instruction. */
   public static String usualReference(String id) {

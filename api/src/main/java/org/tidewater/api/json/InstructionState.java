@@ -1,5 +1,7 @@
 package org.tidewater.api.json;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,11 @@ public record InstructionState(
     @Nullable String matchedAmount,
     @Nullable Boolean counterpartyCancelRequested,
     @Nullable NearMiss nearMiss) {
+
+  /** Its terms as their next amendment, with the priority that it has now. */
+  public InstructionRequest nextAmendment() {
+    return requireNonNull(instruction).amended().with(InstructionField.PRIORITY, priority);
+  }
 
   /** When its pause ends. Null unless it is paused, which is one way of being {@code PENDING}. */
   public @Nullable Instant pauseEnd() {

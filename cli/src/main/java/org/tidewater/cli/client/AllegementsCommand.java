@@ -16,10 +16,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "allegements",
-    description = "Lists the trades that counterparties have instructed by name, and you have not.")
+    description =
+        "Lists the trades that counterparties have instructed by name, and you have not matched.")
 public final class AllegementsCommand extends LedgerCommand {
   private static final List<String> HEADINGS =
-      List.of("ID", "COUNTERPARTY", "YOU WOULD", "DATE", "DEADLINE");
+      List.of("ID", "COUNTERPARTY", "YOU WOULD", "DATE", "DEADLINE", "");
 
   @Option(
       names = "--out",
@@ -57,6 +58,7 @@ public final class AllegementsCommand extends LedgerCommand {
         one.counterparty(),
         DocumentText.legs(one.acceptance(one.id(), null)),
         Objects.toString(one.settlementDate(), ""),
-        one.deadline());
+        one.deadline(),
+        one.warning());
   }
 }

@@ -10,6 +10,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.server.translate.FileRules;
@@ -47,15 +48,18 @@ public final class AmendCommand extends LedgerCommand {
     require(
         Stream.of(InstructionField.values()).anyMatch(field -> terms.value(field) != null),
         "give the terms to change");
-    InstructionRequest current =
-        client.desk().lookUp(reference, Consistency.AS_IT_STANDS).join().instruction();
+    InstructionState state = client.desk().lookUp(reference, Consistency.AS_IT_STANDS).join();
+    InstructionRequest current = state.instruction();
     if (current == null || !current.goesByName()) {
       note("Only a trade by name can be amended. Cancel this one, and instruct another.");
       return false;
     }
     // A second run finds its own change made, and only repeats it.
     InstructionRequest wanted = new FileRules().plainest(fromNow(terms.over(current)));
-    InstructionRequest request = wanted.equals(current) ? current : wanted.amended();
+    InstructionRequest request =
+        wanted.equals(current)
+            ? current
+            : wanted.amended().with(InstructionField.PRIORITY, state.priority());
     Receipt receipt = client.instructAfresh(() -> request).join();
     print(receipt, DocumentText.of(receipt));
     return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;

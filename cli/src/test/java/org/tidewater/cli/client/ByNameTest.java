@@ -8,6 +8,7 @@ import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.Outcome;
@@ -81,7 +83,9 @@ class ByNameTest {
   void anAmendmentUndoesNoHold() {
     live.succeed(sell("kept", 4, "4000"));
     live.succeed("hold kept --ledger alder");
+    live.client(ALDER).desk().prioritise("kept", 7).join();
     assertThat(live.succeed("amend kept --ledger alder --quantity 44")).contains("held unmatched");
+    assertThat(live.client(ALDER).lookUp("kept").join().priority()).isEqualTo(7);
     live.succeed("cancel kept --ledger alder");
   }
 
@@ -124,6 +128,20 @@ class ByNameTest {
     live.succeed("counterparty retire --ledger birch");
     live.succeed(sell("later", 6, "60000"));
     live.succeed(buy("later", 6, "60000") + " --wait");
+  }
+
+  @Test
+  void theOtherHalfOfOnesOwnMismatchIsMarkedAndCannotBeAccepted() throws InterruptedException {
+    live.succeed(sell("twice", 97, "2500") + " --common-id T");
+    live.succeed(buy("twice-too", 97, "2050") + " --common-id T");
+    for (var own : Map.of(ALDER, "twice", BIRCH, "twice-too").entrySet()) {
+      awaitAdvice(own.getKey(), own.getValue(), "DMON");
+      DeskClient desk = live.client(own.getKey()).desk();
+      String id = desk.lookUp(own.getValue()).join().nearMiss().allegement();
+      assertThat(desk.allegement(id).join().orElseThrow().resemblesOwn()).isTrue();
+      assertThat(live.fail("accept " + id + " --account " + ACCOUNT + " --ledger " + own.getKey()))
+          .contains("trade twice");
+    }
   }
 
   private static void awaitAdvice(LedgerName ledger, String reference, String text)

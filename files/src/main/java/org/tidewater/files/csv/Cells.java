@@ -6,6 +6,11 @@ public final class Cells {
 
   private Cells() {}
 
+  /** Undoes {@link #text}, for a file that was written here. */
+  public static String unguarded(String cell) {
+    return cell.startsWith("'") && text(cell.substring(1)).equals(cell) ? cell.substring(1) : cell;
+  }
+
   /** Puts an apostrophe before what would be taken for a formula. Not for our own numbers. */
   public static String text(String text) {
     String start = text.stripLeading();

@@ -122,6 +122,10 @@ final class ColumnLayout {
     return positions.containsKey(column);
   }
 
+  int tradeDatePosition() {
+    return tradeDatePosition;
+  }
+
   String tradeDate(List<String> cells) {
     return CsvRow.text(cells, tradeDatePosition);
   }

@@ -25,6 +25,7 @@ import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 import org.tidewater.files.Total;
+import org.tidewater.files.csv.Cells;
 import org.tidewater.files.csv.CsvScanner.RowAction;
 
 /**
@@ -220,7 +221,10 @@ final class CsvInstructions {
       NumberReader reader) {
     char separator = layout.header().separator();
     return switch (column) {
-      case REFERENCE, COMMON_ID -> CsvInstructions::intact;
+      // Amendments come from a worksheet.
+      case REFERENCE, COMMON_ID ->
+          text ->
+              intact(layout.text(row, Column.AMENDMENT).isEmpty() ? text : Cells.unguarded(text));
       case SIDE -> word -> Words.side(word).name();
       case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET, ALLEGEMENT ->
           UnaryOperator.identity();

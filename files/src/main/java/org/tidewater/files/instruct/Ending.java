@@ -73,7 +73,7 @@ final class Ending {
     IntStream.concat(
             IntStream.range(cells, layout.header().width()),
             lastIsQuoted ? IntStream.empty() : IntStream.of(cells - 1))
-        .mapToObj(layout::read)
+        .mapToObj(at -> at == layout.tradeDatePosition() ? Column.TRADE_DATE : layout.read(at))
         .filter(column -> column != null && mayGoOn(row, column, layout.text(row, column), isShort))
         .findFirst()
         .ifPresent(column ->
@@ -101,9 +101,11 @@ final class Ending {
       case SECURITIES_ACCOUNT ->
           cell.isEmpty() ? layout.text(row, Column.CASH_ACCOUNT).isEmpty() : !Aliases.isAlias(cell);
       case CASH_ACCOUNT -> cell.isEmpty() ? hasCash : !Aliases.isAlias(cell);
+      case TRADE_DATE ->
+          !layout.text(row, Column.COUNTERPARTY).isEmpty()
+              && ENDS_IN_ONE_DIGIT.matcher(layout.tradeDate(row.getFields())).find();
       case SETTLEMENT_DATE -> cell.isEmpty() || dateMayGoOn(cell, isShort);
-      case PRIORITY, INTERNAL, HOLD, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, BLOCK ->
-          cell.isEmpty();
+      case PRIORITY, INTERNAL, HOLD, BY_NAME, ALLEGEMENT, AMENDMENT, BLOCK -> cell.isEmpty();
     };
   }
 

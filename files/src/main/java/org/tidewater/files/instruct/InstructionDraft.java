@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.InstructionField;
@@ -26,6 +27,9 @@ import org.tidewater.protocol.value.Ticket;
 
 /** One row or message on its way to being an instruction, with the first fault of each field. */
 final class InstructionDraft {
+  /** What senders put where they have no id. */
+  private static final Pattern NO_ID = Pattern.compile("(?i)-+|N/?A|NONE|NULL|NONREF|NOTPROVIDED");
+
   private final long number;
   private final Function<Column, String> places;
   private final Map<Column, String> values = new EnumMap<>(Column.class);
@@ -46,7 +50,7 @@ final class InstructionDraft {
   /** Sets a field, unless its text is empty. {@code plain} spells it as the API does. */
   void set(Column column, String text, UnaryOperator<String> plain) {
     try {
-      if (!text.isEmpty()) {
+      if (!text.isEmpty() && !(column == Column.COMMON_ID && NO_ID.matcher(text).matches())) {
         values.put(column, plain.apply(text));
       }
     } catch (IllegalArgumentException e) {

@@ -10,7 +10,6 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -79,9 +78,6 @@ final class Sese023 {
   private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
   private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
-
-  /** What senders put where they have no reference. */
-  private static final Set<String> NO_ID = Set.of("NONREF", "NOTPROVIDED");
 
   private static final Pattern DECIMAL =
       Pattern.compile("\\+?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})");
@@ -269,9 +265,6 @@ final class Sese023 {
 
   private void set(Column column, UnaryOperator<String> plain) {
     List<String> texts = texts(PATHS.getOrDefault(column, List.of()));
-    if (column == Column.COMMON_ID) {
-      texts.removeAll(NO_ID);
-    }
     if (texts.size() > 1) {
       draft.refuse(column, "is there more than once");
     }

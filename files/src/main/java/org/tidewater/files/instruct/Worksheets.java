@@ -1,7 +1,5 @@
 package org.tidewater.files.instruct;
 
-import static java.util.Objects.requireNonNull;
-
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -24,7 +22,8 @@ public final class Worksheets {
       throws IOException {
     write(
         allegements.stream()
-            .map(one -> cells(one.acceptance(Allegement.usualReference(one.id()), null), "")),
+            .map(one ->
+                cells(one.acceptance(Allegement.usualReference(one.id()), null), one.warning())),
         bytes);
   }
 
@@ -35,7 +34,7 @@ public final class Worksheets {
         unmatched.stream()
             .map(state ->
                 cells(
-                    requireNonNull(state.instruction()).amended(),
+                    state.nextAmendment(),
                     state.nearMiss() == null ? "" : state.nearMiss().text())),
         bytes);
   }

@@ -7,5 +7,7 @@ import org.tidewater.protocol.value.PartyName;
  *
  * @param id from 1, rising in the order of arrival
  * @param counterparty the name on its card
+ * @param resemblesOwn in a listing: whether an unmatched instruction here may be its other side
  */
-public record Allegement(long id, PartyName counterparty, MatchTerms terms, long receivedMillis) {}
+public record Allegement(
+    long id, PartyName counterparty, MatchTerms terms, long receivedMillis, boolean resemblesOwn) {}

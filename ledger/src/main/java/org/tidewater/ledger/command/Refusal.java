@@ -47,6 +47,8 @@ public enum Refusal {
   TOO_MANY_PROPOSALS("too much is waiting for approval; decide some of it first"),
   UNKNOWN_ALLEGEMENT(
       "this counterparty has no such allegement now; it may have been matched or withdrawn"),
+  ALLEGEMENT_DISPUTED(
+      "an unmatched instruction here has the same common id, so to accept this could trade twice; amend or cancel that one"),
   ALLEGEMENT_DIFFERS("this term does not match the allegement's"),
   NOTHING_TO_AMEND("no open instruction by name has this reference"),
   ALREADY_MATCHED(

@@ -189,6 +189,10 @@ final class Listing extends Row {
     return terms().holdsSecret();
   }
 
+  boolean isAcceptance() {
+    return is(ANSWERS);
+  }
+
   void setAnswers(long firstWord) {
     set(ANSWERS, firstWord);
   }

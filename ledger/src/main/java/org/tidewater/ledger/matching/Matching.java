@@ -182,8 +182,18 @@ public final class Matching {
     return theirs == null ? null : fit.differences(terms, theirs.terms());
   }
 
+  /** Whether an unmatched instruction here has that allegement's common id. */
+  public boolean isDisputed(int pair, long allegement) {
+    Listing theirs = listings.allegement(pair, allegement);
+    return theirs != null && !listings.open().namesakes(pair, theirs.terms()).isEmpty();
+  }
+
   public List<Allegement> allegements(long after, int limit) {
-    return listings.allegementsAfter(after).limit(limit).map(nearMisses::allegementOf).toList();
+    return listings
+        .allegementsAfter(after)
+        .limit(limit)
+        .map(one -> nearMisses.allegementOf(one, nearMisses.resemblesAny(one, listings.open())))
+        .toList();
   }
 
   public NearMisses nearMisses() {

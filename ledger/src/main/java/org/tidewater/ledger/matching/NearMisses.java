@@ -39,7 +39,7 @@ public final class NearMisses {
     }
     return candidates.stream()
         .sorted(TermsIndex.closestTo(own))
-        .map(one -> new Match.NearMiss(allegementOf(one), fit.differences(own, one.terms())))
+        .map(one -> new Match.NearMiss(allegementOf(one, true), fit.differences(own, one.terms())))
         .filter(miss -> !miss.differences().isEmpty())
         .min(Comparator.comparingInt(miss -> miss.differences().size()))
         .orElse(null);
@@ -69,8 +69,20 @@ public final class NearMisses {
     return more - less <= more / 10 || stripped == less;
   }
 
-  Allegement allegementOf(Listing listing) {
+  /** Whether one of these, which is no acceptance of another, may be meant as its other side. */
+  boolean resemblesAny(Listing theirs, TermsIndex own) {
+    MatchTerms terms = theirs.terms();
+    return !own.namesakes(theirs.pair(), terms).isEmpty()
+        || own.neighbours(theirs.pair(), terms).stream()
+            .anyMatch(one -> !one.isAcceptance() && isNear(one.terms(), terms));
+  }
+
+  Allegement allegementOf(Listing listing, boolean resemblesOwn) {
     return new Allegement(
-        listing.number(), names.apply(listing.pair()), listing.terms(), listing.listedMillis());
+        listing.number(),
+        names.apply(listing.pair()),
+        listing.terms(),
+        listing.listedMillis(),
+        resemblesOwn);
   }
 }

@@ -209,6 +209,12 @@ final class Vetting {
         || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);
     }
+    if (allegement != 0
+        && differences.isEmpty()
+        && order.amendment() == 0
+        && parties.naming().matching().isDisputed(other.number(), allegement)) {
+      return refuse(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT);
+    }
     return differences.isEmpty()
         ? PASSED
         : refuse(Refusal.ALLEGEMENT_DIFFERS, differences.getFirst());

@@ -56,7 +56,8 @@ public final class MatchViews {
         InstructionViews.date(terms.date()),
         Times.format(terms.deadline()),
         terms.commonId() != CommonId.NONE,
-        Instant.ofEpochMilli(theirs.receivedMillis()));
+        Instant.ofEpochMilli(theirs.receivedMillis()),
+        theirs.resemblesOwn());
   }
 
   static @Nullable Matching matching(@Nullable Match match) {

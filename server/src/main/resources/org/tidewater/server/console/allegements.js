@@ -20,11 +20,11 @@ export function watchAllegements(session) {
   return panel;
 }
 
-function row(session, { id, has_common_id: _, received_at: __, ...terms }) {
+function row(session, { id, has_common_id: _, received_at: __, resembles_own: isLikeOwn, ...terms }) {
   const accept = () => session.instruct('Accept an allegement', { ...terms, allegement: id, reference: `A-${id}` });
   return el('tr', {},
     el('td', { class: 'clipped' }, quoted(terms.counterparty)),
-    el('td', {}, actionOf(terms)),
+    el('td', {}, actionOf(terms), isLikeOwn && el('div', { class: 'hint' }, 'Like one of yours: amend that, if it is this trade')),
     el('td', { class: 'number' }, leg(terms.isin && { asset: terms.isin, amount: terms.quantity })),
     el('td', { class: 'number' }, leg(terms.currency && { asset: terms.currency, amount: terms.amount })),
     el('td', {}, clockTime(terms.deadline)),

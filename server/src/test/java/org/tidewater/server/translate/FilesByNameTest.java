@@ -101,6 +101,18 @@ class FilesByNameTest {
     assertThat(read(day, true)).containsEntry("by_name", "true");
   }
 
+  @Test
+  void aWorksheetsGuardsAndAPlaceholderAreNoPartOfAnId() {
+    assertThat(read(csv(HEADER + ",common_id,amendment", "'-" + SALE + ",'-77,1"), false))
+        .containsEntry("reference", "-a")
+        .containsEntry("common_id", "-77");
+    assertThat(read(csv(HEADER + ",common_id", SALE + ",n/a"), false))
+        .containsEntry("by_name", "true")
+        .doesNotContainKey("common_id");
+    assertThatThrownBy(() -> read(HEADER + "\n" + SALE.replace("29-Jan-2030", "2030-01-2"), true))
+        .hasMessageContaining("cut off");
+  }
+
   private static String csv(String header, String row) {
     return header + "\n" + row + "\n";
   }

@@ -42,6 +42,9 @@ import org.tidewater.server.translate.MatchViews;
 /** Controls and lists open instructions, and shows the locks that they hold. */
 public final class DeskEndpoints {
 
+  /** Each is compared with its neighbours among the unmatched, on the loop. */
+  private static final int MOST_ALLEGEMENTS_A_PAGE = 200;
+
   private DeskEndpoints() {}
 
   public static void cancel(Request request, Reply reply) {
@@ -134,7 +137,7 @@ public final class DeskEndpoints {
     request.caller().requireWholeLedger();
     Long id = request.parameter("id", MatchViews::allegementId);
     long after = id != null ? id - 1 : request.number("cursor", 0, Long.MAX_VALUE, 0);
-    int limit = id != null ? 1 : request.pageSize();
+    int limit = id != null ? 1 : Math.min(request.pageSize(), MOST_ALLEGEMENTS_A_PAGE);
     ReadEndpoints.fresh(
         request.caller(),
         ledger ->
