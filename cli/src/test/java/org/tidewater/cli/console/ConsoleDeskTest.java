@@ -143,6 +143,7 @@ class ConsoleDeskTest extends ConsoleFixture {
       browser.fill("#find", "reference", reference + Keys.ENTER);
       browser.sees("#detail", reference, "Pending");
       cancel();
+      browser.sees("#detail", reference, "Cancelled");
       assertThat(live.client(ALDER).desk().of("odd").lookUp(reference).join().status())
           .isEqualTo(InstructionStatus.CANCELLED);
     }
