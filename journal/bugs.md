@@ -5,7 +5,7 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 ## Still open
 
-The [README](../README.md#known-issues) lists the bugs that are open. Each bug that was found or taken up after 0.2.0 has a page in [bugs/](bugs), and
+[Known issues](../docs/known-issues.md) lists the bugs that are open. Each bug that was found or taken up after 0.2.0 has a page in [bugs/](bugs), and
 [limits](limits.md) says which faults break no promise. These misses of our own targets remain too:
 
 | Fault | More |

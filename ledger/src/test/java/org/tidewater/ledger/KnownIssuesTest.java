@@ -24,7 +24,7 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 
-/** Each shows one of the README's known issues. Its name is that of its file in the journal. */
+/** Each shows one of the known issues. Its name is that of its file in the journal. */
 class KnownIssuesTest {
 
   private final TestNetwork net = TestNetwork.standard();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.replica.answer.Answer;
 
-/** Each shows one of the README's known issues. Its name is that of its file in the journal. */
+/** Each shows one of the known issues. Its name is that of its file in the journal. */
 class KnownIssuesTest {
   @Test
   @ExpectedToFail(value = "restart-stops-ledger", withExceptions = AssertionError.class)
