@@ -47,7 +47,7 @@ The last two columns include about 2 µs of counters that are not shipped.
 
 ## What is left
 
-Applying is to fall to about 66 µs, which would leave 134 for the rest, against 226. Most of that is paid for each entry or request, and not for each trade: an institution's entry holds about ten instructions here.
+Applying is to fall to about 66 µs, which would leave 134 for the rest, against 226. Most of that is paid for each entry or request, and not for each trade: an institution's entry holds about five instructions here.
 
 - A leaf host still syncs 130 times a second, where its beat needs 50. Ticks do not keep to the beat.
 - A sync takes nearly 200 µs of processor time here, a fifth of it for the file's times.
