@@ -1,10 +1,10 @@
 # Rebuilding a ledger from its neighbours
 
-**State: modelled, and not built.** `model/rebuild.pml` follows one bid over five ledgers, any of which may go back to any earlier state.
+`model/rebuild.pml` follows one attempt over five ledgers, any of which may go back to any earlier state. The code is in `ledger.rebuild`, `ledger.suspense` and `ledger.seal`.
 
 ## The problem
 
-A ledger whose keeper was behind, or that has only last night's backup, has forgotten things that its neighbours have seen. It refuses to serve, for good, and all in its omnibus is stranded.
+A ledger whose keeper was behind, or that has only last night's backup, has forgotten things that its neighbours have seen. It used to refuse to serve, for good, and all in its omnibus was stranded.
 
 The first design was only argued. Each neighbour states its view of the one link that they share. A hub takes its parent's word for what settled, and its children's for whose each record is.
 The cash root C settles what a neighbour has seen settle under C's own seal, takes any refund that one has seen as final, and refunds the rest once all have answered.
@@ -23,7 +23,49 @@ The first five were found while writing the model, and the last two by the searc
 | M refuses a lock and the seller is told. Both forget, the seller sends the lock again, and it settles | `NO_OLD_LOCKS`. A rebuilt ledger refuses every lock whose cut-off could have been chosen before it resumed. The trade is tried again under a new one |
 | M is rebuilt from C, and C is wiped before M has applied the DECIDED that it lacked. M then denies a settlement that its child has booked | `WORD_IS_WHOLE`. A ledger counts as rebuilt only once it has booked all outcomes up to the position that its parent stated |
 
-## Choices
+## What was built
+
+**Nothing in flight is resumed.** Each neighbour *cuts* its link: both outboxes are dropped, and the positions jump to a figure taken from the clock, so lost machines and late frames count for nothing. A parent then waits until the asker's last record has ended, and states only its postings.
+A child states its postings and its open records. The rebuilt ledger drops every record of its own, books the postings, and ends each child's record with an ordinary SETTLED, REFUNDED or GONE. Parties then retry as after any failed attempt.
+Adopting open records would have saved up to ten seconds, and needed a rule for every state of every message. With the cut, no lock is ever sent twice, so `NO_OLD_LOCKS` is needed only where a venue has forgotten its used attempts.
+
+| Mark | On | Bytes | Kept by | Tells |
+|---|---|---|---|---|
+| Via | A hub's EXPECT and LOCK | 4 | The parent | Whose it is. A hub needs no child's word |
+| Seal | LOCKED and SETTLED, from a root or an institution | 8 | The child | That it is real, and who is on the other side |
+| Memo | MATCHED and DECIDED | 24 | The other root | The leg and both children. A root needs no child's word for a trade |
+
+A root's log holds only what it receives, so it grows by 32 bytes a trade. The cash root makes four calls of AES a trade, and the depository four. Neither cost has been timed.
+
+| Option | Why not |
+|---|---|
+| One seal for a run of a link | It proves what a child was sent, but not who paid. A payer could cut its story short |
+| A memo of 8 bytes, with the leg taken from the children | A root that is lost with one child could not book a trade between two of that child's clients |
+| A 32-byte seal, as first agreed | The child has the fields already, so a seal need only vouch for them. `a + b * code` hides the other side in the tag itself |
+| A via from institutions | Two splits would give different bytes outside. The price is [a known issue](bugs/rebuilt-together.md) |
+| The cash root waits for MATCHED after READY | It would change when trades settle. The seal on LOCKED covers that race, unless the buyer's custodian is lost too. The seller's own word then debits it |
+| A suspense account that goes below zero | It breaks a promise that audits check. A debit waits off the books, and reads of that asset fail |
+| A key derived from the ledger's | Replicas with a wrong key file would diverge. The first leader draws one, and logs it |
+
+## What the simulator found
+
+All of these passed the model, which has no own accounts, no second hub and no operator.
+
+| Wrong guess | Now |
+|---|---|
+| A child that serves has current books | One that has just come from its keeper, with no grant, is behind too |
+| A rebuilt hub's children can be heard after its parent | It passes their word up first, or a root that was lost with it refunds what they have booked |
+| A posting with no seal is a lie | A rebuilt child has lost its seals. If the payer owns up it settles, and otherwise it is held |
+| The old books cannot have ended an attempt that a grandchild has open | They can, so the attempts that they had used are kept until every child has answered |
+| An audit can walk both journals in the link's order | Not after a rebuild. It pairs what is out of order |
+
+## What is left
+
+- All the evidence is on the heap, and is booked in one log entry. A root with a day-old backup at full load would need gigabytes. It should be merged as a stream.
+- `as_it_stands` reads are refused too while a debit is in suspense.
+- A rebuild could replace the confirming of a restored ledger, with its witnesses. It is kept, because it changes nothing at the neighbours, so a later disk can still be put back.
+
+## Choices in the model
 
 - **A seal goes one hop.** Passing it down every branch would cost its bytes on about 16 messages a trade in place of 3. It would decide only one more case: a root and its child are both wiped, and the only witness is further down. That attempt is held.
 - **A child can always make C hold an attempt of its own,** by saying that it has forgotten. It could do the same by staying away. It cannot change an outcome.
@@ -40,5 +82,6 @@ The first five were found while writing the model, and the last two by the searc
 | The bank and M, with a cheating buyer | Whole outside the cheat's branch | 19,762 |
 | All five | **Not finished:** no fault when it ran out of its 2 GB | 13.3 million |
 
-Not modelled: attempts that begin with READY, transfers, internal trades, EXPECTs and tags, a ledger that is wiped twice, amounts, suspense, and an instruction that is sent again.
-With READY there is no MATCHED, so M's seal must travel with the LOCKED that it sends the buyer's custodian. Model that before building it.
+Not modelled: transfers, internal trades, EXPECTs and tags, a ledger that is wiped twice, amounts, suspense, and an instruction that is sent again.
+After READY, C may settle before it has MATCHED, so M's seal also travels with the LOCKED that it sends the buyer's branch. That was modelled after it was built (`AFTER_READY`).
+The model then finds one hole, which is open: if M and its child on the buyer's side both forget the lock before MATCHED has left, the cash can settle and the shares be refunded.

@@ -10,7 +10,7 @@ Once neighbours of different releases must trade, a message's size can never cha
 ## Keys
 
 Each ledger has one random 256-bit key. Its operator's folder and its replicas hold it, and its keeper never does. HKDF-SHA256 gives each use its own:
-entries and bases, backups, secrets, seals, and the object store. Two ledgers that trade by name also share a pair key, from X25519, which is logged.
+entries and bases, backups, secrets, and the object store. Two ledgers that trade by name also share a pair key, from X25519, which is logged.
 
 ## Secrets
 
@@ -45,9 +45,8 @@ Version 4 is the last that everybody must take together. Type numbers are never 
 | The greeting offers a range of levels, and each side sends `SPEAKS`. A parent's also gives the least level up to the roots | Rolling upgrades. A type is used only once the neighbour's `SPEAKS` has been applied | 2 |
 | `BOX` and `NOTE` | Matching | An address of 16; and 128 sealed |
 | LOCK and LOCKED gain a proof of the buyer, which is noise where unused | Matching | 8 |
-| LOCK and EXPECT gain a hub's sealed child number | [Rebuilding](rebuilding.md) | 8 |
-| A root's SETTLED, DECIDED, MATCHED and M's LOCKED gain a seal. They are types of their own, so that lower links carry none | Rebuilding | 32 |
-| `HOLD`, and its release, from C to M | Rebuilding | 40 |
+| Vias, seals and memos, each as a type of its own | [Rebuilding](rebuilding.md#what-was-built) | 4, 8 and 24 |
+| `HOLD`, `RELEASE`, `RESUMED` and `RESTATED` | Rebuilding | |
 | `LEAVE` | Changing custodian | |
 
 The sizes are estimates, and no cost has been measured. A `tw2.` ticket bears the level of its route, the settlement day and digests of the named parties, and no account.

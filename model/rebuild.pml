@@ -1,5 +1,5 @@
 /*
- * One bid over five ledgers, any of which may go back to an earlier state and be rebuilt from its
+ * One attempt over five ledgers, any of which may go back to an earlier state and be rebuilt from its
  * neighbours. The buyer pays through a bank, and every other branch is one link.
  *
  * Each end of a link has a view of the attempt. An outbox is state, so a message is "this end takes
@@ -20,6 +20,7 @@
 #define HUB_SEALS_CHILD 10  /* a hub's lock names, under its seal, the child that it came from */
 #define NO_OLD_LOCKS    11  /* a rebuilt ledger takes no lock that it may have refused before */
 #define WORD_IS_WHOLE   12  /* a rebuilt ledger is sure only once it has booked its parent's outcomes */
+#define LOCKED_IS_SEALED 13 /* M's LOCKED names the seller too, since C may settle before MATCHED */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -43,6 +44,11 @@
 /* Whether the attempt may end held, since nobody can know its outcome. */
 #ifndef MAY_HOLD
 #define MAY_HOLD 0
+#endif
+
+/* Whether the attempt begins with READY, and not with a bid. */
+#ifndef AFTER_READY
+#define AFTER_READY 0
 #endif
 
 #define NONE     0
@@ -107,7 +113,8 @@ inline refund(link) { above(link) = (above(link) == OPEN -> REFUNDED : above(lin
 
 active proctype Trade() {
   do
-  :: d_step { serves(B) && !below(CLIENT) -> printf("> B bids\n"); below(CLIENT) = OPEN }
+  :: d_step { serves(B) && !below(CLIENT) && (!AFTER_READY || below(SHARES_IN) == OPEN) ->
+       printf("> B locks\n"); below(CLIENT) = OPEN }
   :: d_step { lacksLock(CLIENT) && trusts(BANK) ->
        printf("> the bank locks\n"); above(CLIENT) = OPEN; below(CASH_OUT) = OPEN }
   :: d_step { lacksLock(CLIENT) -> printf("> the bank refuses\n"); above(CLIENT) = REFUNDED }
@@ -115,15 +122,16 @@ active proctype Trade() {
        above(CASH_OUT) = (late -> REFUNDED : OPEN);
        above(CASH_IN) = (late -> above(CASH_IN) : OPEN) }
   :: d_step { lacksLocked(CASH_IN) -> printf("> S takes LOCKED\n"); below(CASH_IN) = OPEN }
-  :: d_step { serves(S) && below(CASH_IN) == OPEN && !below(SHARES_OUT) ->
-       printf("> S locks and claims\n"); below(SHARES_OUT) = OPEN }
+  :: d_step { serves(S) && (AFTER_READY || below(CASH_IN) == OPEN) && !below(SHARES_OUT) ->
+       printf("> S locks\n"); below(SHARES_OUT) = OPEN }
   :: d_step { lacksLock(SHARES_OUT) && !watermark && trusts(M) ->
        printf("> M matches\n"); above(SHARES_OUT) = OPEN; above(SHARES_IN) = OPEN; matched = true }
   :: d_step { lacksLock(SHARES_OUT) -> printf("> M refuses\n"); above(SHARES_OUT) = REFUNDED }
   :: d_step { lacksLocked(SHARES_IN) -> printf("> B takes LOCKED\n"); below(SHARES_IN) = OPEN }
-  :: d_step { flows(CASH_IN) && below(SHARES_OUT) && !hasClaim -> printf("> C takes CLAIM\n"); hasClaim = true }
+  :: d_step { flows(CASH_IN) && below(SHARES_OUT) && (!AFTER_READY || below(CASH_IN)) && !hasClaim ->
+       printf("> C takes CLAIM\n"); hasClaim = true }
   :: d_step { flows(ROOTS) && matched && !hasMatched -> printf("> C takes MATCHED\n"); hasMatched = true }
-  :: d_step { !rebuilding && !late && hasClaim && hasMatched && above(CASH_OUT) == OPEN ->
+  :: d_step { !rebuilding && !late && hasClaim && (hasMatched || AFTER_READY) && above(CASH_OUT) == OPEN ->
        printf("> C settles\n"); decided = true; above(CASH_OUT) = SETTLED; above(CASH_IN) = SETTLED }
   :: d_step { !rebuilding && !late -> printf("> C passes the cut-off\n"); late = true; refund(CASH_OUT); refund(CASH_IN) }
   :: d_step { flows(ROOTS) && decided && above(SHARES_OUT) == OPEN ->
@@ -261,6 +269,8 @@ active proctype Rebuild() {
             matched = true;
             above(SHARES_IN) = OPEN;
             above(SHARES_OUT) = (with(M_SEALS_BOTH) || ownsUp(S, SHARES_OUT) -> OPEN : NONE)
+       :: AFTER_READY && !hasMatched && !above(SHARES_OUT) && below(SHARES_IN) ->
+            above(SHARES_OUT) = (with(LOCKED_IS_SEALED) || ownsUp(S, SHARES_OUT) -> OPEN : NONE)
        :: else
        fi;
        above(SHARES_IN) = (!above(SHARES_IN) && below(SHARES_IN) -> OPEN : above(SHARES_IN));

@@ -38,9 +38,13 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Via;
 
 class RebuildTest {
   private final TestNetwork net = TestNetwork.standard();
@@ -203,6 +207,43 @@ class RebuildTest {
 
     assertThat(omnibus("C", "bank1", EURO)).isEqualTo(1_007);
     assertThat(net.health("C").alarms()).containsKey(Alarm.NEIGHBOUR_MISBEHAVED);
+  }
+
+  @Test
+  void aChildCannotBePaidTwiceByShowingASettledLockAsOpen() {
+    net.hold(hop -> hop.message() instanceof Message.Decided);
+    Handle purchase = trade("beta", 40, 400);
+    net.acknowledgeAll();
+    backups.put("C", net.ledgers.get("C").snapshot());
+    var locked =
+        (Message.Locked)
+            net.hops.reversed().stream()
+                .filter(hop -> hop.to().equals("bank1") && hop.message() instanceof Message.Locked)
+                .findFirst()
+                .orElseThrow()
+                .message();
+    Terms terms =
+        new Terms(
+            Kind.TRADE,
+            Scope.NETWORK,
+            new Leg(EURO, new Amount(400)),
+            purchase.ticket().deadline());
+    lies.put(
+        "bank1",
+        _ ->
+            List.of(
+                new Testimony.Open(
+                    locked.attempt().hash(),
+                    locked.attempt().cutoff(),
+                    Direction.IN,
+                    terms,
+                    Via.NONE,
+                    locked.seal())));
+
+    rebuild("C");
+
+    assertThat(omnibus("C", "bank1", EURO)).isEqualTo(1_400);
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
   }
 
   @ParameterizedTest

@@ -83,6 +83,7 @@ final class TestNetwork {
 
   private final Random tags = new Random(3);
   private Predicate<Hop> held = _ -> false;
+  private boolean hasGoneBack;
   private int references;
 
   /** What each message has become by the time that it arrives. */
@@ -214,6 +215,7 @@ final class TestNetwork {
    * The ledger and its twin lose all that followed this snapshot, which must have no sealed page.
    */
   void goBack(String ledger, List<byte[]> snapshot) {
+    hasGoneBack = true;
     for (Map<String, Ledger> books : List.of(ledgers, twins)) {
       books.put(
           ledger, Ledger.restore(books.get(ledger).config(), snapshot, new HeapShelf(), Salt.NONE));
@@ -235,10 +237,11 @@ final class TestNetwork {
     Link outbox = ledgers.get(from).links().get(new LedgerName(to));
     long position = ledgers.get(to).links().get(new LedgerName(from)).received();
     Ledger receiver = ledgers.get(to);
-    if (!receiver.recovery().isServing()
-        || receiver.links().get(new LedgerName(from)).state() == Link.State.SHUT
-        || position < outbox.acknowledged()
-        || position > outbox.sent()) {
+    if (hasGoneBack
+        && (!receiver.recovery().isServing()
+            || receiver.links().get(new LedgerName(from)).state() == Link.State.SHUT
+            || position < outbox.acknowledged()
+            || position > outbox.sent())) {
       return false;
     }
     List<Message> next = outbox.after(position, 1);

@@ -3,15 +3,19 @@ package org.tidewater.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Campaign;
+import org.tidewater.simulator.seed.LostBooks;
 import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
+import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
@@ -33,7 +37,22 @@ class SeedsTest {
                 tally.reads(),
                 tally.seedsWithDeadlines()))
         .allMatch(count -> count > 0);
-    assertThat(tally.faults()).containsOnlyKeys(FaultKind.values());
+    assertThat(tally.faults().keySet())
+        .containsAll(EnumSet.complementOf(EnumSet.of(FaultKind.LEG_HANDED_DOWN)));
+  }
+
+  /** Too rare to count on in a hundred seeds. */
+  @Test
+  void someSeedHasAnOperatorHandALegDown() {
+    assertThat(
+            IntStream.rangeClosed(1, 500)
+                .parallel()
+                .anyMatch(seed -> {
+                  LostBooks run = new LostBooks(new Dice(seed));
+                  run.run();
+                  return run.simulation().faults().counts().containsKey(FaultKind.LEG_HANDED_DOWN);
+                }))
+        .isTrue();
   }
 
   @Test

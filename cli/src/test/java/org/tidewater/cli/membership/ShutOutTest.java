@@ -125,7 +125,8 @@ class ShutOutTest {
 
   @Test
   void aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain() throws Exception {
-    assertNotIssuedAgain("late", "a-token-with-no-date", true);
+    String neverAges = "twk_" + "a".repeat(43) + "_zzzzzzzzz";
+    assertNotIssuedAgain("late", neverAges, true);
   }
 
   @Test
@@ -139,6 +140,7 @@ class ShutOutTest {
   }
 
   @Test
+  @Order(0) // Only a ledger that was never restored issues such a token at all.
   void norThereIfItsAgeIsNotKnown() throws Exception {
     assertNotIssuedAgain("latest", "another-with-no-date", false);
   }

@@ -34,7 +34,7 @@ class RebuildRunbookTest {
       trade(live);
       follow(terminal, "Back up");
       trade(live);
-      String balances = "balances --ledger alder --levels 0 --account " + LiveNetwork.ACCOUNT;
+      String balances = "balances --ledger alder " + LiveNetwork.ACCOUNT;
       String before = live.succeed(balances);
       assertThat(live.succeed("rebuild --ledger alder")).contains("Nothing was rebuilt");
 

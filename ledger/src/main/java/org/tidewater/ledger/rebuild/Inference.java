@@ -101,14 +101,10 @@ final class Inference {
         : null;
   }
 
-  /** Had the old books settled it, a child that holds its own records would have no lock open. */
+  /** A child may show a lock as open, with its real seal, though the old books have settled it. */
   private boolean isUnbooked(Assertion lock) {
-    boolean hadEnded =
-        lock.key().cutoffMillis() <= witnesses.of(lock).request.booksMillis()
-            || evidence.ended.contains(lock.attempt());
-    return !hadEnded
-        || sameAttempt(lock)
-            .anyMatch(one -> one.isOpen() && !one.isExpect() && witnesses.of(one).listens());
+    return lock.key().cutoffMillis() > witnesses.of(lock).request.booksMillis()
+        && !evidence.ended.contains(lock.attempt());
   }
 
   private boolean isPaidAsAgreed(Assertion paid) {

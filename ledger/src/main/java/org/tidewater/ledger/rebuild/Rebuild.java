@@ -201,9 +201,7 @@ public final class Rebuild {
       return;
     }
     links.all().forEach(link -> link.become(Link.State.SHUT));
-    if (!witnesses.children().allMatch(Witness::listens)) {
-      workings.endedAttempts().forEach(evidence.ended::add);
-    }
+    workings.endedAttempts().forEach(evidence.ended::add);
     workings.startAfresh(lostUntilMillis);
     spendCutoffs();
     recovery.endRebuild();
@@ -274,7 +272,8 @@ public final class Rebuild {
     if (link == null
         || request.id()
             < link.cutBy() + (link.state() == Link.State.SHUT && !isRebuilding() ? 0 : 1)
-        || !Testimony.isWithinReach(Math.max(request.sent(), link.sent()))) {
+        || !Testimony.isWithinReach(
+            Math.max(Math.max(request.sent(), request.received()), link.sent()))) {
       return false;
     }
     if (context.config().trusts(asker)) {

@@ -24,6 +24,7 @@ export function watchHealth(session) {
     wasReady = !unready;
     panel.complain(unready);
     if (!links) return;
+    session.hasSuspense = status.alarms.suspense > 0;
     session.hasChildren = links.neighbours.some(({ child }) => child);
     missed = new Map(links.neighbours.filter(({ connected, replicas }) => 2 * connected <= replicas)
       .map(({ name }) => [name, (missed.get(name) ?? 0) + 1]));

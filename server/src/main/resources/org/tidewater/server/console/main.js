@@ -9,6 +9,7 @@ import { offerCounterparties } from './counterparties.js';
 import { Detail } from './detail.js';
 import { byId, hasResultToShow, ignoreRepeats, onSubmit, say } from './dom.js';
 import { watchHealth } from './health.js';
+import { watchSuspense } from './suspense.js';
 import { offerInstructForm } from './instruct.js';
 import { Instructions } from './instructions.js';
 import { offerOversight } from './oversight.js';
@@ -59,7 +60,7 @@ function openDesk(ledger, me) {
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),
     listInstructionsOf: (account) => instructions.narrowTo(account),
-    changed: () => [instructions, approvals, allegements, accounts, detail].forEach((part) => part?.refresh()),
+    changed: () => [instructions, approvals, suspense, allegements, accounts, detail].forEach((part) => part?.refresh()),
   };
   const detail = new Detail(session);
   const instructions = new Instructions(session);
@@ -67,6 +68,7 @@ function openDesk(ledger, me) {
   // They belong to no account, so no desk sees them.
   const allegements = me.account ? undefined : watchAllegements(session);
   const approvals = watchApprovals(session);
+  const suspense = session.me.role === 'operator' ? watchSuspense(session) : undefined;
   new Activity(session).refresh();
   watchHealth(session);
   session.instruct = offerInstructForm(session);

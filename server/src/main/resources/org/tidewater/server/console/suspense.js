@@ -1,0 +1,37 @@
+// What a rebuild has left for an operator. It is asked for only while its alarm stands.
+
+import { byId, el, onSubmit, redraw, say } from './dom.js';
+import { Pager } from './pager.js';
+import { Panel } from './panel.js';
+
+const NOTHING = { legs: [], held: [], unheard: [] };
+
+/** Returns the part, which can be told to `refresh`. */
+export function watchSuspense(session) {
+  const root = byId('suspense');
+  const pager = new Pager();
+  const load = async () => session.hasSuspense ? session.ledger.get('suspense', { cursor: pager.cursor }) : NOTHING;
+  const panel = new Panel(root, session, load, (page) => {
+    const pages = pager.controls('legs', page.next, panel.refresh);
+    root.hidden = page.legs.length + page.held.length + page.unheard.length === 0 && !pages;
+    say(byId('suspense-span'), span(page));
+    redraw(root.querySelector('tbody'), page.held.map(heldRow), page.legs.map(legRow), pages && el('tr', {}, el('td', { colspan: 4 }, pages)));
+  });
+  onSubmit(root.querySelector('form'), async ({ hash, asset, account }) => {
+    await session.ledger.post('suspense/allocate', {}, { hash, asset: asset || undefined, account });
+    session.changed();
+  });
+  return panel;
+}
+
+const span = ({ lost_from: from, lost_until: until, unheard }) => [
+  from && `Changes from ${from} to ${until} that no neighbour saw are lost. An instruction that is sent again claims its own legs.`,
+  unheard.length > 0 && `Not heard yet: ${unheard.join(', ')}.`,
+].filter(Boolean).join(' ');
+
+const legRow = (leg) => row(leg, leg.waits_for ? `Waits for funds in ${leg.waits_for.join(', ')}` : `A ${leg.kind} before ${leg.cut_off}`);
+
+const heldRow = (held) => row(held, `Held, ${held.said_settled ? 'though booked below' : 'for'} ${held.child ?? 'the depository'}`);
+
+const row = ({ hash, asset, amount }, state) => el('tr', {},
+  el('td', { class: 'wrapped' }, hash), el('td', { class: 'wrapped' }, state), el('td', {}, asset), el('td', { class: 'number' }, amount));
