@@ -138,6 +138,18 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
+  void aRowInDoubtIsCountedAndAnsweredWith504() throws Exception {
+    client.operator().drain().join();
+    rig.replicas.getFirst().delayingOnce = true;
+
+    HttpResponse<String> answer = upload(row("good", "a", ""));
+
+    assertThat(answer.statusCode()).isEqualTo(504);
+    assertThat(answer.headers().firstValue("Tidewater-In-Doubt")).contains("1");
+    assertThat(answer.body()).contains("unknown_outcome");
+  }
+
+  @Test
   void aFileIsJudgedWholeAfterItsAliasesAreResolved() throws Exception {
     String rows = IntStream.range(0, 600).mapToObj(n -> row("r" + n, "a", "")).collect(joining());
 

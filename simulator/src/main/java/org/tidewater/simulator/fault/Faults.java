@@ -35,7 +35,7 @@ public final class Faults {
         new SimulatedMachine.Watcher() {
           @Override
           public void turned(SimulatedMachine machine, Host host) {
-            if (recovering.contains(machine) && machine.isCaughtUp()) {
+            if (recovering.contains(machine) && machine.isServing()) {
               recovering.remove(machine);
             }
           }
@@ -243,7 +243,7 @@ public final class Faults {
 
   /** Whether a machine has a fault, or is not caught up for any reason. */
   public boolean hasFailed(SimulatedMachine machine) {
-    return !machine.isCaughtUp() || isAfflicted(machine);
+    return !machine.isServing() || isAfflicted(machine);
   }
 
   /**
@@ -251,7 +251,7 @@ public final class Faults {
    * product, since a bug can leave unharmed machines behind too.
    */
   public boolean isHarmed(SimulatedMachine machine) {
-    return isAfflicted(machine) || (recovering.contains(machine) && !machine.isCaughtUp());
+    return isAfflicted(machine) || (recovering.contains(machine) && !machine.isServing());
   }
 
   private boolean isAfflicted(SimulatedMachine machine) {

@@ -22,7 +22,7 @@ final class DurabilityJudge implements ClientHistory.Listener {
 
   @Override
   public void telling(SimulatedParty party, Instruction now) {
-    if (!party.mayExist() || !now.order().equals(asTaken(party.order(), now.order()))) {
+    if (!party.mayExist() || !now.order().equals(asTaken(party, party.order(), now.order()))) {
       throw Promise.SAVED_ON_A_MAJORITY.broken("no request that is still open asked for " + now);
     }
     if (party.known().isEmpty()) {
@@ -46,9 +46,14 @@ final class DurabilityJudge implements ClientHistory.Listener {
   }
 
   /** A ledger adds its route's level, which no client states. */
-  private static Order asTaken(Order sent, Order told) {
+  private Order asTaken(SimulatedParty party, Order sent, Order told) {
+    int highest =
+        cluster.group(party.ledger()).stream()
+            .mapToInt(SimulatedMachine::highestLevel)
+            .max()
+            .orElseThrow();
     return sent instanceof Order.Settle order && told instanceof Order.Settle taken
-        ? order.onRoute(taken.level())
+        ? order.onRoute(Math.min(taken.level(), highest))
         : sent;
   }
 

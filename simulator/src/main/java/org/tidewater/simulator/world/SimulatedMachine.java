@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Rules;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
@@ -47,6 +48,7 @@ public final class SimulatedMachine {
   private int operationsLeft;
   private CrashPoint fatal = CrashPoint.ANY;
   private Runnable doom = () -> {};
+  private int highestLevel = Dialect.OF_THIS_RELEASE.highest();
   private boolean diskSuspect;
 
   public SimulatedMachine(World world, HostConfig config) {
@@ -84,6 +86,7 @@ public final class SimulatedMachine {
 
   /** Its drive is now under those rules, and its next start will be. */
   public void putUnder(Rules rules, Arrival arrival) {
+    highestLevel = Math.max(highestLevel, rules.dialect().highest());
     config = config.under(rules).after(arrival);
   }
 
@@ -155,17 +158,25 @@ public final class SimulatedMachine {
   }
 
   public boolean isCaughtUp() {
-    return host().filter(SimulatedMachine::isCaughtUp).isPresent();
+    return isServing()
+        && host().orElseThrow().replicas().stream().noneMatch(replica -> replica.lacksHistory());
   }
 
-  private static boolean isCaughtUp(Host host) {
-    return host.replicas().stream()
-        .allMatch(replica -> replica.status().isCaughtUp() && !replica.lacksHistory());
+  /** It may still be fetching old postings, which excuses nothing. */
+  public boolean isServing() {
+    return host()
+        .filter(host -> host.replicas().stream().allMatch(replica -> replica.status().isCaughtUp()))
+        .isPresent();
   }
 
   /** Notes that the drive has lost synced data. That lasts until the host has caught up. */
   public void suspectDisk() {
     diskSuspect = true;
+  }
+
+  /** Of any release that it has run. */
+  public int highestLevel() {
+    return highestLevel;
   }
 
   public boolean isDiskSuspect() {
