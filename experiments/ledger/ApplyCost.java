@@ -142,6 +142,7 @@ public final class ApplyCost {
     for (LedgerName name : topology.names()) {
       nodes.put(name, new Node(configs.of(name)));
       nodes.get(name).request(new Command.Open(ISSUER), _ -> {});
+      nodes.get(name).ledger.apply(nowMillis, new Command.SealKey(new Secret(1, 2, 3, nodes.size())));
     }
     NamedTrades.introduce(workload, (ledger, card) -> nodes.get(ledger).request(card, _ -> {}));
   }

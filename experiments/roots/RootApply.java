@@ -71,6 +71,7 @@ public class RootApply {
       AccountPath issuer = new AccountPath("issuer");
       Deadline deadline = new Deadline(nowMillis + 60_000);
       requests.add(new Command.Open(issuer));
+      requests.add(new Command.SealKey(new Secret(1, 2, 3, children.size())));
       for (Asset asset : assets) {
         Leg leg = new Leg(asset, new Amount(1L << 45));
         Split split = Split.of(asset, leg.amount(), issuer);
