@@ -35,6 +35,7 @@ final class Applier {
       first += Inputs.countIn(command);
     }
     parts.reception.endEntry();
+    parts.links.endEntry();
     loaded += inputs.loaded();
     mostVisits = Math.max(mostVisits, parts.book.visits() - visits);
     return results;

@@ -53,9 +53,10 @@ final class Trees implements Recovery.Children {
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
   private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
 
-  // The same relays, for every message's path.
+  // The same, for every message's path.
   private final @Nullable Relay securities;
   private final @Nullable Relay cash;
+  private final Venue[] everyVenue;
 
   /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
   private boolean venuesAwake;
@@ -88,6 +89,7 @@ final class Trees implements Recovery.Children {
     }
     securities = relays.get(Tree.SECURITIES);
     cash = relays.get(Tree.CASH);
+    everyVenue = venues.values().toArray(Venue[]::new);
     venuesAwake = config.role().isRoot();
   }
 
@@ -239,7 +241,11 @@ final class Trees implements Recovery.Children {
   }
 
   int matching() {
-    return venues.values().stream().mapToInt(Venue::openRecords).sum();
+    int records = 0;
+    for (Venue venue : everyVenue) {
+      records += venue.openRecords();
+    }
+    return records;
   }
 
   void adviseChildren() {
@@ -254,7 +260,7 @@ final class Trees implements Recovery.Children {
       cash.runTimers();
     }
     if (venuesAwake) {
-      for (Venue venue : venues.values()) {
+      for (Venue venue : everyVenue) {
         venue.runTimers();
       }
       venuesAwake = context.config().role().isRoot() || mayRememberAttempts() || matching() > 0;
@@ -263,7 +269,15 @@ final class Trees implements Recovery.Children {
 
   /** Rule 10: a venue keeps each used attempt until its cut-off. */
   private boolean mayRememberAttempts() {
-    return venues.values().stream().anyMatch(venue -> venue.heapBytes() > 0);
+    return venuesBytes() > 0;
+  }
+
+  private long venuesBytes() {
+    long bytes = 0;
+    for (Venue venue : everyVenue) {
+      bytes += venue.heapBytes();
+    }
+    return bytes;
   }
 
   long nextTimerMillis() {
@@ -272,7 +286,7 @@ final class Trees implements Recovery.Children {
       nextMillis = Math.min(nextMillis, relay.nextTimerMillis());
     }
     if (venuesAwake) {
-      for (Venue venue : venues.values()) {
+      for (Venue venue : everyVenue) {
         nextMillis = Math.min(nextMillis, venue.nextTimerMillis());
       }
     }
@@ -280,13 +294,7 @@ final class Trees implements Recovery.Children {
   }
 
   long heapBytes() {
-    long bytes = heapBytes(securities) + heapBytes(cash);
-    if (venuesAwake) {
-      for (Venue venue : venues.values()) {
-        bytes += venue.heapBytes();
-      }
-    }
-    return bytes;
+    return heapBytes(securities) + heapBytes(cash) + (venuesAwake ? venuesBytes() : 0);
   }
 
   private static long heapBytes(@Nullable Relay relay) {

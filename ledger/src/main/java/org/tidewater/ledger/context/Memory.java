@@ -35,6 +35,9 @@ public final class Memory {
 
   private final Map<Shortage, Long> squeezedUntilMillis = new EnumMap<>(Shortage.class);
 
+  /** The latest of those, which is all that most work need ask. */
+  private long anySqueezedUntilMillis;
+
   Memory(LoggedLimits limits, LongSupplier nowMillis) {
     this.limits = limits;
     this.nowMillis = nowMillis;
@@ -87,12 +90,18 @@ public final class Memory {
 
   public void squeeze(Shortage shortage) {
     for (Shortage each : EnumSet.range(Shortage.ACCOUNTS, shortage)) {
-      squeezedUntilMillis.put(each, nowMillis.getAsLong() + SQUEEZE_MILLIS);
+      squeeze(each, nowMillis.getAsLong() + SQUEEZE_MILLIS);
     }
   }
 
+  private void squeeze(Shortage shortage, long untilMillis) {
+    squeezedUntilMillis.put(shortage, untilMillis);
+    anySqueezedUntilMillis = Math.max(anySqueezedUntilMillis, untilMillis);
+  }
+
   private boolean isSqueezed(Shortage shortage) {
-    return nowMillis.getAsLong() < squeezedUntilMillis.getOrDefault(shortage, 0L);
+    long now = nowMillis.getAsLong();
+    return now < anySqueezedUntilMillis && now < squeezedUntilMillis.getOrDefault(shortage, 0L);
   }
 
   void write(ByteWriter out) {
@@ -103,7 +112,7 @@ public final class Memory {
 
   void restore(ByteReader in) {
     for (Shortage each : Shortage.values()) {
-      squeezedUntilMillis.put(each, in.readLong());
+      squeeze(each, in.readLong());
     }
   }
 

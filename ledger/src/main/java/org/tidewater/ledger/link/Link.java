@@ -1,7 +1,6 @@
 package org.tidewater.ledger.link;
 
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.table.Damage;
@@ -51,8 +50,8 @@ public final class Link {
   /** Of those two positions, which reads state and neighbours are told. */
   private long checksum;
 
-  Link(LedgerName neighbour, int number, RunningDigest digest, IntConsumer onBacklog) {
-    this.outbox = new Outbox(onBacklog);
+  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox) {
+    this.outbox = outbox;
     this.number = number;
     this.neighbour = neighbour;
     this.digest = digest;
@@ -237,5 +236,6 @@ public final class Link {
     checksum = acknowledged + received;
     stalled = in.readBoolean();
     in.readList(MessageCodec::read).forEach(outbox::add);
+    outbox.closeRun();
   }
 }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.link;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ public final class Links {
 
   private final Map<LedgerName, Link> links = new LinkedHashMap<>();
   private final RunningDigest digest;
+  private final List<Outbox> unchecked = new ArrayList<>();
   private long backlog;
 
   public Links(SortedSet<LedgerName> neighbours, RunningDigest digest) {
@@ -32,7 +34,16 @@ public final class Links {
   }
 
   public void add(LedgerName neighbour) {
-    links.put(neighbour, new Link(neighbour, links.size(), digest, more -> backlog += more));
+    links.put(
+        neighbour,
+        new Link(
+            neighbour, links.size(), digest, new Outbox(more -> backlog += more, unchecked::add)));
+  }
+
+  /** Puts what an entry has sent under its checksums. */
+  public void endEntry() {
+    unchecked.forEach(Outbox::closeRun);
+    unchecked.clear();
   }
 
   public @Nullable Link find(LedgerName name) {

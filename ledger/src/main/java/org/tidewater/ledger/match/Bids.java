@@ -81,8 +81,8 @@ final class Bids {
     return ends.isDue(nowMillis) ? new Bid(rows, ends.poll()) : null;
   }
 
-  long nextEndMillis() {
-    return ends.nextMillis();
+  long nextEndMillis(long latestMillis) {
+    return ends.nextMillis(latestMillis);
   }
 
   Frozen freeze() {

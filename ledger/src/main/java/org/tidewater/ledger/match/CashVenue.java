@@ -352,9 +352,8 @@ public final class CashVenue implements Venue {
 
   @Override
   public long nextTimerMillis() {
-    return Math.min(
-        Math.min(nextWatermarkMillis, bids.nextEndMillis()),
-        Math.min(matcher.nextExpiryMillis(), matcher.nextCutoffMillis()));
+    long latestMillis = bids.nextEndMillis(nextWatermarkMillis);
+    return Math.min(matcher.nextExpiryMillis(latestMillis), matcher.nextCutoffMillis(latestMillis));
   }
 
   @Override

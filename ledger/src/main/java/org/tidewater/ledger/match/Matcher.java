@@ -243,13 +243,15 @@ final class Matcher {
     }
   }
 
-  long nextCutoffMillis() {
-    return cutoffs.nextMillis();
+  long nextCutoffMillis(long latestMillis) {
+    return cutoffs.nextMillis(latestMillis);
   }
 
   /** The first timer that goes by this ledger's own clock, whichever clock decides trades. */
-  long nextExpiryMillis() {
-    return Math.min(expiring.nextMillis(expiries.nextMillis()), transferCutoffs.nextMillis());
+  long nextExpiryMillis(long latestMillis) {
+    return Math.min(
+        expiring.nextMillis(expiries.nextMillis(latestMillis)),
+        transferCutoffs.nextMillis(latestMillis));
   }
 
   /** Trades between READY, or a bid's LOCKED, and their outcome. */

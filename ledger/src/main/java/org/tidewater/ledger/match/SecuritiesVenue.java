@@ -206,8 +206,8 @@ public final class SecuritiesVenue implements Venue {
   @Override
   public long nextTimerMillis() {
     return Math.min(
-        Math.min(matcher.nextExpiryMillis(), early.nextMillis()),
-        toCash.isRemote() ? Agenda.NEVER : matcher.nextCutoffMillis());
+        Math.min(matcher.nextExpiryMillis(Agenda.NEVER), early.nextMillis()),
+        toCash.isRemote() ? Agenda.NEVER : matcher.nextCutoffMillis(Agenda.NEVER));
   }
 
   @Override

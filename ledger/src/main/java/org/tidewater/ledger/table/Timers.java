@@ -69,6 +69,11 @@ public final class Timers {
     return boundMillis;
   }
 
+  /** The earlier of that and this time. It mends no later bound, and most are never reached. */
+  public long nextMillis(long latestMillis) {
+    return latestMillis == NEVER ? nextMillis() : isDue(latestMillis) ? boundMillis : latestMillis;
+  }
+
   public boolean isDue(long nowMillis) {
     while (boundMillis <= nowMillis && first == Rows.NONE) {
       mend();

@@ -52,7 +52,7 @@ public final class MessageCodec {
 
   private MessageCodec() {}
 
-  static int bytesOf(int tag) {
+  public static int bytesOf(int tag) {
     if (tag >= MARKED) {
       return markBytesOf(tag - MARKED) + bytesOf(tag - MARKED);
     }
