@@ -61,6 +61,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [What a user says to trade by name](choosing-by-name.md) | What selects matching, without breaking programs that wait for a ticket? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
 | [A flat ledger](flat-ledger.md) | How are open records and parties laid out, and what does loading ahead gain? |
+| [Checksums by runs](checksums-by-runs.md) | Why was an outbox's checksum dear, and how far are hubs and roots from their floor? |
 | [Cheaper applying](cheaper-applying.md) | What work can a trade do without, why did that not halve its cost, and how is a long line woken? |
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |

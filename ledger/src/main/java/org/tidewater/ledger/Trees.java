@@ -56,7 +56,7 @@ final class Trees implements Recovery.Children {
   // The same, for every message's path.
   private final @Nullable Relay securities;
   private final @Nullable Relay cash;
-  private final Venue[] everyVenue;
+  private Venue[] everyVenue;
 
   /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
   private boolean venuesAwake;
@@ -107,6 +107,7 @@ final class Trees implements Recovery.Children {
   void forgetRecords() {
     relays.values().forEach(Relay::forgetRecords);
     venues.replaceAll((tree, _) -> newVenue(tree, relay(tree)));
+    everyVenue = venues.values().toArray(Venue[]::new);
   }
 
   Collection<Relay> relays() {
