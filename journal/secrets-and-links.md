@@ -43,7 +43,7 @@ Version 4 is the last that everybody must take together. Type numbers are never 
 |---|---|---|
 | `Swap` and its answer are frames, beside SYNC | The keeper. They must pass the gate that holds messages back | |
 | The greeting offers a range of levels, and each side sends `SPEAKS`. A parent's also gives the least level up to the roots | Rolling upgrades. A type is used only once the neighbour's `SPEAKS` has been applied | 2 |
-| `BOX` and `NOTE` | Matching | An address of 16; and 128 sealed |
+| `BOX` and `NOTE` | Matching | An address of 8; and 152 sealed |
 | LOCK and LOCKED gain a proof of the buyer, which is noise where unused | Matching | 8 |
 | Vias, seals and memos, each as a type of its own | [Rebuilding](rebuilding.md#what-was-built) | 4, 8 and 24 |
 | `HOLD`, `RELEASE`, `RESUMED` and `RESTATED` | Rebuilding | |

@@ -109,6 +109,7 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
 
   private void printTally(RunCounts tally) {
     printCount("settlements", tally.settlements());
+    printCount("  by name", tally.byName());
     printCount("refunds", tally.refunds());
     printCount("attempts refunded", tally.refundedAttempts());
     printCount("reads checked", tally.reads());

@@ -237,6 +237,14 @@ public final class Simulation {
     return clients.agree(stake.apply(seller), stake.apply(buyer), deadline);
   }
 
+  /** Runs until each of the two has the other's card, and can be called. */
+  public void exchangeCards(String one, String other) {
+    clients.cards().add(ledger(one), ledger(other), 1);
+    clients.cards().add(ledger(other), ledger(one), 1);
+    runUntil("the cards are in", () -> history.openCalls() == 0);
+    runFor(1_000);
+  }
+
   /** Both parties instruct a one-leg transfer, due in twenty seconds. */
   public Deal transfer(String payer, String receiver, Asset asset, long amount) {
     Function<String, DealSide> stake = name -> DealSide.of(ledger(name), main(name, asset, amount));

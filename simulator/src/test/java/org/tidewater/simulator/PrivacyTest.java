@@ -19,7 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
@@ -42,6 +44,7 @@ import org.tidewater.simulator.cheat.Interception;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.DealSide;
+import org.tidewater.simulator.client.Introductions;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.Dice;
@@ -150,6 +153,7 @@ class PrivacyTest {
             DealSide.of(ALICE, inside.spread(CASH, 10_000_000))));
     sim.fund("bob", SHARES, 1_000_000);
     sim.fund("bob", CASH, 1_000_000);
+    dealByName(sim, inside, dice.fork("by name"));
     List<Deal> deals = Stream.generate(() -> agree(sim, inside, dice)).limit(DEALS).toList();
     for (Deal deal : deals) {
       sim.clients().instruct(deal);
@@ -188,6 +192,29 @@ class PrivacyTest {
     return dice.nextBoolean()
         ? sim.clients().agree(alice, bob, deadline)
         : sim.clients().agree(bob, alice, deadline);
+  }
+
+  /** By guess and by notes, with a rotation between, and one that is alleged and withdrawn. */
+  private static void dealByName(Simulation sim, Inside inside, Dice dice) {
+    sim.exchangeCards("alice", "bob");
+    for (int i = 0; i < DEALS / 2; i++) {
+      CommonId id = i % 3 == 0 ? new CommonId("execution-" + i) : null;
+      Deal deal = agree(sim, inside, dice).byName(new ByName(id, 0, 0, 0));
+      sim.clients().instruct(deal);
+      sim.runFor(1_000);
+      assertThat(deal.isSettled()).isTrue();
+      if (i == 1) {
+        Introductions cards = sim.clients().cards();
+        cards.rotate(ALICE, () -> cards.add(sim.ledger("bob"), ALICE, 2));
+        sim.runFor(1_000);
+      }
+    }
+    Deal lone = agree(sim, inside, dice).byName(ByName.PLAIN);
+    SimulatedParty alices = lone.maker().ledger().equals(ALICE) ? lone.maker() : lone.taker();
+    sim.clients().instruct(alices);
+    sim.clients().cancel(alices);
+    sim.runFor(1_000);
+    assertThat(alices.outcome()).contains(Status.CANCELLED);
   }
 
   private static void dealInside(Simulation sim, Inside inside) {

@@ -40,6 +40,7 @@ public final class RandomCheating {
   private final LedgerConfig config;
   private final Dice dice;
   private final Forger forger;
+  private final MailForger mail;
   private final int boldnessPercent;
   private final int leakPercent;
   private final Map<HashLock, KnownHash> knownHashes = new HashMap<>();
@@ -53,6 +54,7 @@ public final class RandomCheating {
     this.config = simulation.cluster().layout().config(ledger);
     this.dice = dice;
     this.forger = new Forger(timeline, dice);
+    this.mail = new MailForger(dice.fork("mail"));
     this.boldnessPercent = dice.between(2, 25);
     this.leakPercent = dice.pick(List.of(0, 10, 40));
   }
@@ -81,6 +83,7 @@ public final class RandomCheating {
   private void leak(SimulatedParty maker) {
     KnownHash knownHash = knownHash(maker.hash().orElseThrow());
     simulation.oracle().trust().leak(knownHash.hash());
+    simulation.oracle().trust().expose(maker);
     if (maker.order() instanceof Order.Settle order) {
       Stream.of(order.securities(), order.cash())
           .filter(Objects::nonNull)
@@ -110,6 +113,9 @@ public final class RandomCheating {
 
   private List<Message> rewrite(Cheater.Sending sending) {
     Message honest = sending.message();
+    if (isActive() && honest instanceof Message.Mail letter) {
+      return mail.brazenlyInPlaceOf(letter);
+    }
     Optional<HashLock> hash = KnownHash.hashOf(honest);
     if (!isActive() || hash.isEmpty() || !dice.percent(boldnessPercent)) {
       return List.of(honest);

@@ -21,6 +21,11 @@ final class SimulatedCall {
 
     default void changedNothing() {}
 
+    /** Whether it takes this answer as a reason to try again. */
+    default boolean isPutOff(List<Result> results) {
+      return false;
+    }
+
     /** Once: when it reached an unharmed replica or an answer, had it started when it was due. */
     default void gotThrough(long wallMillis) {}
 
@@ -87,6 +92,10 @@ final class SimulatedCall {
 
   private void hear(int thisTry, Answer<List<Result>> answer) {
     switch (answer) {
+      case Answer.Ok<List<Result>>(List<Result> results) when caller.isPutOff(results) -> {
+        caller.changedNothing();
+        retry(thisTry, RETRY_MILLIS);
+      }
       case Answer.Ok<List<Result>>(List<Result> results) -> {
         gotThrough();
         if (!answered) {

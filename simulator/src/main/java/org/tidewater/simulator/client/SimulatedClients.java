@@ -8,13 +8,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
@@ -24,8 +24,6 @@ import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.LookUp;
 import org.tidewater.replica.Replica;
@@ -41,6 +39,16 @@ import org.tidewater.simulator.world.Violation.Promise;
 public final class SimulatedClients {
   private static final long PATIENCE_MILLIS = 1_000;
   private static final int PAGE_SIZE = 1_000;
+  public static final OpenInstructions.Query ALL_OPEN =
+      new OpenInstructions.Query(
+          Subtree.WHOLE,
+          EnumSet.allOf(OpenInstructions.Stage.class),
+          null,
+          null,
+          null,
+          null,
+          null,
+          PAGE_SIZE);
 
   private final Cluster cluster;
   private final ClientHistory history;
@@ -49,6 +57,7 @@ public final class SimulatedClients {
   private final Dice dice;
   private final Map<String, Integer> calls = new HashMap<>();
   private final EventFollower follower;
+  private final Introductions cards;
   private boolean bids = true;
 
   public SimulatedClients(Cluster cluster, ClientHistory history, Faults faults) {
@@ -59,6 +68,11 @@ public final class SimulatedClients {
     this.dice = cluster.world().dice().fork("clients");
     follower = new EventFollower(history);
     cluster.watch(follower);
+    cards = new Introductions(cluster, history, this);
+  }
+
+  public Introductions cards() {
+    return cards;
   }
 
   /** From now on buyers get no tag, so that a script can stage the path that retries take. */
@@ -81,6 +95,11 @@ public final class SimulatedClients {
     return history.addDeal(
         prepare(Side.DELIVER, deliverer, receiver.ledger(), deadline),
         prepare(Side.RECEIVE, receiver, deliverer.ledger(), deadline));
+  }
+
+  /** Two prepared instructions that are meant for each other. */
+  public Deal pair(SimulatedParty deliverer, SimulatedParty receiver) {
+    return history.addDeal(deliverer, receiver);
   }
 
   /** A second taker of the deal's ticket, as when its maker passes it on twice. */
@@ -112,16 +131,7 @@ public final class SimulatedClients {
 
   /** Sends again after this long with no answer, while the first request may still be alive. */
   public void instruct(SimulatedParty party, long patienceMillis) {
-    Dice own = nextDice(party.reference().value());
-    SimulatedCall call =
-        new SimulatedCall(
-            cluster,
-            history,
-            faults,
-            party.ledger(),
-            own,
-            patienceMillis,
-            new Instructing(party, own));
+    SimulatedCall call = callFor(party, party::firstOrder, patienceMillis);
     party.whenAccepted(() -> party.instructionGotThrough(timeline.wallMillis()));
     if (party.needsTicket()) {
       SimulatedParty maker = party.counterparty().orElseThrow();
@@ -136,6 +146,18 @@ public final class SimulatedClients {
     }
   }
 
+  /** Asks for other terms, as soon as the party has been accepted. */
+  public void amend(SimulatedParty party, Order.Settle amendment) {
+    party.amending(amendment);
+    follow(party, callFor(party, () -> amendment, PATIENCE_MILLIS)::start);
+  }
+
+  private SimulatedCall callFor(SimulatedParty party, Supplier<Order> order, long patienceMillis) {
+    Dice own = nextDice(party.reference().value());
+    Instructing caller = new Instructing(cluster.world(), history, party, order, () -> bids, own);
+    return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller);
+  }
+
   /** Starts a call once a party is accepted. It was due as soon as that party got through. */
   private void follow(SimulatedParty party, LongConsumer start) {
     long askedMillis = timeline.wallMillis();
@@ -144,6 +166,7 @@ public final class SimulatedClients {
 
   /** Asks to cancel, as soon as the party has been accepted. */
   public void cancel(SimulatedParty party) {
+    party.cancelling();
     control(party, new Command.Cancel(ClientHistory.client(party.ledger()), party.reference()));
   }
 
@@ -181,6 +204,10 @@ public final class SimulatedClients {
                 dueMillis,
                 gotThrough,
                 results -> {
+                  if (results.getFirst() instanceof Result.Refused refused
+                      && party.mayBeRefused(refused)) {
+                    return;
+                  }
                   if (!(results.getFirst() instanceof Result.Accepted accepted)) {
                     throw Promise.SAVED_ON_A_MAJORITY.broken(control + " got " + results);
                   }
@@ -307,22 +334,12 @@ public final class SimulatedClients {
   /** One try at a fresh listing of a ledger's open instructions. */
   public void list(LedgerName ledger, SimulatedMachine at) {
     long beganMicros = timeline.micros();
-    var query =
-        new OpenInstructions.Query(
-            Subtree.WHOLE,
-            EnumSet.allOf(OpenInstructions.Stage.class),
-            null,
-            null,
-            null,
-            null,
-            null,
-            PAGE_SIZE);
     at.call(
         ledger,
         replica ->
             replica.readFresh(
                 EnumSet.allOf(Tree.class),
-                books -> books.openInstructions(query, books.nowMillis()).finish(),
+                books -> books.openInstructions(ALL_OPEN, books.nowMillis()).finish(),
                 answer -> {
                   if (answer instanceof Answer.Ok<OpenInstructions>(var page)) {
                     long shownMillis = replica.agreedMillis();
@@ -337,66 +354,5 @@ public final class SimulatedClients {
   /** One ledger's calls never disturb another's secrets or choice of replica. */
   private Dice nextDice(String caller) {
     return dice.fork(caller + " " + calls.merge(caller, 1, Integer::sum));
-  }
-
-  private final class Instructing implements SimulatedCall.Caller {
-    private final SimulatedParty party;
-    private final Dice secrets;
-    private final Dice entropy;
-    private final Dice tags;
-
-    Instructing(SimulatedParty party, Dice dice) {
-      this.party = party;
-      this.secrets = dice.fork("secrets");
-      this.entropy = dice.fork("entropy");
-      this.tags = dice.fork("tags");
-    }
-
-    /** As a server does, each try draws a new secret, and the first to be logged wins. */
-    @Override
-    public List<Command.Request> requests() {
-      party.requested(timeline.micros());
-      Secret secret =
-          party.order() instanceof Order.Settle settle && settle.holdsSecret()
-              ? new Secret(
-                  secrets.nextLong(), secrets.nextLong(), secrets.nextLong(), secrets.nextLong())
-              : null;
-      if (secret != null) {
-        party.drew(secret);
-      }
-      ClientId client = ClientHistory.client(party.ledger());
-      return List.of(
-          new Command.Instruct(
-              client,
-              party.reference(),
-              party.order(),
-              secret,
-              entropy.nextLong(),
-              bids ? new Tag(tags.nextLong()) : Tag.NONE));
-    }
-
-    @Override
-    public void gotThrough(long wallMillis) {
-      party.instructionGotThrough(wallMillis);
-    }
-
-    @Override
-    public void changedNothing() {
-      party.requestChangedNothing();
-    }
-
-    @Override
-    public void answered(List<Result> results) {
-      switch (results.getFirst()) {
-        case Result.Accepted accepted -> history.tell(accepted.instruction());
-        case Result.Refused refused when refused.reason() != Refusal.REFERENCE_CONFLICT -> {
-          cluster.world().trace().note(() -> party + " is refused: " + refused.reason());
-          party.requestChangedNothing();
-          party.refused(refused.reason());
-        }
-        case Result.Refused _, Result.Done _ ->
-            throw Promise.SAVED_ON_A_MAJORITY.broken("instructing " + party + ": " + results);
-      }
-    }
   }
 }

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -25,6 +28,7 @@ public final class SimulatedParty {
   private final Reference reference;
   private final List<Runnable> awaitingAcceptance = new ArrayList<>();
   private final List<Secret> drawn = new ArrayList<>();
+  private final List<Order.Settle> amendments = new ArrayList<>();
   private Order order;
   private @Nullable SimulatedParty counterparty;
   private @Nullable Instruction known;
@@ -35,6 +39,7 @@ public final class SimulatedParty {
   private long releasedMillis = NEVER;
   private int unrefusedRequests;
   private boolean released;
+  private boolean cancelled;
 
   SimulatedParty(LedgerName ledger, Reference reference, Order order) {
     this.ledger = ledger;
@@ -50,8 +55,40 @@ public final class SimulatedParty {
     return reference;
   }
 
+  /** As last amended, as far as its client knows. */
   public Order order() {
+    return known != null && known.order().amendment() > 0 ? known.order() : order;
+  }
+
+  Order firstOrder() {
     return order;
+  }
+
+  public Stream<Order> askedFor() {
+    return Stream.concat(Stream.of(order), amendments.stream());
+  }
+
+  public boolean isByName() {
+    return order instanceof Order.Settle settle && settle.byName() != null;
+  }
+
+  /** Whether its client has ever asked to cancel it. */
+  public boolean mayBeCancelled() {
+    return cancelled;
+  }
+
+  /** An amendment states a priority too, and nothing with a revoked counterparty is released. */
+  boolean mayBeRefused(Result.Refused control) {
+    return (!amendments.isEmpty() && control.field() == Field.PRIORITY_REVISION)
+        || (isByName() && released && control.reason() == Refusal.COUNTERPARTY_REVOKED);
+  }
+
+  void cancelling() {
+    cancelled = true;
+  }
+
+  void amending(Order.Settle amendment) {
+    amendments.add(amendment);
   }
 
   /** Absent for a move, an issue and a redemption. */
@@ -155,6 +192,10 @@ public final class SimulatedParty {
   }
 
   boolean needsTicket() {
+    return lacksSecret() && !isByName() && counterparty != null;
+  }
+
+  boolean lacksSecret() {
     return order instanceof Order.Settle settle && !settle.holdsSecret();
   }
 

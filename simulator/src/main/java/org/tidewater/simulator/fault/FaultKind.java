@@ -44,6 +44,8 @@ public enum FaultKind {
   SUSPENSION,
   DRAIN,
   FORGED_MESSAGE,
+  FORGED_NOTE,
+  STOLEN_HASH,
   LATE_COPY;
 
   public String label() {

@@ -116,9 +116,13 @@ public record Layout(
     if (keeper == null) {
       return replica;
     }
-    LedgerKey key = LedgerKey.draw(new SplittableRandom(replica.name().hashCode()));
+    LedgerKey key = keyOf(replica.name());
     Sealer sealer = key.sealer(LedgerKey.Use.KEEP, new SplittableRandom(host.hashCode()));
     return replica.keptBy(new KeeperConfig(keeper, sealer));
+  }
+
+  public static LedgerKey keyOf(LedgerName ledger) {
+    return LedgerKey.draw(new SplittableRandom(ledger.hashCode()));
   }
 
   List<HostConfig> hostConfigs() {

@@ -1,6 +1,8 @@
 package org.tidewater.simulator.oracle;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.tidewater.ledger.LedgerReader;
@@ -16,14 +18,26 @@ import org.tidewater.simulator.world.Violation.Promise;
 final class DurabilityJudge implements ClientHistory.Listener {
   private final Cluster cluster;
 
+  /** The first answer that fixed each party's hash. By name, that is the first that is matched. */
+  private final Map<SimulatedParty, Instruction> bound = new HashMap<>();
+
   DurabilityJudge(Cluster cluster) {
     this.cluster = cluster;
   }
 
   @Override
   public void telling(SimulatedParty party, Instruction now) {
-    if (!party.mayExist() || !now.order().equals(asTaken(party, party.order(), now.order()))) {
+    if (!party.mayExist()
+        || party
+            .askedFor()
+            .noneMatch(asked -> now.order().equals(asTaken(party, asked, now.order())))) {
       throw Promise.SAVED_ON_A_MAJORITY.broken("no request that is still open asked for " + now);
+    }
+    Instruction first = now.isUnmatched() ? now : bound.computeIfAbsent(party, _ -> now);
+    if (!Objects.equals(first.hash(), now.hash())
+        || (now.isUnmatched() && now.status().isFinal() && bound.containsKey(party))) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(
+          party + " was " + bound.get(party) + " and is now " + now);
     }
     if (party.known().isEmpty()) {
       checkDisks(party);
@@ -32,7 +46,7 @@ final class DurabilityJudge implements ClientHistory.Listener {
     Instruction before = party.known().get();
     // Answers cross, so an open status may follow an outcome. Two outcomes never differ.
     boolean bothFinal = before.status().isFinal() && now.status().isFinal();
-    if (!Objects.equals(before.hash(), now.hash()) || (bothFinal && !before.equals(now))) {
+    if (bothFinal && !before.equals(now)) {
       throw Promise.SAVED_ON_A_MAJORITY.broken(party + " was " + before + " and is now " + now);
     }
   }

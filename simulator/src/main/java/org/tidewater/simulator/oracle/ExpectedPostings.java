@@ -10,6 +10,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
@@ -57,7 +58,11 @@ final class ExpectedPostings {
         post(party, party.ledger(), to, leg, 1);
       }
       case Order.Settle settle -> {
-        addLeg(party, settle.scope(), settle.gives(), -1);
+        addLeg(
+            party,
+            settle.scope(),
+            party.known().map(Instruction::gives).orElse(settle.gives()),
+            -1);
         addLeg(party, settle.scope(), settle.gets(), 1);
       }
     }

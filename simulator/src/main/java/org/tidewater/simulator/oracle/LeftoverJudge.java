@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
@@ -131,7 +130,8 @@ final class LeftoverJudge {
     LedgerReader books = cluster.books(ledger);
     long nowMillis = cluster.world().timeline().wallMillis();
     Health health = books.health(nowMillis);
-    boolean alarmed = health.alarms().keySet().stream().anyMatch(alarm -> alarm != Alarm.UNCOVERED);
+    boolean alarmed =
+        !health.alarms().keySet().stream().allMatch(alarm -> trust.explains(ledger, alarm));
     if (health.isFrozen() || (trust.cheaters().isEmpty() && alarmed)) {
       throw Promise.CONSERVATION.broken(ledger + " raised " + health.alarms());
     }
@@ -143,6 +143,11 @@ final class LeftoverJudge {
     int records = health.openInstructions() + health.expects() + health.locks() + health.matching();
     if (records > 0 || aheadMillis > 0 || !health.stalledLinks().isEmpty()) {
       return Optional.of(ledger + " has " + health);
+    }
+    for (LedgerName other : cluster.topology().names()) {
+      if (trust.protects(other) && MatchJudge.hasNotesFor(books, other)) {
+        return Optional.of(ledger + " has notes for " + other);
+      }
     }
     Optional<KeeperStatus> cover =
         cluster

@@ -3,6 +3,7 @@ package org.tidewater.simulator.oracle;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.network.topology.Topology;
@@ -25,6 +26,7 @@ public final class Oracle {
   private final Trust trust;
   private final Transcript transcript;
   private final OutcomeJudge outcomes;
+  private final MatchJudge matches;
   private final DurabilityJudge durability;
   private final PrivacyJudge privacy;
   private final JournalJudge journals;
@@ -44,6 +46,7 @@ public final class Oracle {
     trust = new Trust(topology);
     transcript = new Transcript(cluster.world(), !cluster.keepers().isEmpty());
     outcomes = new OutcomeJudge(trust);
+    matches = new MatchJudge(cluster, history, trust);
     durability = new DurabilityJudge(cluster);
     privacy = new PrivacyJudge(cluster);
     journals = new JournalJudge(cluster, trust);
@@ -94,6 +97,21 @@ public final class Oracle {
     }
   }
 
+  /** The same for equal instructions by name, of which as many must settle as have a partner. */
+  public void demandSettled(
+      List<SimulatedParty> sales, List<SimulatedParty> purchases, long leftMillis) {
+    long lastMillis =
+        ((Order.Settle) sales.getFirst().order()).deadline().epochMillis() - leftMillis;
+    List<SimulatedParty> all = Stream.concat(sales.stream(), purchases.stream()).toList();
+    long settled = all.stream().filter(SimulatedParty::isSettled).count();
+    if (all.stream()
+            .allMatch(one -> trust.isBeyondCheaters(one) && !one.gotThroughAfter(lastMillis))
+        && settled != 2L * Math.min(sales.size(), purchases.size())) {
+      throw Violation.Promise.PROGRESS.broken(
+          settled + " settled of " + sales + " and " + purchases);
+    }
+  }
+
   /** For a ledger that has just lost every disk. All that left it must still come back. */
   public void forgetWhatNeverLeft(LedgerName ledger) {
     transcript.forgetWhatNeverLeft(ledger);
@@ -104,6 +122,11 @@ public final class Oracle {
         .filter(read -> read.ledger().equals(ledger) && !read.isFresh())
         .filter(read -> read.page().isPresent() && read.endedMicros() >= sinceMicros)
         .forEach(undone::add);
+  }
+
+  /** Demands that any two ledgers with no note on its way agree on what is matched and alleged. */
+  public void compareViews() {
+    matches.compareViews();
   }
 
   /** For a script that tampers with a replica's books. */
@@ -138,6 +161,7 @@ public final class Oracle {
         outcomes.judge(party);
       }
     }
+    matches.judge();
     BalanceJudge balances =
         new BalanceJudge(
             topology, trust, history.parties(), transcript.all(), this::saysLegsDiffer);

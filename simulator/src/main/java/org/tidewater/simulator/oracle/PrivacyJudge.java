@@ -6,9 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.Introductions;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.KeeperMachine;
@@ -17,7 +20,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Promise 6: no packet, file or log line at a machine holds another ledger's marker, or the name of
- * a ledger that is not a neighbour.
+ * a ledger that is not a neighbour. No hub holds a name from a card, or a common id.
  */
 final class PrivacyJudge implements SimulatedMachine.Watcher {
   /** A shorter name would turn up by chance among hashes and checksums. */
@@ -45,13 +48,17 @@ final class PrivacyJudge implements SimulatedMachine.Watcher {
     }
     Predicate<String> isSecret = text -> allowed.stream().noneMatch(known -> known.contains(text));
     // A marker holds its ledger's name, so it is needed only where the name itself will not do.
-    return layout.topology().names().stream()
-        .map(ledger ->
-            ledger.value().length() >= SHORTEST_NAME && isSecret.test(ledger.value())
-                ? ledger.value()
-                : ClientHistory.marker(ledger))
-        .filter(isSecret)
-        .toList();
+    Stream<String> names =
+        layout.topology().names().stream()
+            .map(ledger ->
+                ledger.value().length() >= SHORTEST_NAME && isSecret.test(ledger.value())
+                    ? ledger.value()
+                    : ClientHistory.marker(ledger))
+            .filter(isSecret);
+    boolean trades =
+        machine.config().replicas().stream()
+            .anyMatch(replica -> layout.config(replica.name()).role() == Role.INSTITUTION);
+    return Stream.concat(names, trades ? Stream.of() : Stream.of(Introductions.MARKER)).toList();
   }
 
   @Override

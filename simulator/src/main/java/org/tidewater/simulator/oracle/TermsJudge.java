@@ -16,6 +16,7 @@ final class TermsJudge implements ClientHistory.Listener {
   public void telling(SimulatedParty party, Instruction told) {
     if (party.order() instanceof Order.Settle taker
         && !taker.holdsSecret()
+        && !party.isByName()
         && party.counterparty().map(SimulatedParty::order).orElse(null)
             instanceof Order.Settle maker
         && (differ(maker.names().party(), taker.names().counterparty())

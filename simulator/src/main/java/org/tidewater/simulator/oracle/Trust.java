@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -16,6 +17,9 @@ public final class Trust {
   private final Topology topology;
   private final Set<LedgerName> cheaters = new TreeSet<>();
   private final Set<HashLock> leaked = new HashSet<>();
+  private final Set<SimulatedParty> exposed = new HashSet<>();
+  private final Set<Set<LedgerName>> estranged = new HashSet<>();
+  private boolean mailIsSafe = true;
 
   Trust(Topology topology) {
     this.topology = topology;
@@ -28,6 +32,36 @@ public final class Trust {
   /** Notes that a third party knows a hash, which lets it take either side of that deal. */
   public void leak(HashLock hash) {
     leaked.add(hash);
+  }
+
+  /** The same for a party by name, whose hash may change. */
+  public void expose(SimulatedParty party) {
+    exposed.add(party);
+  }
+
+  /** Notes that a hub tampers with notes, which may delay a match and must do nothing more. */
+  public void distrustMail() {
+    mailIsSafe = false;
+  }
+
+  public boolean isMailSafe() {
+    return mailIsSafe;
+  }
+
+  /** Notes that one of the two revokes a card of the other's. */
+  public void estrange(LedgerName one, LedgerName other) {
+    estranged.add(Set.of(one, other));
+  }
+
+  public boolean areEstranged(LedgerName one, LedgerName other) {
+    return estranged.contains(Set.of(one, other));
+  }
+
+  /** Whether the ledger has cause to raise it with no cheater about. */
+  boolean explains(LedgerName ledger, Alarm alarm) {
+    return alarm == Alarm.UNCOVERED
+        || (alarm == Alarm.NOTE_UNREADABLE
+            && (!mailIsSafe || estranged.stream().anyMatch(pair -> pair.contains(ledger))));
   }
 
   public Set<LedgerName> cheaters() {
@@ -49,7 +83,9 @@ public final class Trust {
   /** Whether no cheater can take part in this party's deal. */
   public boolean isBeyondCheaters(SimulatedParty party) {
     return Stream.concat(Stream.of(party), party.counterparty().stream())
-        .allMatch(
-            side -> protects(side.ledger()) && side.hash().filter(leaked::contains).isEmpty());
+        .allMatch(side ->
+            protects(side.ledger())
+                && !exposed.contains(side)
+                && side.hash().filter(leaked::contains).isEmpty());
   }
 }

@@ -34,7 +34,7 @@ final class ClientTraffic {
   private static final int FIRST_BUYER_MILLIS = 600;
 
   /** The ladder promises that a funded trade instructed this long before its deadline settles. */
-  private static final int AMPLE_MILLIS = 10_000;
+  static final int AMPLE_MILLIS = 10_000;
 
   private final Simulation simulation;
   private final SimulatedClients clients;

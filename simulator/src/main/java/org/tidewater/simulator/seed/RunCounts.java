@@ -7,6 +7,7 @@ import org.tidewater.simulator.fault.FaultKind;
 /**
  * What happened in some runs, funding aside.
  *
+ * @param byName the settlements that needed no ticket
  * @param refunds deals that were accepted and ended with nothing moved
  * @param refundedAttempts attempts whose locks were released, whether or not a later one settled
  * @param reads those that returned balances, each of which was checked
@@ -16,12 +17,13 @@ public record RunCounts(
     long seeds,
     long seedsWithDeadlines,
     long settlements,
+    long byName,
     long refunds,
     long refundedAttempts,
     long reads,
     long digest,
     Map<FaultKind, Long> faults) {
-  static final RunCounts NONE = new RunCounts(0, 0, 0, 0, 0, 0, 0, Map.of());
+  static final RunCounts NONE = new RunCounts(0, 0, 0, 0, 0, 0, 0, 0, Map.of());
 
   RunCounts plus(RunCounts other) {
     Map<FaultKind, Long> both = new EnumMap<>(FaultKind.class);
@@ -31,6 +33,7 @@ public record RunCounts(
         seeds + other.seeds,
         seedsWithDeadlines + other.seedsWithDeadlines,
         settlements + other.settlements,
+        byName + other.byName,
         refunds + other.refunds,
         refundedAttempts + other.refundedAttempts,
         reads + other.reads,

@@ -11,6 +11,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.cheat.BadPostman;
 import org.tidewater.simulator.cheat.RandomCheating;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
@@ -32,6 +33,7 @@ public final class SeedRun {
   private final boolean minorityOnly;
   private final Simulation simulation;
   private final List<RandomCheating> cheatings;
+  private final Optional<BadPostman> badPostman;
   private int relapsePercent = 4;
 
   public SeedRun(long seed) {
@@ -44,13 +46,18 @@ public final class SeedRun {
     layout = layout.with(RandomNetworks.withSmallHistory(layout.limits(), dice.fork("history")));
     layout = RandomNetworks.withLatecomers(layout, dice.fork("latecomers"));
     List<LedgerName> cheaters = drawCheaters(layout);
-    for (LedgerName cheater : cheaters) {
+    Dice mail = dice.fork("mail");
+    Optional<LedgerName> postman =
+        Optional.of(mail.pick(layout.topology().names(LedgerKind.CUSTODIAN)))
+            .filter(_ -> minorityOnly && cheaters.isEmpty() && mail.percent(40));
+    for (LedgerName cheater : postman.map(List::of).orElse(cheaters)) {
       int size = layout.members(cheater).size();
       layout = layout.placing(cheater.value(), Layout.hostsCalled(cheater.value(), size));
     }
     Dice keepers = dice.fork("keepers");
     layout = keepers.percent(KEPT_PERCENT) ? layout.kept(keepers.percent(30)) : layout;
     simulation = new Simulation(layout, seed);
+    badPostman = postman.map(custodian -> new BadPostman(simulation, custodian, mail));
     cheatings =
         cheaters.stream()
             .map(
@@ -76,10 +83,14 @@ public final class SeedRun {
     FundedAccounts holders =
         new FundedAccounts(simulation.cluster().topology(), dice.fork("holders"));
     holders.fund(simulation);
+    NamedTraffic byName = new NamedTraffic(simulation, holders, dice.fork("by name"));
+    byName.exchangeCards();
     int fundingDeals = simulation.history().deals().size();
 
     ClientTraffic traffic = new ClientTraffic(simulation, holders, dice.fork("traffic"));
     traffic.schedule();
+    byName.schedule();
+    badPostman.ifPresent(postman -> postman.tamperFor(ClientTraffic.BUSY_MILLIS + 5_000));
     new RandomReads(simulation, dice.fork("readers")).schedule();
     cheatings.forEach(cheating -> cheating.cheatFor(ClientTraffic.BUSY_MILLIS + 5_000));
     Operators operators = new Operators(simulation, dice.fork("operators"));
@@ -92,6 +103,7 @@ public final class SeedRun {
     simulation.heal();
     if (minorityOnly) {
       traffic.demandSureDealsSettled();
+      byName.demandSureDealsSettled();
     }
     List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
@@ -138,7 +150,7 @@ public final class SeedRun {
     trace.continueFrom(simulation.world().trace());
     trace.note(() -> "another network, for " + purpose);
     script.run();
-    return new RunCounts(0, 0, 0, 0, 0, 0, trace.digest(), other.faults().counts());
+    return new RunCounts(0, 0, 0, 0, 0, 0, 0, trace.digest(), other.faults().counts());
   }
 
   /** From here on, their parents know them only from logs, snapshots and copies. */
@@ -226,6 +238,7 @@ public final class SeedRun {
         1,
         minorityOnly ? 1 : 0,
         settlements,
+        deals.stream().filter(deal -> deal.isSettled() && deal.maker().isByName()).count(),
         refunds,
         refundedAttempts,
         reads,

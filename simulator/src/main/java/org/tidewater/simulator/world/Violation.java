@@ -11,6 +11,7 @@ public final class Violation extends RuntimeException {
     FRESH_READS("promise 5, fresh reads"),
     PRIVACY("promise 6, privacy"),
     CONTROL("holds, settlement dates, named parties and credentials are obeyed"),
+    MATCHING("a trade by name settles once, with the party and terms that it names"),
     AT_MOST_ONCE("a write acts at most once, in its turn, and never after its refusal"),
     NO_HALT("no replica halts on an invariant"),
     BOUNDED_WORK("no input holds a ledger's loop"),

@@ -22,6 +22,19 @@ enum Attack {
    * instructed, so they decline. The others are on hold, so they are not at the cash root at all.
    */
   REFUND("buyer times its refund", Verdict.MUST_FAIL),
+  /**
+   * Trades go by name, and the parent is shown the firm's notes. All are matched early, and the
+   * funded ones go ahead when the counterparty releases them.
+   */
+  NOTES("by name, parent sees notes", Verdict.MUST_FAIL),
+  /** The same trades. The parent asks which credits funded a desk, by how soon a note follows. */
+  ECHO("...times notes after credits", Verdict.MUST_FAIL),
+  /** A desk answers each credit that it waited for with a new instruction by name. */
+  CHATTY("...desks answer (control)", Verdict.MUST_SUCCEED),
+  /**
+   * Funded trades go ahead as soon as they are matched, so a lock with no note before it is late.
+   */
+  PROMPT("...funded ones go at once", Verdict.MUST_FAIL),
   /** One credit in twenty is kept back for five minutes, which outlasts any pause. */
   DROUGHT("parent stops all for 5 min", Verdict.KNOWN_LIMIT),
   RARE("credits 5 min apart", Verdict.KNOWN_LIMIT),
@@ -44,6 +57,14 @@ enum Attack {
   /** The trees in which the firm's payments are watched. Only a seller's can be bid for. */
   List<Tree> trees() {
     return this == REFUND ? List.of(Tree.SECURITIES) : List.of(Tree.values());
+  }
+
+  boolean tradesByName() {
+    return this == NOTES || this == PROMPT || timesEchoes();
+  }
+
+  boolean timesEchoes() {
+    return this == ECHO || this == CHATTY;
   }
 
   /** The mean gap between the credits that may fund a desk. */

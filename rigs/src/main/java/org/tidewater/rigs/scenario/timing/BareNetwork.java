@@ -19,7 +19,11 @@ import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.replica.seal.CardKeys;
+import org.tidewater.replica.seal.LedgerKey;
 
 /**
  * Two institutions under one custodian and one bank: real ledgers, unreplicated, in virtual time.
@@ -81,6 +85,19 @@ final class BareNetwork {
 
   Result apply(LedgerName ledger, Command command) {
     return requireNonNull(nodes.get(ledger)).apply(command);
+  }
+
+  /** Lets the firm and the market trade by name. */
+  void exchangeCards() {
+    CardKeys firm = new CardKeys(LedgerKey.draw(random));
+    CardKeys market = new CardKeys(LedgerKey.draw(random));
+    introduce(FIRM, firm, MARKET, market);
+    introduce(MARKET, market, FIRM, firm);
+  }
+
+  private void introduce(LedgerName at, CardKeys own, LedgerName whose, CardKeys theirs) {
+    Card card = new Card(new PartyName(whose.value()), List.of(), 1, theirs.publicKey(1));
+    apply(at, own.add(card, requireNonNull(nodes.get(at)).ledger.directory(), random));
   }
 
   void at(long millis, Runnable action) {

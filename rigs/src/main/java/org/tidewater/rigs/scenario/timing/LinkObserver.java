@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RecentCredits;
@@ -24,7 +26,10 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 
-/** The attacker's seat: the firm's link to its parent in one tree, or the buyer's to its bank. */
+/**
+ * The attacker's seat: the firm's link to its parent in one tree, or the buyer's to its bank. A
+ * bank is shown the notes that the custodian carries.
+ */
 final class LinkObserver implements BareNetwork.Tap {
   private record Credit(HashLock hash, Leg leg, long atMillis) {}
 
@@ -41,6 +46,7 @@ final class LinkObserver implements BareNetwork.Tap {
   private final Map<HashLock, Runnable> reactions = new HashMap<>();
   private final Map<HashLock, Long> bidMillis = new HashMap<>();
   private final List<Sighting> refunds = new ArrayList<>();
+  private final NavigableSet<Long> noteMillis = new TreeSet<>();
   private long suspectsSent;
 
   /** The truth, for scoring: each desk's trade, and its funder if it was short. */
@@ -57,8 +63,8 @@ final class LinkObserver implements BareNetwork.Tap {
     suspects.add(credit);
   }
 
-  void follow(HashLock trade, @Nullable HashLock funder) {
-    funders.put(trade, funder);
+  void follow(List<HashLock> trade, @Nullable HashLock funder) {
+    trade.forEach(hash -> funders.put(hash, funder));
   }
 
   void whenCredited(HashLock credit, Runnable reaction) {
@@ -82,6 +88,8 @@ final class LinkObserver implements BareNetwork.Tap {
     if (credit != null) {
       credits.add(new Credit(credit, requireNonNull(expected.get(credit)), clock.getAsLong()));
       reactions.getOrDefault(credit, () -> {}).run();
+    } else if (message instanceof Message.Note && (from.equals(FIRM) || to.equals(FIRM))) {
+      noteMillis.add(clock.getAsLong());
     } else if (from.equals(FIRM) && to.equals(parent)) {
       if (message instanceof Message.Expect expect) {
         expected.put(expect.hash(), expect.terms().leg());
@@ -99,14 +107,25 @@ final class LinkObserver implements BareNetwork.Tap {
   private void refunded(HashLock hash) {
     Long sinceMillis = bidMillis.remove(hash);
     if (sinceMillis != null && funders.containsKey(hash)) {
-      Sighting.Lag wait = new Sighting.Lag(clock.getAsLong() - sinceMillis, 0, false);
-      refunds.add(new Sighting(List.of(wait), funders.get(hash) == null ? -1 : 0));
+      refunds.add(Sighting.of(clock.getAsLong() - sinceMillis, funders.get(hash) != null));
     }
   }
 
   /** The bids that failed. Each has one lag, which runs from the bid to its refund. */
   List<Sighting> refunds() {
     return refunds;
+  }
+
+  /** The credits that might fund a desk. Each has one lag, which runs to the next note. */
+  List<Sighting> echoes() {
+    return credits.stream()
+        .filter(credit -> suspects.contains(credit.hash()))
+        .map(credit -> {
+          Long next = noteMillis.ceiling(credit.atMillis());
+          long millis = (next == null ? clock.getAsLong() : next) - credit.atMillis();
+          return Sighting.of(millis, funders.containsValue(credit.hash()));
+        })
+        .toList();
   }
 
   private @Nullable HashLock creditIn(LedgerName from, LedgerName to, Message message) {
@@ -147,6 +166,10 @@ final class LinkObserver implements BareNetwork.Tap {
                 delayed.contains(credit.hash())));
       }
     }
-    return new Sighting(lags.reversed(), hashes.reversed().indexOf(funders.get(payment.hash())));
+    Long note = noteMillis.floor(payment.atMillis());
+    return new Sighting(
+        lags.reversed(),
+        hashes.reversed().indexOf(funders.get(payment.hash())),
+        note == null ? 0 : payment.atMillis() - note);
   }
 }

@@ -11,11 +11,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
@@ -29,6 +32,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
@@ -55,7 +59,12 @@ final class Round {
   private static final ClientId CLIENT = new ClientId("desks");
   private static final AccountPath MAIN = new AccountPath("main");
 
-  private record Deal(HashLock hash, Reference firms) {}
+  /** By name, it may settle under its guess or under its seller's own secret. */
+  private record Deal(List<HashLock> hashes, Reference firms) {
+    HashLock hash() {
+      return hashes.getFirst();
+    }
+  }
 
   private final Attack attack;
   private final Asset asset;
@@ -107,7 +116,7 @@ final class Round {
       } else {
         network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), true, Revision.FIRST));
       }
-      linkObserver.follow(deal.hash(), isShort ? deal.hash() : null);
+      linkObserver.follow(deal.hashes(), isShort ? deal.hash() : null);
       network.runUntil(nowMillis() + 2_000);
     }
     return linkObserver.refunds();
@@ -137,12 +146,17 @@ final class Round {
     }
     planNoise(lastMillis);
     network.runUntil(lastMillis + attack.termMillis());
-    return linkObserver.sightings();
+    return attack.timesEchoes()
+        ? linkObserver.echoes().subList(MARGIN_CREDITS, MARGIN_CREDITS + DESKS)
+        : linkObserver.sightings();
   }
 
   private void open() {
     if (attack == Attack.UNDEFENDED) {
       network.apply(FIRM, new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.FIRST));
+    }
+    if (attack.tradesByName()) {
+      network.exchangeCards();
     }
     for (Asset each : List.of(SHARE, EURO)) {
       network.apply(rootOf(each), new Command.Open(MAIN));
@@ -182,13 +196,18 @@ final class Round {
   private void fund(Deal deal, AccountPath desk, long units) {
     HashLock credit = credit(attack == Attack.SWEPT ? MAIN : desk, units);
     linkObserver.suspect(credit);
-    linkObserver.follow(deal.hash(), credit);
+    linkObserver.follow(deal.hashes(), credit);
     linkObserver.whenCredited(credit, () -> network.at(nowMillis(), () -> react(desk, units)));
   }
 
   private void react(AccountPath desk, long units) {
     if (attack == Attack.SWEPT) {
       move(desk, units);
+    } else if (attack == Attack.CHATTY) {
+      Split one = Split.of(asset, new Amount(1), desk);
+      Order.Settle more =
+          order(Side.RECEIVE, one, null, new Deadline(nowMillis() + CREDIT_TERM_MILLIS));
+      instruct(FIRM, more.named(naming(MARKET, ByName.PLAIN)));
     }
   }
 
@@ -197,7 +216,7 @@ final class Round {
     move(desk, units);
     network.at(
         goMillis - leadMillis(),
-        () -> linkObserver.follow(deal(desk, true, units, goMillis).hash(), null));
+        () -> linkObserver.follow(deal(desk, true, units, goMillis).hashes(), null));
   }
 
   private void planNoise(long untilMillis) {
@@ -242,15 +261,42 @@ final class Round {
     Split price = Split.of(priceAsset(), new Amount(1), MAIN);
     Split ours = Split.of(asset, new Amount(units), account);
     Split theirs = Split.of(asset, new Amount(units), MAIN);
-    Instruction sale =
-        instruct(
-            sells ? ledgerOf(account) : MARKET,
-            order(Side.DELIVER, sells ? ours : theirs, price, deadline));
-    Order purchase =
-        order(Side.RECEIVE, sells ? theirs : ours, price, deadline).withTicket(sale.ticket());
+    Order.Settle sold = order(Side.DELIVER, sells ? ours : theirs, price, deadline);
+    Order.Settle bought = order(Side.RECEIVE, sells ? theirs : ours, price, deadline);
+    if (pays && attack.tradesByName()) {
+      return dealByName(sells, sold, bought, buyerAtMillis);
+    }
+    Instruction sale = instruct(sells ? ledgerOf(account) : MARKET, sold);
+    Order purchase = bought.withTicket(sale.ticket());
     Reference buyers = nextReference();
     network.at(buyerAtMillis, () -> instruct(sells ? MARKET : ledgerOf(account), buyers, purchase));
-    return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers);
+    return new Deal(List.of(requireNonNull(sale.hash())), sells ? sale.reference() : buyers);
+  }
+
+  /** Half have a common id. Credits stay by ticket, so that no other notes hide these. */
+  private Deal dealByName(boolean sells, Order.Settle sold, Order.Settle bought, long goMillis) {
+    LedgerName seller = sells ? FIRM : MARKET;
+    LedgerName buyer = sells ? MARKET : FIRM;
+    Reference reference = nextReference();
+    // The trade date keeps apart two trades whose amounts are within the tolerance.
+    ByName terms =
+        new ByName(
+            random.nextBoolean() ? new CommonId(reference.value()) : null, (int) references, 0, 0);
+    boolean held = attack != Attack.PROMPT && goMillis > nowMillis();
+    Order sale = sold.named(naming(buyer, terms)).deferred(0, held && !sells);
+    Order purchase = bought.named(naming(seller, terms)).deferred(0, held && sells);
+    Secret secret = drawSecret();
+    HashLock first = requireNonNull(instruct(seller, reference, sale, secret).hash());
+    network.at(held ? nowMillis() : goMillis, () -> instruct(buyer, reference, purchase));
+    if (held) {
+      Control release = new Control.Hold(CLIENT, reference, false, Revision.ANY);
+      network.at(goMillis, () -> network.apply(MARKET, release));
+    }
+    return new Deal(List.of(first, secret.hash()), reference);
+  }
+
+  private static PartyNames naming(LedgerName counterparty, ByName terms) {
+    return new PartyNames(null, new PartyName(counterparty.value()), terms);
   }
 
   private static Order.Settle order(
@@ -269,7 +315,14 @@ final class Round {
   }
 
   private Instruction instruct(LedgerName ledger, Reference reference, Order order) {
-    Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
+    return instruct(ledger, reference, order, drawSecret());
+  }
+
+  private Secret drawSecret() {
+    return new Secret(random.nextLong(), random.nextLong(), 0, 0);
+  }
+
+  private Instruction instruct(LedgerName ledger, Reference reference, Order order, Secret secret) {
     Result result =
         network.apply(
             ledger,

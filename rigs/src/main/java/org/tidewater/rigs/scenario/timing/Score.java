@@ -19,6 +19,7 @@ import org.tidewater.rigs.scenario.timing.Sighting.Lag;
  * @param everyLag by whether a credit lies in the best of all spans of lag
  * @param rule by the likelihood of the lags under the ledger's own rule
  * @param delayed by the time since the last credit that was kept back
+ * @param lastNote by the time since the last note
  * @param named the share of short trades whose funder is named by the best guess of the form "the
  *     nth last credit"
  * @param medianLagMillis from the funding credit to the lock
@@ -28,6 +29,7 @@ record Score(
     double everyLag,
     double rule,
     double delayed,
+    double lastNote,
     double named,
     long medianLagMillis) {
   /** What an attempt's own messages may add to a pause. */
@@ -46,10 +48,12 @@ record Score(
         everyLag(all),
         advantage(all, Score::likelihood),
         advantage(all, one -> since(one, Lag::delayed)),
+        advantage(all, Sighting::sinceNoteMillis),
         (double) mostNamed / shorts.size(),
         lags[lags.length / 2]);
   }
 
+  /** Of the tests that look at credits. See journal/bugs/notes-show-lateness.md for the other. */
   double best() {
     return DoubleStream.of(lastCredit, everyLag, rule, delayed).max().orElseThrow();
   }

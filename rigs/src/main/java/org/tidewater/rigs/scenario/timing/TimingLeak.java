@@ -35,7 +35,7 @@ public final class TimingLeak extends Subcommand {
     out()
         .printf(
             "Seed %d, %d rounds of %d desks. Advantage is hits less false alarms.%n"
-                + "%-28s %-10s %11s %9s %5s %8s %6s %11s%n",
+                + "%-28s %-10s %11s %9s %5s %8s %9s %6s %11s%n",
             seed,
             rounds,
             Round.DESKS,
@@ -45,6 +45,7 @@ public final class TimingLeak extends Subcommand {
             "every lag",
             "rule",
             "delayed",
+            "last note",
             "named",
             "median lag");
     List<String> failures = new ArrayList<>();
@@ -65,7 +66,7 @@ public final class TimingLeak extends Subcommand {
             failures.isEmpty()
                 ? String.format(
                     Locale.ROOT,
-                    "PASSED: the best advantage, known limits aside, is %.2f, and may be %.2f",
+                    "PASSED: the best advantage, known limits and the last note aside, is %.2f, and may be %.2f",
                     worst,
                     MOST_ADVANTAGE)
                 : "FAILED: " + String.join("; ", failures));
@@ -95,17 +96,25 @@ public final class TimingLeak extends Subcommand {
     out()
         .printf(
             Locale.ROOT,
-            "%-28s %-10s %11.2f %9.2f %5.2f %8.2f %5.0f%% %9.2f s%s%n",
+            "%-28s %-10s %11.2f %9.2f %5.2f %8.2f %9.2f %5.0f%% %9.2f s%s%n",
             attack.title,
             name(tree),
             score.lastCredit(),
             score.everyLag(),
             score.rule(),
             score.delayed(),
+            score.lastNote(),
             100 * score.named(),
             score.medianLagMillis() / 1e3,
-            attack.verdict == Attack.Verdict.KNOWN_LIMIT ? "  known limit" : "");
+            remark(attack, score));
     out().flush();
+  }
+
+  private static String remark(Attack attack, Score score) {
+    if (score.lastNote() > MOST_ADVANTAGE) {
+      return "  known issue: the last note";
+    }
+    return attack.verdict == Attack.Verdict.KNOWN_LIMIT ? "  known limit" : "";
   }
 
   private static String name(Tree tree) {

@@ -27,7 +27,10 @@ class TimingLeakTest {
     "WATCH, CASH",
     "TINY, SECURITIES",
     "DELAY, CASH",
-    "FUNDS, SECURITIES"
+    "FUNDS, SECURITIES",
+    "NOTES, CASH",
+    "ECHO, SECURITIES",
+    "ECHO, CASH"
   })
   void withItNoTestTellsShortDesksFromFundedOnes(Attack attack, Tree tree) {
     assertThat(play(attack, tree).best()).isLessThanOrEqualTo(0.25);
@@ -37,6 +40,17 @@ class TimingLeakTest {
   @ExpectedToFail(value = "pause-hides-little", withExceptions = AssertionError.class)
   void norWhenDeadlinesAreNear() {
     assertThat(play(Attack.URGENT, Tree.SECURITIES).best()).isLessThanOrEqualTo(0.25);
+  }
+
+  @Test
+  void aNoteThatFollowsEachFundingCreditIsSeen() {
+    assertThat(play(Attack.CHATTY, Tree.CASH).lastCredit()).isGreaterThan(0.95);
+  }
+
+  @Test
+  @ExpectedToFail(value = "notes-show-lateness", withExceptions = AssertionError.class)
+  void theTimeSinceTheLastNoteDoesNotTellShortDesksEither() {
+    assertThat(play(Attack.PROMPT, Tree.CASH).lastNote()).isLessThanOrEqualTo(0.25);
   }
 
   private static Score play(Attack attack, Tree tree) {

@@ -1,0 +1,98 @@
+package org.tidewater.simulator.client;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Violation.Promise;
+import org.tidewater.simulator.world.World;
+
+/** The tries at one instruction, or at one amendment of it. */
+final class Instructing implements SimulatedCall.Caller {
+  private final World world;
+  private final ClientHistory history;
+  private final SimulatedParty party;
+  private final Supplier<Order> order;
+  private final BooleanSupplier bids;
+  private final Dice secrets;
+  private final Dice entropy;
+  private final Dice tags;
+
+  Instructing(
+      World world,
+      ClientHistory history,
+      SimulatedParty party,
+      Supplier<Order> order,
+      BooleanSupplier bids,
+      Dice dice) {
+    this.world = world;
+    this.history = history;
+    this.order = order;
+    this.bids = bids;
+    this.party = party;
+    this.secrets = dice.fork("secrets");
+    this.entropy = dice.fork("entropy");
+    this.tags = dice.fork("tags");
+  }
+
+  /** As a server does, each try draws a new secret, and the first to be logged wins. */
+  @Override
+  public List<Command.Request> requests() {
+    party.requested(world.timeline().micros());
+    Secret secret =
+        order.get() instanceof Order.Settle settle && settle.needsSecret()
+            ? new Secret(
+                secrets.nextLong(), secrets.nextLong(), secrets.nextLong(), secrets.nextLong())
+            : null;
+    if (secret != null) {
+      party.drew(secret);
+    }
+    ClientId client = ClientHistory.client(party.ledger());
+    return List.of(
+        new Command.Instruct(
+            client,
+            party.reference(),
+            order.get(),
+            secret,
+            entropy.nextLong(),
+            bids.getAsBoolean() ? new Tag(tags.nextLong()) : Tag.NONE));
+  }
+
+  @Override
+  public void gotThrough(long wallMillis) {
+    party.instructionGotThrough(wallMillis);
+  }
+
+  @Override
+  public void changedNothing() {
+    party.requestChangedNothing();
+  }
+
+  @Override
+  public boolean isPutOff(List<Result> results) {
+    return results.getFirst() instanceof Result.Refused refused
+        && refused.reason() == Refusal.ATTEMPT_UNDER_WAY
+        && world.timeline().wallMillis() < ((Order.Settle) order.get()).deadline().epochMillis();
+  }
+
+  @Override
+  public void answered(List<Result> results) {
+    switch (results.getFirst()) {
+      case Result.Accepted accepted -> history.tell(accepted.instruction());
+      case Result.Refused refused when refused.reason() != Refusal.REFERENCE_CONFLICT -> {
+        world.trace().note(() -> party + " is refused: " + refused.reason());
+        party.requestChangedNothing();
+        party.refused(refused.reason());
+      }
+      case Result.Refused _, Result.Done _ ->
+          throw Promise.SAVED_ON_A_MAJORITY.broken("instructing " + party + ": " + results);
+    }
+  }
+}
