@@ -24,8 +24,15 @@ final class Guesses {
   /** One in so many still bids, to find out when sellers are in time again. */
   private static final int PROBES = 8;
 
+  /** Between two guesses that end while there is a queue. Each second of calm halves it. */
+  private static final long GAP_MILLIS = 1_000;
+
   private final Context context;
   private final Lag lag;
+  private final Pacer pacer;
+
+  /** When the next guess may end by the clock. */
+  private long nextEndMillis;
 
   /** A moving average of how long guesses have taken to settle here, times {@link #SMOOTHING}. */
   private long scaledMillis;
@@ -35,23 +42,42 @@ final class Guesses {
   /** Rises with each guessed bid that comes back, and falls with each that settles. */
   private int doubt;
 
-  Guesses(Context context, Lag lag) {
+  Guesses(Context context, Lag lag, Pacer pacer) {
+    this.pacer = pacer;
     this.context = context;
     this.lag = lag;
   }
 
-  /** As things are now. Half of its time is always left for notes. */
+  /** As things are now. Half of its time is left for notes. */
   private long endMillis(PartyRow row) {
-    long leftMillis =
-        context.headroom().expiryMillis(row.scope(), row.deadline()) - row.instructedMillis();
+    long leftMillis = expiryMillis(row) - row.instructedMillis();
     long backlogMillis =
         Math.max(LAGS_A_TRADE * lag.millis(Route.TRADE), 2 * recentScaledMillis() / SMOOTHING);
     return row.instructedMillis() + Math.min(leastMillis() + backlogMillis, leftMillis / 2);
   }
 
-  /** When to ask again, since a backlog may end at any time. */
+  /** When to ask again, since a backlog may end at any time; or now, if the guess is over. */
   long reviewMillis(PartyRow row) {
-    return Math.min(endMillis(row), context.nowMillis() + leastMillis());
+    long nowMillis = context.nowMillis();
+    long waitMillis = Math.max(0, endMillis(row) - nowMillis);
+    if (waitMillis == 0 && !takeTurnToEnd()) {
+      waitMillis = Math.max(context.ladder().hopMillis(), (expiryMillis(row) - nowMillis) / 2);
+    }
+    return nowMillis + Math.min(waitMillis, leastMillis());
+  }
+
+  /** A queue leaves a crowd of old guesses, whose notes together would bring it straight back. */
+  private boolean takeTurnToEnd() {
+    long gapMillis = GAP_MILLIS >> Math.min(pacer.calmMillis() / GAP_MILLIS, Long.SIZE - 1);
+    if (context.nowMillis() < nextEndMillis) {
+      return false;
+    }
+    nextEndMillis = Math.max(nextEndMillis, context.nowMillis() - GAP_MILLIS) + gapMillis;
+    return true;
+  }
+
+  private long expiryMillis(PartyRow row) {
+    return context.headroom().expiryMillis(row.scope(), row.deadline());
   }
 
   boolean mayBid(PartyRow row) {

@@ -128,6 +128,11 @@ public final class Pacer {
     filled = false;
   }
 
+  /** For how long there has been no queue. */
+  long calmMillis() {
+    return Math.max(0, context.nowMillis() - queueUntilMillis);
+  }
+
   private long window() {
     return FEW + earned;
   }
