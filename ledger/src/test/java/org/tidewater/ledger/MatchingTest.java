@@ -6,9 +6,13 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -141,6 +145,45 @@ class MatchingTest extends NamedDesks {
     talk();
 
     assertThat(net.balance("fund1", SHARE)).isEqualTo(20);
+  }
+
+  @Test
+  void guessesEndSlowlyWhileLinksQueueAndAllEndAfterwards() {
+    net.hold(hop -> hop.from().equals("alpha") && hop.to().equals("bank1"));
+    for (int n = 0; n < 500; n++) {
+      sale().id("X" + n).shares(n >= 400 ? 1 : 5_000).send();
+    }
+    net.pass(30_000);
+    assertThat(allegements("beta")).hasSizeBetween(1, 10);
+
+    net.release();
+    talk();
+    assertThat(allegements("beta")).hasSizeLessThan(20);
+    net.pass(20_000);
+
+    assertThat(allegements("beta")).hasSize(500);
+  }
+
+  @Test
+  void inAQueueBothLedgersLetInMostlyTheSameTrades() {
+    net.hold(hop -> hop.to().startsWith("bank"));
+    IntStream.range(0, 64).forEach(_ -> net.buy("beta", net.sell("alpha", 1, 1)));
+    net.pass(600);
+    Set<Integer> sales = admitted(this::sale, 1);
+    Set<Integer> purchases = admitted(this::purchase, 2);
+
+    assertThat(purchases).hasSizeBetween(32, 200);
+    assertThat(purchases.stream().filter(sales::contains).count())
+        .as("by chance, 4")
+        .isGreaterThan(10);
+  }
+
+  private Set<Integer> admitted(Supplier<Draft> side, long seed) {
+    List<Integer> ids = new ArrayList<>(IntStream.range(0, 1_000).boxed().toList());
+    Collections.shuffle(ids, new Random(seed));
+    ids.removeIf(id ->
+        net.submit(side.get().ledger, side.get().id("X" + id).order()) instanceof Result.Refused);
+    return Set.copyOf(ids);
   }
 
   @Test

@@ -109,11 +109,11 @@ final class Incoming implements Counterparties.Listener {
   }
 
   private void whileTaking(Listing taker, Note note) {
-    if (note instanceof Note.Confirm && !principals.hasUsed(taker.hash())) {
+    if (note instanceof Note.Confirm) {
       listings.change(taker, State.MATCHED, taker.hash());
       repeatCancel(taker);
       principals.matched(taker.party(), taker.hash(), taker.agreed());
-    } else if (note instanceof Note.Confirm || note instanceof Note.Withdraw) {
+    } else if (note instanceof Note.Withdraw) {
       matching.release(taker);
     }
   }

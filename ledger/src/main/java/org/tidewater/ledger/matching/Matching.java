@@ -154,6 +154,10 @@ public final class Matching {
   public void close(long party) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
+    if (context.nowMillis() >= context.ladder().expiryMillis(own.terms().deadline())) {
+      // Its allegement lapses with no note.
+      outgoing.setOffered(own, false);
+    }
     boolean withdraws = own.state() == State.OPEN && own.isOffered();
     outgoing.drop(own, Owed.OFFER);
     listings.change(own, State.CLOSED, own.hash());

@@ -111,11 +111,16 @@ final class Guesses {
   Section section() {
     return Section.flat(
         "guesses",
-        out -> out.writeLong(scaledMillis).writeLong(lastSettledMillis).writeInt(doubt),
+        out ->
+            out.writeLong(scaledMillis)
+                .writeLong(lastSettledMillis)
+                .writeInt(doubt)
+                .writeLong(nextEndMillis),
         in -> {
           scaledMillis = in.readLong();
           lastSettledMillis = in.readLong();
           doubt = in.readInt();
+          nextEndMillis = in.readLong();
         });
   }
 }

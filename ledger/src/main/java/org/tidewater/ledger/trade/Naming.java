@@ -48,7 +48,7 @@ public final class Naming implements Principals {
     this.parties = parties;
     this.table = parties.table();
     this.archive = archive;
-    this.guesses = new Guesses(context, lag);
+    this.guesses = new Guesses(context, lag, parties.pacer());
     this.counterparties = counterparties;
     this.matching = new Matching(context, counterparties, this);
   }
