@@ -90,7 +90,7 @@ class MatchedControlsTest extends NamedDesks {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aCancelThatCrossesTheSellersWordFollowsThatWord(boolean sellerCancels) {
-    Handle sale = sale().held().send();
+    Handle sale = sale().send();
     talk();
     Handle purchase = purchase().send();
     purchase.cancel();
@@ -99,7 +99,7 @@ class MatchedControlsTest extends NamedDesks {
     }
     talk();
 
-    assertThat(purchase.status()).isEqualTo(sellerCancels ? Status.CANCELLED : Status.PENDING);
+    assertThat(purchase.status()).isEqualTo(sellerCancels ? Status.CANCELLED : Status.HELD);
     assertThat(sale.now().match().counterpartyCancels()).isEqualTo(!sellerCancels);
   }
 
@@ -113,12 +113,10 @@ class MatchedControlsTest extends NamedDesks {
 
     assertThat(own.get().amend(amended, 2))
         .isEqualTo(new Result.Accepted(amended.now().withNearest(null), true));
+    assertThat(own.get().shares(12).amend(amended, 1))
+        .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.AMENDMENT));
     Result repeat = new Result.Accepted(amended.now().withNearest(null), false);
-    assertThat(
-            List.of(
-                own.get().amend(amended, 2),
-                own.get().shares(12).amend(amended, 1),
-                own.get().shares(11).amend(amended, 0)))
+    assertThat(List.of(own.get().amend(amended, 2), own.get().shares(11).amend(amended, 0)))
         .containsOnly(repeat);
     assertThat(
             List.of(own.get().shares(12).amend(amended, 2), own.get().shares(12).amend(amended, 0)))
@@ -154,7 +152,7 @@ class MatchedControlsTest extends NamedDesks {
   }
 
   @Test
-  void revokingACardHoldsItsTradesDropsItsAllegementsAndLetsThemBeCancelledAlone() {
+  void revokingACardHoldsItsTradesAndDropsItsAllegements() {
     Handle sale = sale().send();
     Handle purchase = purchase().held().send();
     purchase().shares(3).send();
@@ -173,7 +171,7 @@ class MatchedControlsTest extends NamedDesks {
     talk();
     sale.cancel();
 
-    assertAll(Status.CANCELLED, sale);
+    assertAll(Status.HELD, sale);
     assertThat(net.balance("beta", SHARE)).isZero();
   }
 

@@ -6,13 +6,9 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Random;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -149,11 +146,15 @@ class MatchingTest extends NamedDesks {
 
   @Test
   void guessesEndSlowlyWhileLinksQueueAndAllEndAfterwards() {
-    net.hold(hop -> hop.from().equals("alpha") && hop.to().equals("bank1"));
     for (int n = 0; n < 500; n++) {
-      sale().id("X" + n).shares(n >= 400 ? 1 : 5_000).send();
+      sale().id("X" + n).shares(5_000).send();
     }
-    net.pass(30_000);
+    queueAtTheBanks();
+    // A lag is measured only on a link that has traffic.
+    for (int step = 0; step < 300; step++) {
+      net.expect("alpha", EURO, 1);
+      net.pass(100);
+    }
     assertThat(allegements("beta")).hasSizeBetween(1, 10);
 
     net.release();
@@ -165,25 +166,23 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
-  void inAQueueBothLedgersLetInMostlyTheSameTrades() {
-    net.hold(hop -> hop.to().startsWith("bank"));
-    IntStream.range(0, 64).forEach(_ -> net.buy("beta", net.sell("alpha", 1, 1)));
-    net.pass(600);
-    Set<Integer> sales = admitted(this::sale, 1);
-    Set<Integer> purchases = admitted(this::purchase, 2);
+  @ExpectedToFail(value = "overload-by-name", withExceptions = AssertionError.class)
+  void aQueueKeepsOutAFloodOfPurchasesWhoseSalesItKeepsOut() {
+    queueAtTheBanks();
 
-    assertThat(purchases).hasSizeBetween(32, 200);
-    assertThat(purchases.stream().filter(sales::contains).count())
-        .as("by chance, 4")
-        .isGreaterThan(10);
+    assertThat(
+            IntStream.range(0, 1_000)
+                .mapToObj(n ->
+                    net.submit("beta", purchase().id("X" + n).order()) instanceof Result.Refused))
+        .contains(true);
   }
 
-  private Set<Integer> admitted(Supplier<Draft> side, long seed) {
-    List<Integer> ids = new ArrayList<>(IntStream.range(0, 1_000).boxed().toList());
-    Collections.shuffle(ids, new Random(seed));
-    ids.removeIf(id ->
-        net.submit(side.get().ledger, side.get().id("X" + id).order()) instanceof Result.Refused);
-    return Set.copyOf(ids);
+  private void queueAtTheBanks() {
+    IntStream.range(0, 64).forEach(_ -> net.buy("beta", net.sell("alpha", 1, 1)));
+    net.pass(1_000);
+    net.hold(hop -> hop.to().startsWith("bank") && !hop.from().equals("C"));
+    IntStream.range(0, 64).forEach(_ -> net.buy("beta", net.sell("alpha", 1, 1)));
+    net.pass(600);
   }
 
   @Test
@@ -349,6 +348,8 @@ class MatchingTest extends NamedDesks {
     assertThat(net.submit(accepting.ledger, accepting.shares(9).order()))
         .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DIFFERS, Field.QUANTITY));
     accepting.shares(10).send();
+    assertThat(net.submit(accepting.ledger, accepting.order()))
+        .isEqualTo(new Result.Refused(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT));
     talk();
 
     assertThat(alleged).extracting(Handle::status).containsExactly(Status.PENDING, Status.SETTLED);

@@ -52,7 +52,7 @@ public enum Refusal {
   ALLEGEMENT_DIFFERS("this term does not match the allegement's"),
   NOTHING_TO_AMEND("no open instruction by name has this reference"),
   ALREADY_MATCHED(
-      "a matched instruction cannot be amended; both sides cancel it, and instruct again"),
+      "it is matched, or waits only for the other ledger to confirm that, and cannot be amended; both sides cancel it, and instruct again"),
   /** Worth retrying. */
   ATTEMPT_UNDER_WAY(
       "an attempt holds a lock, and the instruction cannot be amended until that has ended"),

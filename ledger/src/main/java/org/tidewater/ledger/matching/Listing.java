@@ -197,6 +197,15 @@ final class Listing extends Row {
     set(ANSWERS, firstWord);
   }
 
+  /** Of an allegement: the party here that last accepted it and sent its own offer, or 0. */
+  long acceptor() {
+    return get(ANSWERS);
+  }
+
+  void setAcceptor(long party) {
+    set(ANSWERS, party);
+  }
+
   /** From {@link State#TAKING} on. */
   Match.Agreed agreed() {
     return new Match.Agreed(

@@ -150,6 +150,12 @@ final class Listings {
         one -> one.pair() == pair && one.hash().word0() == firstWord && isOpenTaker(one));
   }
 
+  boolean isOpen(long party) {
+    return youngest(
+            byParty, digestOfParty(party), one -> one.party() == party && one.state() == State.OPEN)
+        != null;
+  }
+
   Listing ofParty(long party) {
     return requireNonNull(
         youngest(byParty, digestOfParty(party), one -> one.party() == party), "not listed");

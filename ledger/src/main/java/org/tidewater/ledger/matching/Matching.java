@@ -69,7 +69,10 @@ public final class Matching {
     if (accepted != null && !terms.holdsSecret() && mayTake(own, accepted)) {
       take(own, accepted);
     } else {
-      own.setAnswers(accepted == null ? 0 : accepted.hash().word0());
+      if (accepted != null) {
+        own.setAnswers(accepted.hash().word0());
+        accepted.setAcceptor(party);
+      }
       takeOrOffer(own);
     }
     outgoing.send(pair);
@@ -143,9 +146,7 @@ public final class Matching {
       outgoing.send(own.pair());
     }
     own.noteCancel();
-    if (own.state() == State.OPEN
-        || own.counterpartyCancels()
-        || !counterparties.get(own.pair()).isLive()) {
+    if (own.state() == State.OPEN || own.counterpartyCancels()) {
       principals.cancelled(party);
     }
   }
@@ -183,7 +184,9 @@ public final class Matching {
   /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
   public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
     Listing theirs = listings.allegement(pair, allegement);
-    return theirs == null ? null : fit.differences(terms, theirs.terms());
+    return theirs == null || listings.isOpen(theirs.acceptor())
+        ? null
+        : fit.differences(terms, theirs.terms());
   }
 
   /** Whether an unmatched instruction here has that allegement's common id. */

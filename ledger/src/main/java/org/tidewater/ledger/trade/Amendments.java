@@ -29,7 +29,10 @@ record Amendments(Parties parties) {
     if (current == null || match == null) {
       return refuse(Refusal.NOTHING_TO_AMEND);
     } else if (order.amendment() < current.order().amendment()) {
-      return order.amendment() > 0 || PastRefusals.contentOf(order) == match.original()
+      if (order.amendment() > 0) {
+        return refuse(Refusal.REVISION_CONFLICT);
+      }
+      return PastRefusals.contentOf(order) == match.original()
           ? new Result.Accepted(current, false)
           : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
     } else if (match.isMatched() || (open != null && isBound(open))) {

@@ -305,10 +305,14 @@ final class Party implements Holder.Owner {
     }
   }
 
-  void cancel() {
+  /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */
+  void cancel(Subtree sender) {
     if (row.hasListing()) {
       row.askToCancel();
       parties.naming().matching().cancel(row.number());
+      if (row.awaitsMatch() && row.isOpen() && !row.isHeld()) {
+        setHold(row.hold().heldBy(sender));
+      }
     } else {
       cancelAlone();
     }

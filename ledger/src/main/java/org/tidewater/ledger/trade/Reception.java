@@ -480,7 +480,7 @@ public final class Reception implements Clerk {
       Result result =
           switch (request) {
             case Command.Cancel _ -> {
-              party.cancel();
+              party.cancel(sender);
               yield Result.DONE;
             }
             case Control.Prioritise change -> party.prioritise(change);
