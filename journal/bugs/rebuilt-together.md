@@ -20,3 +20,9 @@ None. No value is lost: the alarm `suspense` stands at the parent, and `suspense
 ## Test
 
 `RebuildTest.aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided`, which is expected to fail. `LostBooks` draws no three ledgers in a row, and no fund with funds together with its institution.
+
+## Also open
+
+- A purchase by name that took its hash from a lost note cannot find its legs. `RebuildTest.aPurchaseByNameThatMayHaveSettledIsNotReleased` holds the guard.
+- `model/check --trace MODEL=rebuild AFTER_READY=1 LOST=M+B` ends half done. Nobody has tried that order of events on the code.
+- `new LostBooks(new Dice(329))` fails at 343b3158. The cash root and a bank are lost, the bank answers late, and a transfer's debit stays in its suspense. The cause is not known.

@@ -19,13 +19,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.rebuild.Deposition;
@@ -41,6 +47,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
@@ -118,6 +125,44 @@ class RebuildTest {
     assertThat(sendAgain(lost))
         .isEqualTo(new Result.Refused(Refusal.ALREADY_ALLOCATED, Field.REFERENCE));
     net.assertEverythingEnds();
+  }
+
+  @Test
+  void aPurchaseByNameThatMayHaveSettledIsNotReleased() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
+    Cards.add(net, "beta", Cards.of("alpha", 1, NamedDesks.bicOf("alpha")));
+    net.pass(3_000);
+    net.acknowledgeAll();
+    backups.put("beta", net.ledgers.get("beta").snapshot());
+    Order purchase = byName(Side.RECEIVE, "alpha", 400);
+    net.instruct("alpha", byName(Side.DELIVER, "beta", 400));
+    Handle lost = net.instruct("beta", purchase);
+    net.pass(10_000);
+    assertThat(lost.status()).isEqualTo(Status.SETTLED);
+
+    rebuild("beta");
+
+    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 400))))
+        .isEqualTo(new Result.Refused(Refusal.MAY_HAVE_SETTLED, Field.REFERENCE));
+    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 401))))
+        .isNotInstanceOf(Result.Refused.class);
+  }
+
+  private Order byName(Side side, String counterparty, long cents) {
+    return new Order.Settle(
+            side,
+            Split.of(SHARE, new Amount(40), MAIN),
+            Split.of(EURO, new Amount(cents), MAIN),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null)
+        .named(new PartyNames(null, new PartyName(counterparty), new ByName(null, 0, 0, 0)));
+  }
+
+  private Result release(Handle held) {
+    return net.apply(
+        held.ledger, new Control.Hold(TestNetwork.CLIENT, held.first.reference(), false));
   }
 
   @Test

@@ -46,7 +46,6 @@ class SeedsTest {
   void someSeedHasAnOperatorHandALegDown() {
     assertThat(
             IntStream.rangeClosed(1, 500)
-                .parallel()
                 .anyMatch(seed -> {
                   LostBooks run = new LostBooks(new Dice(seed));
                   run.run();

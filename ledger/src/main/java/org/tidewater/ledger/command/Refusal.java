@@ -144,7 +144,9 @@ public enum Refusal {
       "the ledger has reached its limit of 1,000 sub-trees with a pause of their own"),
   /** Worth retrying. */
   MEMORY_FULL(
-      "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short");
+      "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
+  MAY_HAVE_SETTLED(
+      "legs like this one's are in suspense, so it may have settled already; if so, cancel it, and have an operator allocate them");
 
   private final String explanation;
 

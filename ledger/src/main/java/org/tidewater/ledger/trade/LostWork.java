@@ -113,6 +113,17 @@ public final class LostWork {
     return vetting.check(request.client(), request.order(), drawn, nowMillis);
   }
 
+  /** One by name may have taken its hash from a note that is lost, so only its legs can tell. */
+  boolean mayHaveSettled(PartyRow row) {
+    return suspense.size() > 0
+        && row.isByName()
+        && !row.holdsSecret()
+        && row.isHeld()
+        && suspense
+            .after(null)
+            .anyMatch(entry -> settledBy(row.order(), entry.settlement().attempt().hash()) != null);
+  }
+
   /** For an instruction that has just come. */
   private void claim(PartyRow row) {
     if (suspense.size() > 0) {

@@ -484,6 +484,8 @@ public final class Reception implements Clerk {
               yield Result.DONE;
             }
             case Control.Prioritise change -> party.prioritise(change);
+            case Control.Hold change when !change.held() && lostWork.mayHaveSettled(row) ->
+                new Result.Refused(Refusal.MAY_HAVE_SETTLED, Field.REFERENCE);
             case Control.Hold change -> party.changeHold(change, sender);
           };
       if (result instanceof Result.Refused) {
