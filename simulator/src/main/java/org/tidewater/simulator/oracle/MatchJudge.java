@@ -178,7 +178,7 @@ final class MatchJudge {
                   .filter(view -> view.ledger().equals(one) && view.names(other))
                   .toList();
           ours.forEach(view -> judgeOpen(view, views));
-          judgeAlleged(alleged, ours);
+          judgeAlleged(alleged, ours, cluster.books(other).nowMillis());
         }
       }
     }
@@ -210,10 +210,15 @@ final class MatchJudge {
     }
   }
 
-  static void judgeAlleged(List<Allegement> alleged, List<View> allegers) {
+  /** No note tells of an expiry, so that allegement goes by its own ledger's {@code nowMillis}. */
+  static void judgeAlleged(List<Allegement> alleged, List<View> allegers, long nowMillis) {
     List<MatchTerms> unmatched =
         allegers.stream()
-            .filter(view -> !view.instruction().status().isFinal() && view.agreed() == null)
+            .filter(view -> view.agreed() == null)
+            .filter(view ->
+                !view.instruction().status().isFinal()
+                    || (view.is(Status.EXPIRED)
+                        && nowMillis < view.order().deadline().epochMillis()))
             .map(view -> MatchTerms.of(view.order()))
             .collect(Collectors.toCollection(ArrayList::new));
     for (Allegement each : alleged) {

@@ -105,8 +105,12 @@ class MatchJudgeTest {
     Allegement alleged =
         new Allegement(
             1, Introductions.nameOf(matched.ledger()), MatchTerms.of(matched.order()), 0, false);
-    MatchJudge.judgeAlleged(List.of(alleged), List.of(unmatched));
-    assertBroken(() -> MatchJudge.judgeAlleged(List.of(alleged), List.of(matched)));
-    assertBroken(() -> MatchJudge.judgeAlleged(List.of(alleged, alleged), List.of(unmatched)));
+    MatchJudge.judgeAlleged(List.of(alleged), List.of(unmatched), 0);
+    View expired = view("bob", Side.RECEIVE, "alice", PRICE, Status.EXPIRED, 0);
+    MatchJudge.judgeAlleged(List.of(alleged), List.of(expired), 0);
+    assertBroken(
+        () -> MatchJudge.judgeAlleged(List.of(alleged), List.of(expired), DEADLINE.epochMillis()));
+    assertBroken(() -> MatchJudge.judgeAlleged(List.of(alleged), List.of(matched), 0));
+    assertBroken(() -> MatchJudge.judgeAlleged(List.of(alleged, alleged), List.of(unmatched), 0));
   }
 }
