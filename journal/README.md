@@ -100,4 +100,5 @@ was first written down there, from a run on that code or on code shortly before 
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |
 | [What the keeper and the index cost](cost-of-the-keeper-and-index.md) | Does the burst still run, and at what price? |
+| [Bursts and names](bursts-and-names.md) | The first figures for an auction, tight cash, trades by name, live upgrades and a rebuild |
 | [Limits](limits.md) | Which faults break no promise, and why? |

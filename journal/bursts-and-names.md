@@ -1,0 +1,58 @@
+# Bursts, tight cash and trades by name: the first figures
+
+**Decision: `bench` has workloads for an auction, for tight cash and for dated trades, and can send any workload by name.** [Benchmarks](../docs/benchmarks.md) defines them.
+Every run below had a 32-core virtual machine to itself, and used seed 7. Each is a single run unless three are shown. "Stolen" is the time that its cores waited for their host.
+
+## The workloads
+
+| Choice | Why |
+|---|---|
+| A settlement date is `bench --due`, and not a column | The headers of `trades.csv` are fixed, and older releases must read the same files |
+| With tight cash, the richer of two firms buys seven times in ten | Reasoned. After its large purchase a firm would otherwise stay poor, and the run would measure a lasting shortage. This way a plain settler never waits |
+| A slow spell is a [script](../experiments/spell/run) around `bench` | It needs `taskset` and a C compiler |
+
+## What the keeper, the index, the allocator and the seals cost together
+
+By ticket, before any work on speed. Each settled 100% of the ideal count.
+
+| Workload | `92ed2d29` | `ea7b11fe` |
+|---|---|---|
+| `full-spikes`, 50,000/s for 40 s: nodes' CPU; p99 | 502 µs; 1.3 s | 601 µs; 4.0 s |
+| `full-auction`: nodes' CPU; worst wait | 520 µs; 25.9 s | 753 µs; 37.8 s |
+| `full-tight`, 30,000/s for 30 s: nodes' CPU; p99 | 634 µs; 0.5 s | 825 µs; 2.3 s |
+
+The auction settled only 2,500 in its first second, against 9,600 a second before it.
+
+## What shared turns gained
+
+[Those changes](shared-turns.md) together, by ticket, on `full-spikes` at 50,000/s for 20 s. The host was busy, with 63 to 280 s stolen from each run, so both builds were past their capacity.
+
+| Build | Nodes' CPU a settled trade, µs | Share of the ideal count | p99, s |
+|---|---|---|---|
+| `01516221` | 1,053, 736, 792 | 80.3, 99.7, 94.2% | For ever, 14.1, for ever |
+| `e76f4e58` | 551, 577, 566 | 100, 99.8, 100% | 5.4, 16.7, 3.8 |
+
+## By name
+
+| Run | Build | Result |
+|---|---|---|
+| `full` at 5,000/s, `--faults 1` | `ac61cb5f` | 100% of the ideal count, p99 652 ms, and every check held |
+| `full-spikes` at 50,000/s for 30 s | `ac61cb5f` | **It collapsed:** 59.5%, and 175,197 parties were told late |
+| The same, once guesses outlasted a backlog | `e71daa04` | 60.2%, and 51,606 were told late. This is [open](bugs/overload-by-name.md) |
+
+| Share of the ideal count | `92ed2d29` | By ticket | By name |
+|---|---|---|---|
+| `dealer`, at `ac61cb5f` | 100.1% | 99.1% | **98.6%** |
+| `backlog`, at `e71daa04` | **95.1%** | **96.1%** | **95.3%**, and 94.6% at `ac61cb5f` |
+| `thin-market`, at `ac61cb5f` | 101.0% | | 102.2% |
+| `chains`, at `ac61cb5f` | | | 100% |
+
+We had put `backlog`'s earlier miss down to a busy host. That was wrong: it misses on an idle one too, and did in 0.3.0.
+
+## Upgrades and rebuilds, on `medium` at 5,000 a second
+
+| Run | Build | Result |
+|---|---|---|
+| `--roll` | `ac61cb5f` | Every check held. Pauses of **3.3 to 6.4 s**, and p99 9.2 s, with 260 s stolen |
+| `--roll --faults 1` | `ac61cb5f` | Every check held. Pauses of **1.3 to 5.8 s**, and p99 6.5 s, with 103 s stolen |
+| `--wipe largest-custodian --wipe-keeper` | `e71daa04` | It served again in 16.8 s, and 100% of the ideal count settled |
