@@ -10,12 +10,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Campaign;
 import org.tidewater.simulator.seed.LostBooks;
 import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
@@ -52,6 +54,12 @@ class SeedsTest {
                   return run.simulation().faults().counts().containsKey(FaultKind.LEG_HANDED_DOWN);
                 }))
         .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "rebuilt-together", withExceptions = Violation.class)
+  void theCashRootAndABankThatAreRebuiltTogetherLeaveNoDebitInSuspense() {
+    new LostBooks(new Dice(329)).run();
   }
 
   @Test
