@@ -129,6 +129,41 @@ class RebuildTest {
 
   @Test
   void aPurchaseByNameThatMayHaveSettledIsNotReleased() {
+    loseAPurchaseByName();
+
+    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 400))))
+        .isEqualTo(new Result.Refused(Refusal.MAY_HAVE_SETTLED, Field.REFERENCE));
+    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 401))))
+        .isNotInstanceOf(Result.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLateCopyOfAPurchaseByNameDoesNotSettleByItself(boolean allocatedFirst) {
+    loseAPurchaseByName();
+    var leg = net.ledgers.get("beta").rebuild().suspense().after(null).findFirst().orElseThrow();
+    Clearing allocation = new Clearing.Allocate(leg.settlement().attempt().hash(), null, MAIN);
+    if (allocatedFirst) {
+      net.apply("beta", allocation);
+    }
+    goOn("beta");
+    net.restoreTwin("beta");
+
+    Handle copy = net.instruct("beta", byName(Side.RECEIVE, "alpha", 400));
+    assertThat(net.apply("beta", allocation)).isEqualTo(Result.DONE);
+    net.instruct("alpha", byName(Side.DELIVER, "beta", 400));
+    net.pass(20_000);
+
+    assertThat(net.balance("beta", EURO)).isEqualTo(600);
+    assertThat(copy.now().standing().held()).isTrue();
+    release(copy);
+    net.pass(20_000);
+    assertThat(copy.status()).as("its desk may say that it is new").isEqualTo(Status.SETTLED);
+    Handle sale = net.instruct("beta", byName(Side.DELIVER, "alpha", 400));
+    assertThat(sale.now().standing().held()).isFalse();
+  }
+
+  private void loseAPurchaseByName() {
     Cards.add(net, "alpha", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
     Cards.add(net, "beta", Cards.of("alpha", 1, NamedDesks.bicOf("alpha")));
     net.pass(3_000);
@@ -141,11 +176,6 @@ class RebuildTest {
     assertThat(lost.status()).isEqualTo(Status.SETTLED);
 
     rebuild("beta");
-
-    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 400))))
-        .isEqualTo(new Result.Refused(Refusal.MAY_HAVE_SETTLED, Field.REFERENCE));
-    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 401))))
-        .isNotInstanceOf(Result.Refused.class);
   }
 
   private Order byName(Side side, String counterparty, long cents) {

@@ -47,6 +47,17 @@ public final class Suspense {
 
   private record Pocket(AccountPath account, Asset asset) {}
 
+  private record Movement(Direction direction, Leg leg) {
+    static final Comparator<Movement> ORDER =
+        Comparator.comparing(Movement::direction)
+            .thenComparing(one -> one.leg().asset())
+            .thenComparingLong(one -> one.leg().amount().units());
+
+    static Movement of(SuspenseEntry entry) {
+      return new Movement(entry.settlement().direction(), entry.settlement().leg());
+    }
+  }
+
   private final Context context;
   private final Book book;
   private final NavigableMap<HashLock, List<SuspenseEntry>> entries = new TreeMap<>();
@@ -57,6 +68,12 @@ public final class Suspense {
 
   /** What operators have said, so that a repeat gets the same answer. */
   private final NavigableMap<HashLock, List<Pocket>> allocated = new TreeMap<>();
+
+  /** How many entries there are of each. */
+  private final Map<Movement, Integer> present = new TreeMap<>(Movement.ORDER);
+
+  /** The latest cut-off of each that an operator has allocated. */
+  private final Map<Movement, Long> allocatedCutoffs = new TreeMap<>(Movement.ORDER);
 
   private @Nullable AccountPath account;
   private int size;
@@ -119,6 +136,7 @@ public final class Suspense {
 
   private void count(SuspenseEntry entry, int sign) {
     size += sign;
+    present.merge(Movement.of(entry), sign, (had, more) -> had + more == 0 ? null : had + more);
     Leg leg = entry.settlement().leg();
     if (entry.settlement().isDebit()) {
       context.aftermath().addUnbooked(leg.asset(), sign * leg.amount().units());
@@ -195,6 +213,13 @@ public final class Suspense {
    */
   public boolean wasAllocated(HashLock hash) {
     return allocated.containsKey(hash);
+  }
+
+  /** Whether such a leg is here, or was cut off no earlier than this and has been allocated. */
+  public boolean hasSeen(Direction direction, Leg leg, long sinceMillis) {
+    Movement movement = new Movement(direction, leg);
+    return present.containsKey(movement)
+        || allocatedCutoffs.getOrDefault(movement, Long.MIN_VALUE) >= sinceMillis;
   }
 
   /** Books it, now or when those accounts can pay. */
@@ -288,6 +313,8 @@ public final class Suspense {
         give(
             child == null ? entry : handDown(entry, child),
             new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
+        allocatedCutoffs.merge(
+            Movement.of(entry), entry.settlement().attempt().cutoff().epochMillis(), Math::max);
         List<Pocket> said = allocated.computeIfAbsent(request.hash(), _ -> new ArrayList<>(2));
         said.removeIf(pocket -> pocket.asset().equals(leg.asset()));
         said.add(new Pocket(request.account(), leg.asset()));
@@ -335,6 +362,11 @@ public final class Suspense {
             pocket.asset().write(out);
           });
     });
+    out.writeInt(allocatedCutoffs.size());
+    allocatedCutoffs.forEach((movement, cutoffMillis) -> {
+      movement.leg().write(out.writeEnum(movement.direction()));
+      out.writeLong(cutoffMillis);
+    });
   }
 
   private void restore(ByteReader in) {
@@ -346,6 +378,9 @@ public final class Suspense {
       allocated.put(
           HashLock.read(in),
           new ArrayList<>(in.readList(_ -> new Pocket(AccountPath.read(in), Asset.read(in)))));
+    }
+    for (int left = in.readCount(); left > 0; left--) {
+      allocatedCutoffs.put(new Movement(Direction.read(in), Leg.read(in)), in.readLong());
     }
     in.readList(SuspenseEntry::read).forEach(this::add);
   }

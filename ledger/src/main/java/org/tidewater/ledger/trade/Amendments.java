@@ -52,12 +52,14 @@ record Amendments(Parties parties) {
   }
 
   /** The old party ends with no outcome. Its hold stays, and so do its controls' revisions. */
-  PartyRow replace(Command.Instruct request, Subtree sender, boolean needsApproval) {
+  PartyRow replace(
+      Command.Instruct request, Subtree sender, boolean needsApproval, boolean mayBeACopy) {
     Order.Settle order = (Order.Settle) request.order();
     PartyRow old = requireNonNull(parties.table().find(request.client(), request.reference()));
     Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
-    HoldState hold = order.held() && !before.held() ? old.hold().heldBy(sender) : old.hold();
+    HoldState hold =
+        mayBeACopy || (order.held() && !before.held()) ? old.hold().heldBy(sender) : old.hold();
     Revision priorityRevision = old.priorityRevision().next();
     parties.retire(old, false);
     parties.party(old).advance();

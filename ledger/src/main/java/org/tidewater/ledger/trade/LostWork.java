@@ -124,6 +124,22 @@ public final class LostWork {
             .anyMatch(entry -> settledBy(row.order(), entry.settlement().attempt().hash()) != null);
   }
 
+  /**
+   * Whether a payer by name may repeat one that settled under a lost hash, and whose deadline could
+   * still be open. One like leg is enough, since the other may be in a parent's suspense.
+   */
+  boolean mayBeACopy(Order.Settle order, long nowMillis) {
+    if (!suspense.wasEverUsed() || order.byName() == null || order.holdsSecret()) {
+      return false;
+    }
+    long sinceMillis = nowMillis - Ladder.HORIZON_MILLIS - ladder.skewMillis();
+    return Stream.of(Direction.values())
+        .anyMatch(direction -> {
+          Split split = splitOf(order, direction);
+          return split != null && suspense.hasSeen(direction, split.leg(), sinceMillis);
+        });
+  }
+
   /** For an instruction that has just come. */
   private void claim(PartyRow row) {
     if (suspense.size() > 0) {

@@ -427,12 +427,14 @@ public final class Reception implements Clerk {
   private PartyRow startParty(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     boolean stopped = oversight.stops(request);
+    boolean mayBeACopy = lostWork.mayBeACopy(order, context.nowMillis());
     if (order.amendment() > 0) {
-      return amendments.replace(request, credentials.subtreeOf(request.client()), stopped);
+      return amendments.replace(
+          request, credentials.subtreeOf(request.client()), stopped, mayBeACopy);
     }
     // After a rebuild it may be an old one that is sent again, and whose cancel was lost.
     HoldState hold =
-        order.held() || context.isRaised(Alarm.REBUILT)
+        order.held() || mayBeACopy || context.isRaised(Alarm.REBUILT)
             ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
             : HoldState.NEVER_HELD;
     if (stopped) {
