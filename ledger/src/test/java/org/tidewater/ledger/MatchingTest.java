@@ -337,6 +337,21 @@ class MatchingTest extends NamedDesks {
     assertThat(isMatched(wrong)).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(value = "both-accept-trade-twice", withExceptions = AssertionError.class)
+  void desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice() {
+    sale().cents(10_000).send();
+    purchase().cents(10_500).send();
+    net.pass(7_000);
+    for (Draft accepting : List.of(sale().cents(10_500), purchase().cents(10_000))) {
+      accepting.allegement = allegements(accepting.ledger).getFirst().id();
+      net.submit(accepting.ledger, accepting.order());
+    }
+    net.pass(7_000);
+
+    assertThat(net.balance("beta", SHARE)).isLessThanOrEqualTo(10);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anAcceptedAllegementIsTheOneThatMatches(boolean sellerAccepts) {

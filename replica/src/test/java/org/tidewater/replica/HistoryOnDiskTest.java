@@ -541,7 +541,7 @@ class HistoryOnDiskTest {
     assertThat(audit(machine).findings().failed()).isEmpty();
   }
 
-  private static Auditor audit(Machine machine) {
+  static Auditor audit(Machine machine) {
     return new Auditor(machine.replica().inspect().export(), List.of());
   }
 }

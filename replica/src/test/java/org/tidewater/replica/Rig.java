@@ -124,7 +124,11 @@ public final class Rig {
 
   /** The same, with a keeper. */
   static Rig keptNetwork(long seed) {
-    Rig rig = new Rig(seed, 3, SMALL, CSD, RESERVE, SELLER, BUYER);
+    return keptNetwork(seed, Limits.DEFAULT);
+  }
+
+  static Rig keptNetwork(long seed, Limits limits) {
+    Rig rig = new Rig(seed, 3, SMALL, limits, CSD, RESERVE, SELLER, BUYER);
     for (Machine machine : rig.machines.values()) {
       machine.useKey(machine.ledger().value());
       machine.restartWith(new MemoryDisk());
