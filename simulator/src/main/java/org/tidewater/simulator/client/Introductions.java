@@ -94,6 +94,7 @@ public final class Introductions {
     return result instanceof Result.Refused refused
         && (refused.reason() == Refusal.CARDS_CHANGED
             || refused.reason() == Refusal.UNKNOWN_COUNTERPARTY
+            || refused.reason() == Refusal.CARD_REVOKED
             || refused.reason().putsOff());
   }
 

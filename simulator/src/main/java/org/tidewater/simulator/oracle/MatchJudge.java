@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.client.ClientHistory;
@@ -40,6 +41,8 @@ import org.tidewater.simulator.world.Violation.Promise;
 final class MatchJudge {
   /** For the currencies and the amounts of seeded runs. */
   private static final long TOLERANCE_UNITS = 200;
+
+  private static final long PACING_MILLIS = 100;
 
   /** One instruction by name, as its ledger shows it. */
   record View(LedgerName ledger, Instruction instruction, boolean mayBeCancelled) {
@@ -178,7 +181,7 @@ final class MatchJudge {
                   .filter(view -> view.ledger().equals(one) && view.names(other))
                   .toList();
           ours.forEach(view -> judgeOpen(view, views));
-          judgeAlleged(alleged, ours, cluster.books(other).nowMillis());
+          judgeAlleged(alleged, ours, cluster.layout().ladder(), cluster.books(other).nowMillis());
         }
       }
     }
@@ -211,14 +214,16 @@ final class MatchJudge {
   }
 
   /** No note tells of an expiry, so that allegement goes by its own ledger's {@code nowMillis}. */
-  static void judgeAlleged(List<Allegement> alleged, List<View> allegers, long nowMillis) {
+  static void judgeAlleged(
+      List<Allegement> alleged, List<View> allegers, Ladder ladder, long nowMillis) {
     List<MatchTerms> unmatched =
         allegers.stream()
             .filter(view -> view.agreed() == null)
             .filter(view ->
                 !view.instruction().status().isFinal()
                     || (view.is(Status.EXPIRED)
-                        && nowMillis < view.order().deadline().epochMillis()))
+                        && nowMillis
+                            < ladder.expiryMillis(view.order().deadline()) + PACING_MILLIS))
             .map(view -> MatchTerms.of(view.order()))
             .collect(Collectors.toCollection(ArrayList::new));
     for (Allegement each : alleged) {

@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
@@ -105,12 +106,18 @@ class MatchJudgeTest {
     Allegement alleged =
         new Allegement(
             1, Introductions.nameOf(matched.ledger()), MatchTerms.of(matched.order()), 0, false);
-    MatchJudge.judgeAlleged(List.of(alleged), List.of(unmatched), 0);
+    MatchJudge.judgeAlleged(List.of(alleged), List.of(unmatched), Ladder.DEFAULT, 0);
     View expired = view("bob", Side.RECEIVE, "alice", PRICE, Status.EXPIRED, 0);
-    MatchJudge.judgeAlleged(List.of(alleged), List.of(expired), 0);
+    MatchJudge.judgeAlleged(List.of(alleged), List.of(expired), Ladder.DEFAULT, 0);
+    assertBroken(() ->
+        MatchJudge.judgeAlleged(
+            List.of(alleged),
+            List.of(expired),
+            Ladder.DEFAULT,
+            Ladder.DEFAULT.expiryMillis(DEADLINE) + 100));
     assertBroken(
-        () -> MatchJudge.judgeAlleged(List.of(alleged), List.of(expired), DEADLINE.epochMillis()));
-    assertBroken(() -> MatchJudge.judgeAlleged(List.of(alleged), List.of(matched), 0));
-    assertBroken(() -> MatchJudge.judgeAlleged(List.of(alleged, alleged), List.of(unmatched), 0));
+        () -> MatchJudge.judgeAlleged(List.of(alleged), List.of(matched), Ladder.DEFAULT, 0));
+    assertBroken(() ->
+        MatchJudge.judgeAlleged(List.of(alleged, alleged), List.of(unmatched), Ladder.DEFAULT, 0));
   }
 }
