@@ -213,3 +213,52 @@ We read every changed or deleted line of the older tests, the checkers and CI, u
 | `RightOfWayTest` | **It no longer shows that its block gave way at all,** and its buyer is now told not to bid, where the ledger had to stop it |
 | The simulator's oracle | It passes over the alarm `uncovered`, but demands that each ledger ends covered. It does not judge reads as they stood from just before a disaster, which wait for no keeper |
 | `bench --wipe` | It counts late outcomes and does not fail on them, as documented. No other run has that excuse |
+
+### A second reading
+
+A checker who wrote none of them read these changes, from `92ed2d29` to `3c918bcc`, and ran nothing.
+
+| Check | Verdict |
+|---|---|
+| `RefusedMeansNotDoneTest` | **Weaker, and mended.** No test was left that a row in doubt is counted and gets 504. `aRowInDoubtIsCountedAndAnsweredWith504` demands it again |
+| `PageIndexTest` | **Weaker, with the product:** a new key may read a page of the index once in 100. It may lead to no wrong page of outcomes, where one in 10,000 could |
+| `NewLedgerTest` | As strict. Its keepers now run, so that it reaches the same three refusals |
+| `NaiveAllocator.theHigherIsFundedFirst` | It only adds a demand. It does not judge equal priorities, or a higher one whose counterparty is late |
+| The outside check's privacy | As strict for replicas, and it now searches keepers. A record with no scan of a keeper passes, though the rig always makes one |
+| `ConsoleDoubtTest` | As strict. One doubt became a refusal, which is now final. The majority is paused after the page's first read, but still before the file leaves |
+| `ProcessMemoryTest` | As strict for the heap. Two cases went with the index in direct memory, and `ShortOfMemoryTest` demands that a million instructions fit |
+| `BusyDayTest`, `KnownWaitsTest` | Stricter. The first runs on three releases. The second's two expected failures are plain tests in `BlindLocksTest`, with the same seeds |
+
+### Matching, rebuilding and live upgrades
+
+The same checker read the changes to tests, oracles, planted bugs and searches from `3c918bcc` to `9d090673`, and ran nothing. These were weaker:
+
+| Check | What it let through | Now |
+|---|---|---|
+| `SimulatedMachine.isCaughtUp` | A replica that served but lacked old postings excused a late deal, and spared its group faults | Mended: those use `isServing`. Its disk still counts as suspect until the postings have come, so **no seed reaches** [history-left-at-keeper](bugs/history-left-at-keeper.md) |
+| `DurabilityJudge`, levels | Any higher level that a ledger reported | Mended: none above a release that its machines have run |
+| `DurabilityJudge`, hashes | A second matched hash, if an unmatched answer came between | Mended: each is compared with the first |
+| `Trust.explains` | One revoked card excused `note_unreadable` at every ledger | Mended: only at those two |
+| `TestNetwork.step` | In every test it skipped a shut link, a ledger that did not serve, and an impossible position | Mended: only after a ledger has gone back |
+| `MatchJudge` | An expired offer could stay alleged until its deadline | Mended: until 100 ms after its expiry |
+| `SeedsTest`, a leg that is handed down | Its new search failed at `LostBooks` seed 329, and passed once it was made to stop sooner | **The bug is [open](bugs/rebuilt-together.md#also-open).** That seed is an expected failure |
+| `LateCopies` | It waits up to 6 s for parents to be heard, in all three rounds | Right after the first, since the old check demanded an answer as soon as a parent had a leader. **The other two follow no fault, and should not wait** |
+
+These are accepted. Any that is not named follows a new signature or format, or demands more.
+
+| Check | Verdict |
+|---|---|
+| `LostBooks`, `RebuildJudge` | They have a network of their own, so older runs excuse no loss. That network has no transcript, and never draws the losses of [rebuilt-together](bugs/rebuilt-together.md) |
+| `Disasters`, `SimulatedVault` | Harder: a keeper may now be late. The simulated fence syncs at once, and the real one only before later records |
+| `TicketTest` | As strict. One row is reversed, because a time now falls on the day that it is written with, and three rows pin that rule |
+| `AbridgementTest`, `LateCopyTest` | An instruction expires where it was cancelled, because a cancel now uses up its reference. A new test demands that |
+| `ReservationTest`, `MatchedControlsTest`, `NamedPartiesTest` | They demanded answers that were wrong, and now demand the mended ones |
+| `OldDirectoriesTest`, `ComebackTest`, `RandomCsvTest` | Stricter |
+| `ShutOutTest` | As strict. Its first token never ages, so only the record of it can refuse it |
+| `ConsoleDeskTest` | As strict. It waits for the page to show the cancel before it looks it up |
+| `PaceTest`, `MarksTest` | The same limits. `MarksTest` makes the call that the loop now makes |
+| Two expected failures of restores | Replaced by plain tests in `RebuildTest` |
+| `matching.pml` | Three rules and their searches went with the design, and three came. A lone cancel is a fault once the other side is matched |
+| The keeper's search without `OWN_TURN` | It must still fail, and now meets two histories before a stale read |
+| `Introductions` | It plans a change of cards again after `card_revoked`. One that never succeeds still fails the run |
+| Refitted planted bugs | Each plants the same bug |
