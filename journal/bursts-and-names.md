@@ -32,6 +32,15 @@ The auction settled only 2,500 in its first second, against 9,600 a second befor
 | `01516221` | 1,053, 736, 792 | 80.3, 99.7, 94.2% | For ever, 14.1, for ever |
 | `e76f4e58` | 551, 577, 566 | 100, 99.8, 100% | 5.4, 16.7, 3.8 |
 
+## Against 0.3.0
+
+The same workload, taking turns on a quieter host. Every run settled 100% of the ideal count. A trade is 5% cheaper, but **waits longer**, and neither build holds 1 s.
+
+| Build | Nodes' CPU a trade, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| `92ed2d29` | 530, 511, 507 | 801, 430, 413 | 1,972, 1,173, 1,181 |
+| `48e2615d` | 483, 484, 472 | 713, 746, 649 | 1,890, 1,810, 1,593 |
+
 ## By name
 
 | Run | Build | Result |
