@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -181,6 +182,14 @@ class RunbooksTest {
   }
 
   @Test
+  void nightlyBackups() throws IOException, InterruptedException {
+    follow("disaster", "Nightly backups");
+    assertThat(folder.resolve("backups/alder-000002.twb")).isNotEmptyFile();
+  }
+
+  /** Alone, because the whole runbook must fit within the deadlines of the trades beside it. */
+  @Test
+  @Tag("alone")
   void aCurrentBackupGoesOnOnceEveryNeighbourHasConfirmed()
       throws IOException, InterruptedException {
     String issue = "credential issue --ledger alder --role trader --account growth --out";
