@@ -63,6 +63,12 @@ class SeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "rebuilt-together", withExceptions = Violation.class)
+  void anotherSeedLeavesNothingInSuspense() {
+    var _ = new SeedRun(260).run();
+  }
+
+  @Test
   void everyPromiseHoldsWhileEveryLedgerRelapses() throws InterruptedException {
     Campaign campaign =
         new Campaign(1, 10, 1, SeedRun::relapseEverywhere, new Campaign.Progress() {});
