@@ -262,4 +262,4 @@ These are accepted. Any that is not named follows a new signature or format, or 
 | The keeper's search without `OWN_TURN` | It must still fail, and now meets two histories before a stale read |
 | `Introductions` | It plans a change of cards again after `card_revoked`. One that never succeeds still fails the run |
 | Refitted planted bugs | Each plants the same bug |
-| `RunbooksTest`'s current backup | Its trades expired in two runs of CI, after the runbook gained three commands and a restore began to listen for 3 s. Those commands now have their own test, and this one runs alone with the same limits. Nobody else has checked this |
+| `RunbooksTest`'s current backup | Its trades expired in two runs of CI, after the runbook gained three commands and a restore began to listen for 3 s. Those commands now have their own test, and this one runs alone with the same limits. Its checker found that slightly easier than before, since it has no load beside it |

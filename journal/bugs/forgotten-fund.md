@@ -19,7 +19,7 @@ Each process records admissions in `known/`, outside its data, and `admit` recor
 Every copy of that record can be lost, so the child keeps one too. Its parent gives it a **pass**: the admission, sealed with the parent's ledger key. A child whose connection is refused shows its pass, each second.
 It does so without TLS, since the parent no longer knows its certificate, and letting strangers finish a handshake would expose more code. A pass that is copied and shown again only repeats the truth.
 
-A restored ledger listens for 3 s before it asks its neighbours. If a pass comes later, it stops serving and asks them all again.
+A restored ledger listens for 6 s before it asks its neighbours. It was 3 s, until a pass came after 3 to 4.7 s on a busy host, and the ledger served meanwhile. If a pass comes later, it stops serving and asks them all again.
 
 ## Test
 

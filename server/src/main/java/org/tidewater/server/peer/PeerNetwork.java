@@ -53,8 +53,8 @@ public final class PeerNetwork implements Network {
   /** Each new edition costs a sync on the loop, so a neighbour gets only one in this time. */
   private static final long EDITION_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A child that holds a pass has dialled by then, if it runs. */
-  private static final int PASSES_MILLIS = 3_000;
+  /** A running child has shown its pass by then. On a busy host that has taken over 3 s. */
+  private static final int PASSES_MILLIS = 6_000;
 
   private final HostId self;
   private final Directory directory;
