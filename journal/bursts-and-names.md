@@ -9,7 +9,7 @@ Every run below had a 32-core virtual machine to itself, and used seed 7. Each i
 |---|---|
 | A settlement date is `bench --due`, and not a column | The headers of `trades.csv` are fixed, and older releases must read the same files |
 | With tight cash, the richer of two firms buys seven times in ten | Reasoned. After its large purchase a firm would otherwise stay poor, and the run would measure a lasting shortage. This way a plain settler never waits |
-| A slow spell is a [script](../experiments/spell/run) around `bench` | It needs `taskset` and a C compiler |
+| A slow spell is a script around `bench`, `experiments/spell/run` | It needs `taskset` and a C compiler |
 
 ## What the keeper, the index, the allocator and the seals cost together
 
