@@ -5,7 +5,7 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 ## Still open
 
-[Known issues](../docs/known-issues.md) lists the bugs that are open. Each bug that was found or taken up after 0.2.0 has a page in [bugs/](bugs), and
+[Known issues](../docs/start/known-issues.md) lists the bugs that are open. Each bug that was found or taken up after 0.2.0 has a page in [bugs/](bugs), and
 [limits](limits.md) says which faults break no promise. The newest are below, with the misses of our own targets that remain:
 
 | Fault | More |
@@ -14,7 +14,7 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 | Two disks that are emptied while the third still fetches old postings never get them from the keeper. | [History left at the keeper](bugs/history-left-at-keeper.md) |
 | With no common id, two desks that both accept the other half of a mismatch trade twice. | [Both accept](bugs/both-accept-trade-twice.md) |
 | `due-at-once` fails among all institutions. The first date that a process meets settles at **45%** of capacity against 80%, and other trades' p99 is **1,318 ms** against 1 s. Compiling seems the cause. Later dates still reach only **69% to 75%**, with the cores nearly full. | [Windows](pacing-by-window.md#what-limits-a-date) |
-| `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/overload.md#the-scenarios) |
+| `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/internals/overload.md#the-scenarios) |
 | JVMs that meet 5,000 trades a second with no warm-up keep them waiting for seconds while they compile. | [Syncing beside the loop](syncing-beside-the-loop.md#a-cold-start) |
 | In one `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known, and the next run passed. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
@@ -89,7 +89,7 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 ## What we assumed of other software
 
-These were found by reading our code against [its sources](../docs/assumptions.md).
+These were found by reading our code against [its sources](../docs/start/assumptions.md).
 
 | Bug | Read against | Fixed in |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bursts, tight cash and trades by name: the first figures
 
-**Decision: `bench` has workloads for an auction, for tight cash and for dated trades, and can send any workload by name.** [Benchmarks](../docs/benchmarks.md) defines them.
+**Decision: `bench` has workloads for an auction, for tight cash and for dated trades, and can send any workload by name.** [Benchmarks](../docs/reference/benchmarks.md) defines them.
 Every run below had a 32-core virtual machine to itself, and used seed 7. Each is a single run unless three are shown. "Stolen" is the time that its cores waited for their host.
 
 ## The workloads

@@ -9,7 +9,7 @@ With both parties three deep, a trade waited for 19 commits in a row after its b
 A buyer holds the ticket, so its seller is nearly always at the cash root already, and READY only confirms that.
 
 If the buyer locks first, it has not seen the shares, so the cash root must check for it. That is MATCHED, and the tag is what ties those shares to this buyer
-without naming it. [The protocol](../docs/protocol.md) has the rules.
+without naming it. [The protocol](../docs/internals/protocol.md) has the rules.
 
 ## The order of work
 

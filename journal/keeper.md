@@ -1,6 +1,6 @@
 # Where does a ledger's memory live, besides its own machines?
 
-[docs/keeper.md](../docs/keeper.md) describes the result.
+[docs/internals/keeper.md](../docs/internals/keeper.md) describes the result.
 
 ## The problem
 

@@ -138,5 +138,5 @@ that page took 60 to 129 ms and the largest pages 74 to 161. In one of them the 
 A fifth, at `3125687` with about 8% lost, missed only that page, with 59 ms. The cost is the same at 10,000 accounts. The first full page of each kind is now written beside the loop too,
 which gave 39 and 49 ms against 53 and 76, alternately on that small ledger. The rest is the ledger's own uncompiled code.
 
-[The last run](../docs/operations.md#memory), at `a76de8a`, passed both kinds of page, and missed on all instructions with 71 ms. That step had shown 11 to 32 ms in the four runs at full size before it.
+[The last run](../docs/operate/operations.md#memory), at `a76de8a`, passed both kinds of page, and missed on all instructions with 71 ms. That step had shown 11 to 32 ms in the four runs at full size before it.
 The run had no logging of turns, so the cause is not known. The probe also counts other work's syncs on the disk, and the collector's pauses in the driver, which parses 200,000 rows there.

@@ -8,7 +8,7 @@ Two promises pull apart. A higher priority keeps its funds while its counterpart
 Each earlier fix bounded one lien, and each broke another case: [liens added up](bugs/liens-add-up.md), [many payments starved a trade](bugs/absent-payments-starve-a-trade.md),
 and [a lien given up for one went to another](bugs/urgent-rival-hands-funds-to-another.md).
 
-So the [rule](../docs/liquidity.md#who-gets-funds) became a model, `ContestRules`, which knows only who was ready when and who settled when. `Contest` draws up to 44 trades, payments and blocks on two thin accounts,
+So the [rule](../docs/integrate/liquidity.md#who-gets-funds) became a model, `ContestRules`, which knows only who was ready when and who settled when. `Contest` draws up to 44 trades, payments and blocks on two thin accounts,
 with dates, pauses, stalls and hops of 2 to 20 ms. The code of `582e91e5` broke the rule on 214 seeds of 2,000.
 
 ## Options
@@ -39,7 +39,7 @@ and that ten or more ahead take 100 ms each to try.
 ## Lulls
 
 Three bugs had one cause: [a tiny lien](bugs/tiny-lien-takes-large-trades-turn.md), [a payer with no retry](bugs/priority-payer-never-retries.md) and [a short earmark](bugs/earmark-lapses-under-retries.md).
-Liens and passes say whose the funds are, but nothing made other locks end. A [lull](../docs/liquidity.md#who-gets-funds) does only that.
+Liens and passes say whose the funds are, but nothing made other locks end. A [lull](../docs/integrate/liquidity.md#who-gets-funds) does only that.
 
 The contests had at most 44 entrants, so they seldom showed it. `Din` draws an endless stream of tiny bids or payments around one instruction that needs the whole account. Without lulls, 28 of its first 40 seeds expired.
 A grid of 288 such cases guided the steps:

@@ -99,7 +99,7 @@ That was [undone](a-leg-to-come.md) in 0.4.0: no check accepts `locked`, and the
 ## An unheard parent
 
 The simulator gave a ledger 3 s from healing to end its `parent_unheard` alarm, even if the parent had no leader in that time. In seed 70031763 at `94b7cd8c`, only one of the cash root's disks had its newest entries,
-so it [waited 3 s for a second opinion](../docs/replication.md) before it gave copies. It had a leader at 3.11 s, and 90 ms later the oracle failed the other root, which asks every 300 ms. No promise was broken.
+so it [waited 3 s for a second opinion](../docs/internals/replication.md) before it gave copies. It had a leader at 3.11 s, and 90 ms later the oracle failed the other root, which asks every 300 ms. No promise was broken.
 
 | Every group is whole | The alarm had to end | It now must end |
 |---|---|---|
@@ -130,7 +130,7 @@ A second checker read this version, `0ef328e4`, and accepted it, with the next s
 And a leaderless spell that a bug causes within 1.5 s of a clock's mending lengthens the closing trade's allowance.
 
 **One such seed still fails.** In 81002306 at `d76009a4` a taker tried four replicas of five in turn. Three were cut off or paused. The other was the leader, and was cut off 15 µs after the try, sooner than a packet can travel.
-No replica that could commit had the request until its deadline was too near, and each try ended as [the manual allows](../docs/replication.md). The product did no wrong, but the oracle counts that try as through, and has not been loosened.
+No replica that could commit had the request until its deadline was too near, and each try ended as [the manual allows](../docs/internals/replication.md). The product did no wrong, but the oracle counts that try as through, and has not been loosened.
 
 ## News of mended clocks behind an outage
 
@@ -209,7 +209,7 @@ We read every changed or deleted line of the older tests, the checkers and CI, u
 | `ProcessMemoryTest`, the old `PageIndexTest` | Deleted with the index in direct memory |
 | `HistoryTest` | **A new reference may read a page of the index once in 100,** by `PageIndexTest`, where it could read any page once in 1,000. Its snapshot may be 8 KiB, not 4 |
 | `CsvMeaningTest`, `Sese023Test` | **Two sound files are now refused:** whole amounts before ids that rise by 311, and a wrapper's group called `RoutingInstr`. Each could hide a damaged file, and the changelog says what to do |
-| `AbsenceTest`, `OutageTest`, `PriorityTest` | **A priority keeps its funds for under 2 s** for a counterparty that is late or stalled, where they demanded 12 to 20. That is [the new rule](../docs/liquidity.md#who-gets-funds) |
+| `AbsenceTest`, `OutageTest`, `PriorityTest` | **A priority keeps its funds for under 2 s** for a counterparty that is late or stalled, where they demanded 12 to 20. That is [the new rule](../docs/integrate/liquidity.md#who-gets-funds) |
 | `RightOfWayTest` | **It no longer shows that its block gave way at all,** and its buyer is now told not to bid, where the ledger had to stop it |
 | The simulator's oracle | It passes over the alarm `uncovered`, but demands that each ledger ends covered. It does not judge reads as they stood from just before a disaster, which wait for no keeper |
 | `bench --wipe` | It counts late outcomes and does not fail on them, as documented. No other run has that excuse |

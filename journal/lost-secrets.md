@@ -13,7 +13,7 @@ paid downstream by then, so a lost secret is lost money. Here it has paid nothin
 3. *Make the outbox part of the replicated state.* The secret and the duty to pass it on are one log entry. There is no recovery code for secrets.
 
 **Chosen: 3.** On real processes all 39 trials pass. After a leader is killed the trade waits only for the election, and after all
-three replicas are killed it still settles well inside its cut-off. [The manual](../docs/chaos.md#lost-secrets) has the steps.
+three replicas are killed it still settles well inside its cut-off. [The manual](../docs/internals/chaos.md#lost-secrets) has the steps.
 
 **What failed.** The scenario's first run passed 26 trials in 32 to 149 ms each, far quicker than an election. The proxy that stood for a cut
 link had kept the dead leader's CLAIM, and delivered it when the link was mended, so nothing had been recovered from any log. The first

@@ -18,7 +18,7 @@ has many links, and there may be no one replica that reaches them all. Two ledge
 **Send every frame through every follower** while a link is silent. This was not built either: overload looks like silence, and
 would be met with up to nine copies of the traffic.
 
-**Probe, then relay along one path.** Chosen; [the manual](../docs/replication.md#detours) has the steps. Raft is untouched, so
+**Probe, then relay along one path.** Chosen; [the manual](../docs/internals/replication.md#detours) has the steps. Raft is untouched, so
 there is no churn to rule out, and a neighbour can influence only the path of its own link.
 
 ## Details that matter

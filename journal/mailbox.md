@@ -3,7 +3,7 @@
 ## The problem
 
 Matching by name needs an ordered, exactly-once channel between two ledgers that are not neighbours. No hop may name either, a rebuilt hub loses what it held,
-and 600 institutions that load one directory make 180,000 pairs. [The manual](../docs/notes.md) has the design. The options below were argued, and only the chosen ones were built.
+and 600 institutions that load one directory make 180,000 pairs. [The manual](../docs/internals/notes.md) has the design. The options below were argued, and only the chosen ones were built.
 
 ## Options
 

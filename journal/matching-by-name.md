@@ -1,6 +1,6 @@
 # Matching by name
 
-**Decision: the taker's ledger chooses a ticket, and the issuer's confirms. A due trade with a common id first tries a guessed hash, which no match ever uses.** [The protocol](../docs/protocol.md#matching) has the notes.
+**Decision: the taker's ledger chooses a ticket, and the issuer's confirms. A due trade with a common id first tries a guessed hash, which no match ever uses.** [The protocol](../docs/internals/protocol.md#matching) has the notes.
 
 ## The problem
 

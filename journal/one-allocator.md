@@ -1,6 +1,6 @@
 # One phase, and one allocator
 
-**Decision: a party has one stored phase. One allocator gives out funds, and one timed rule says whether a counterparty is ready.** The [manual](../docs/liquidity.md#who-gets-funds) has the rules.
+**Decision: a party has one stored phase. One allocator gives out funds, and one timed rule says whether a counterparty is ready.** The [manual](../docs/integrate/liquidity.md#who-gets-funds) has the rules.
 
 ## The problem
 
@@ -53,7 +53,7 @@ To search further: `.ci/module ledger -Dtest=NaiveWaitingTest -Dcontests=20000`,
 
 ## Measured
 
-On bare ledgers, seeds 1 to 10, with the [manual's command](../docs/liquidity.md#share-of-the-ideal-count). The other seven workloads moved by under 3% in wait and not at all in count.
+On bare ledgers, seeds 1 to 10, with the [manual's command](../docs/integrate/liquidity.md#share-of-the-ideal-count). The other seven workloads moved by under 3% in wait and not at all in count.
 
 | Workload | Worst share, 0.3.0 | Now | Worst p99 in ms, 0.3.0 | Now |
 |---|---|---|---|---|

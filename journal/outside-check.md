@@ -1,6 +1,6 @@
 # What the outside check found on separate machines
 
-**Problem.** The [outside check](../docs/outside-check.md) had run only on one machine, where a killed process keeps its page cache, every disk is fast and
+**Problem.** The [outside check](../docs/internals/outside-check.md) had run only on one machine, where a killed process keeps its page cache, every disk is fast and
 there is one clock. So nothing outside the simulator had tried power loss, slow disks or skew. It had also missed two of six planted bugs.
 
 ## What the runs found
@@ -281,7 +281,7 @@ victims were first handed the lead. Every fault began under load, and each of th
 | Power loss while both followers' disks are slow, and the leader's disk is then lost | | 4 |
 | Disk emptied, and two power losses in the next 15 s | 2 (2) | |
 | An old copy of the disk put back, and not synced | 2 (2) | |
-| Machine destroyed, and [replaced](../docs/runbooks/replace-replica.md) with a new address and key | 3 (3) | |
+| Machine destroyed, and [replaced](../docs/operate/replace-replica.md) with a new address and key | 3 (3) | |
 | Machine destroyed, and another started at its address with an empty disk | 3 (3) | |
 | Pause | 5 (5) | 3 |
 | Partition, of up to 25 s | 3 (3) | 4 |
@@ -294,7 +294,7 @@ On one machine, groups of three had a replica struck 37 times and a whole ledger
 
 ## Planted bugs
 
-[Planted bugs](../docs/simulator.md#planted-bugs) were also built into the product, for runs of 20 to 80 s.
+[Planted bugs](../docs/internals/simulator.md#planted-bugs) were also built into the product, for runs of 20 to 80 s.
 
 | Planted bug | Commit | Result |
 |---|---|---|

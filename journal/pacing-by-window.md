@@ -1,7 +1,7 @@
 # Windows, not rates
 
 **Decision: while there is a queue, a ledger limits how many of its sales are open, and not how fast they come.** A date's crowd has a window too, and the cash root waits longer for a late EXPECT.
-[The manual](../docs/overload.md) has the rules. The [rates](pacing-by-lag.md) were last in the parent of `0d11172`.
+[The manual](../docs/internals/overload.md) has the rules. The [rates](pacing-by-lag.md) were last in the parent of `0d11172`.
 
 ## The problem
 

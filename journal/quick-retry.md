@@ -18,7 +18,7 @@ cut-off. The waiting design fails it after 46 states (`model/check --trace SLOW_
 | Wait for the last cut-off | Yes (164,002 states, honest parties) | Stalls |
 | Retry at once under the same cut-off | No: half-done after 39,436 states | not searched |
 | Retry at once under an unused cut-off; the seller waits for GONE at T | not searched | Stalls after 42 states |
-| Retry at once under an unused cut-off; the seller withdraws when short or refunded | Yes, in every search of [the model](../docs/model.md) | Passes (10,653 states, three cut-offs) |
+| Retry at once under an unused cut-off; the seller withdraws when short or refunded | Yes, in every search of [the model](../docs/internals/model.md) | Passes (10,653 states, three cut-offs) |
 
 We took the last, and checked it before the ledger was written. In the ledger's tests a declined trade settles within
 10 ms of simulated time after its buyer is credited (`TradeTest.aDeclinedAttemptIsRetriedInMilliseconds`).

@@ -6,7 +6,7 @@
 
 Raft assumes that a disk keeps what it synced. A restored backup or a replaced machine breaks that, and nothing on the disk
 shows it. In an earlier trial with a modelled handshake, 8,026 of 10,000 simulated runs rewrote committed history when such a
-replica simply came back. So every start is treated as suspect; [the manual](../docs/replication.md#rejoining) has the steps.
+replica simply came back. So every start is treated as suspect; [the manual](../docs/internals/replication.md#rejoining) has the steps.
 
 ## Choices
 

@@ -4,7 +4,7 @@
 
 **Problem.** The reference network is 2,001 processes whose work differs by a factor of hundreds. `provision` took
 all hosts as alike, gave every process on a crowded host the quick compiler, roots included, and let each of those
-heaps grow to a quarter of the machine. [The manual](../docs/scale.md) has the figures.
+heaps grow to a quarter of the machine. [The manual](../docs/reference/scale.md) has the figures.
 
 ## What a process costs
 

@@ -1,6 +1,6 @@
 # Slow disks
 
-**Problem.** The [outside check](../docs/outside-check.md) gave one leader a disk that took 900 ms a sync. It kept sending heartbeats, so it kept the
+**Problem.** The [outside check](../docs/internals/outside-check.md) gave one leader a disk that took 900 ms a sync. It kept sending heartbeats, so it kept the
 lead, and its ledger made one entry a second. Parties heard their outcomes up to 7 s after the deadline, although only one replica of three was ill.
 The simulator had slow disks, but of at most 500 ms, and a host's clock stood still through them.
 

@@ -1,7 +1,7 @@
 # The speed of 0.1.0
 
-These were the figures for one machine when 0.1.0 was released, and [the manual](../docs/performance.md) has today's. [Benchmarks](../docs/benchmarks.md) defines the workloads, checks and figures, and
-[separate machines and footprint](../docs/scale.md) has the rest.
+These were the figures for one machine when 0.1.0 was released, and [the manual](../docs/reference/performance.md) has today's. [Benchmarks](../docs/reference/benchmarks.md) defines the workloads, checks and figures, and
+[separate machines and footprint](../docs/reference/scale.md) has the rest.
 
 Every run went through the public API with three replicas, fsync and TLS, and passed every check. All but the one
 [at 36,000 a second](#the-highest-rate) settled 100% of the ideal count. The rate is below the offer because about 4% of trades cannot settle, and because
@@ -36,7 +36,7 @@ the shorter one, and beside all of the longer one, at a load average of 45 to 85
 | Reads: p50, p99 | 26 ms, 89 ms | 37 ms, 227 ms |
 | CPU a trade | 2.87 ms | 2.65 ms |
 | Elections | 0 | 0 |
-| Disk, over all replicas | 1.63 GB a minute, once the logs are full | 1.63 GB a minute, which is the [history](../docs/history.md#sizing) |
+| Disk, over all replicas | 1.63 GB a minute, once the logs are full | 1.63 GB a minute, which is the [history](../docs/internals/history.md#sizing) |
 | Heaps after collection, first and last minute | 4.0 and 6.2 GB, as most trades open a new balance | 3.3 and 3.8 GB |
 
 The ten minutes just miss the goal of 250 ms, which the same run met with 187 ms on an idle B at `2110c82`. Reads miss theirs of 50 ms.
@@ -91,7 +91,7 @@ The highest rate that has lasted is the one above. One run of `full` was offered
 | 50 to 60 | 42,000 | 17,919 | 22.4 |
 
 It settled 93.9% of the ideal count, with no election. The cause is not known. The processors went idle, which points to the disk or
-to [admission](../docs/overload.md), and the fall began about when the logs first fill and snapshots start.
+to [admission](../docs/internals/overload.md), and the fall began about when the logs first fill and snapshots start.
 
 ## Shapes of traffic
 
@@ -128,7 +128,7 @@ from [the data](wait-against-load.csv).
 
 One run of `full` at 5,000/s for 56 s, on B at `0aed63f`, with
 `--kill-leader depository,central-bank,largest-custodian`. Ten full seconds of load followed each kill, and no trade was lost. A killed process's connections close,
-which starts an [election](../docs/replication.md#failover) at once. A machine that loses power or is cut off
+which starts an [election](../docs/internals/replication.md#failover) at once. A machine that loses power or is cut off
 costs about a second more, and is not measured here.
 
 | Leader of | p50 over the next 10 s, ms | p99, ms | Worst, ms |

@@ -4,7 +4,7 @@
 
 The fear is that queueing pushes a claim past its deadline after other hops have paid. Here no hop pays before C has
 decided, so a late claim refunds both legs. Two questions were left: what that choice is worth, and what overload does instead.
-[The manual](../docs/overload.md) has the method and the current figures. The controls below were later [replaced](pacing-by-lag.md).
+[The manual](../docs/internals/overload.md) has the method and the current figures. The controls below were later [replaced](pacing-by-lag.md).
 
 ## Against the textbook
 
@@ -23,7 +23,7 @@ two buyers, and it compared the seller with the loser. It now groups parties by 
 experiments/textbook-ladder/run 1 600
 ```
 
-The figures are from commit `86c549f`. This runs the same [simulator](../docs/simulator.md) seeds under our protocol and under the textbook one, in which each hop pays when
+The figures are from commit `86c549f`. This runs the same [simulator](../docs/internals/simulator.md) seeds under our protocol and under the textbook one, in which each hop pays when
 it sees the secret and refunds on its own clock. The textbook exists only as a patch, compiled in a scratch copy. Seeds with
 cheaters are left out. The secret passes 22 rungs, tried at one hop's margin each, which is about our own descent, and at a
 failover, the skew and a hop each, which adds a minute to every deadline.

@@ -39,7 +39,7 @@ The mean share of the ideal count over ten seeds, on bare ledgers:
 | **A quarter, until 4 s before** | 100.00% | 100.10% | 572 ms |
 
 `backlog` turns each dealer's cash over twenty times, and pauses make credits rarer, which makes pauses longer. So the cap decides, and what saves the count is a last stretch with no pause at all. It also keeps the promise about trades
-instructed ten seconds ahead. The price is at short deadlines: 30 s away, the advantage rose from 0.61 to 0.75. [Liquidity](../docs/liquidity.md#share-of-the-ideal-count) has what the waits pay.
+instructed ten seconds ahead. The price is at short deadlines: 30 s away, the advantage rose from 0.61 to 0.75. [Liquidity](../docs/integrate/liquidity.md#share-of-the-ideal-count) has what the waits pay.
 
 Ten seconds of `full`, `full-spikes` and `full-ramp` on bare ledgers gave the same count and the same p95 and p99 with and without pauses. Their trades are funded or hopeless, and neither kind pauses.
 
@@ -58,7 +58,7 @@ These were reasoned, not measured.
 
 ## What we could not fix
 
-No pause hides that a trade is late, or lets it go before its credit. Only delaying funded trades too would, and they are nearly all trades. [Promises](../docs/promises.md#6-privacy) lists what remains.
+No pause hides that a trade is late, or lets it go before its credit. Only delaying funded trades too would, and they are nearly all trades. [Promises](../docs/start/promises.md#6-privacy) lists what remains.
 
 ## Each method of attack, early in 0.2.0
 

@@ -1,7 +1,7 @@
 # Unmatched sales
 
 **Decision: EXPECTs end at a bounded pace, and each hop shares its room among those below it and tells the heavy ones their share.**
-[The manual](../docs/liquidity.md#unmatched-instructions) has the rules.
+[The manual](../docs/integrate/liquidity.md#unmatched-instructions) has the rules.
 
 ## The problem
 

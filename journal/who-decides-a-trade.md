@@ -96,7 +96,7 @@ The searches above leave bids out. These have both paths, and a cheater that als
 | `--large`: a cheating seller's branch, two bids | 5,672,510 |
 | `--large`: a cheating buyer's branch, with any terms | 13,915,689 |
 
-The searches of [rejoining](../docs/model.md#rejoining), at `1e68605`, had 3,185,252 states with one majority acting, and 9,966,692 with all five.
+The searches of [rejoining](../docs/internals/model.md#rejoining), at `1e68605`, had 3,185,252 states with one majority acting, and 9,966,692 with all five.
 
 ## Clauses that the model can do without
 

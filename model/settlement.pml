@@ -1,9 +1,9 @@
 /*
- * One hash lock H on its way through both trees: the protocol of docs/protocol.md.
+ * One hash lock H on its way through both trees: the protocol of docs/internals/protocol.md.
  *
  * Each d_step is one log entry at one ledger. Links are FIFO with any delay, so a crash, a pause
  * and a partition are all a ledger that takes no step for a while. All records are for the same
- * H, so messages leave it out. Run ./check; docs/model.md explains the results.
+ * H, so messages leave it out. Run ./check; docs/internals/model.md explains the results.
  */
 #include "settings.pml"
 #include "rules.pml"

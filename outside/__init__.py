@@ -1,1 +1,1 @@
-"""An outside check of Tidewater, written from its documents alone. See docs/outside-check.md."""
+"""An outside check of Tidewater, written from its documents alone. See docs/internals/outside-check.md."""

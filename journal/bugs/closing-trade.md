@@ -15,7 +15,7 @@ Without the wait about 3 seeds in 100 failed, most with `deadline_too_near` and 
 |---|---|
 | `overloaded` | A PING that waited out an outage came back as a lag of 26 s. A sale with under eight lags left is refused, and a refused sale sends no PING to learn better |
 | `overloaded`, for 2 s | A lag is forgotten after 500 ms of the log's time, but an idle log stands still. The replica that screens sales went by those books |
-| `deadline_too_near`, for seconds | A ledger [widens its descent](../../docs/protocol.md#a-wider-descent) while clocks differ. The news of their mending waited for a question at each ledger on its way down: 250 ms, or 1 s where the leader was new |
+| `deadline_too_near`, for seconds | A ledger [widens its descent](../../docs/internals/protocol.md#a-wider-descent) while clocks differ. The news of their mending waited for a question at each ledger on its way down: 250 ms, or 1 s where the leader was new |
 
 ## Fix
 

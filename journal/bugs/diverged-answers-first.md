@@ -35,7 +35,7 @@ Credentials and links are too many for that, so each has a checksum.
 | Run each read on a second replica too | Both must be at one entry, and a busy group never is. Holding a follower there would stall its applying for a round trip at each read |
 | Log each read, so that its answer enters the digest | Every fresh read would cost a sync on a majority and run three times, and a read would change the books |
 
-What is left is among the [assumptions](../../docs/assumptions.md#memory): waiting lines and each table's own counters and references, one figure that is read by its key, and an answer after its check.
+What is left is among the [assumptions](../../docs/start/assumptions.md#memory): waiting lines and each table's own counters and references, one figure that is read by its key, and an answer after its check.
 Java code cannot check a reference or an object's header at all. [Copies](unconfirmed-copy.md) have their own page.
 
 ## Test

@@ -14,7 +14,7 @@ Its attempt takes longer than its earmark of 250 ms, so a payment has locked the
 
 ## Fix
 
-A trade that asks with a pass calls a [lull](../../docs/liquidity.md#who-gets-funds), which lasts until it locks or for a second. The earmark is as short as before.
+A trade that asks with a pass calls a [lull](../../docs/integrate/liquidity.md#who-gets-funds), which lasts until it locks or for a second. The earmark is as short as before.
 
 ## Test
 

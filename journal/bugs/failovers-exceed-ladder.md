@@ -27,7 +27,7 @@ If the sum is more than the descent, it logs the excess. Its own parties then st
 | A wider ladder for all | It would refuse the ten-second deadlines that 0.2.0 takes |
 | The cash root picks earlier cut-offs, by what its children report | One lying child would take every trade's last seconds |
 | The widening travels with each EXPECT | It would save the 9 s below, but shows a root how far away a party is |
-| Widening by the [lag](../../docs/overload.md#lag) | A short stall would then expire trades that it only delays now. The windows keep queues inside the descent |
+| Widening by the [lag](../../docs/internals/overload.md#lag) | A short stall would then expire trades that it only delays now. The windows keep queues inside the descent |
 
 The root still gives each attempt its full ten seconds, so a ledger that widens at all needs 9 s more besides.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of [lulls](../../docs/liquidity.md#who-gets-funds). No release had it.
+The tester of [lulls](../../docs/integrate/liquidity.md#who-gets-funds). No release had it.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Bids stay off for 5 s, whatever becomes of the caller. A buyer that starts where
 
 A buyer with a priority that may not bid takes the lien of one that has asked for its counterparty.
 
-One that drops its bid because the securities route [has the longer queue](../../docs/overload.md#lag) still starts with no lien where nobody waits, as a seller does.
+One that drops its bid because the securities route [has the longer queue](../../docs/internals/overload.md#lag) still starts with no lien where nobody waits, as a seller does.
 
 ## Test
 

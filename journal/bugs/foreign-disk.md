@@ -40,4 +40,4 @@ Likewise, two folders of another network that are far ahead of the one real fold
 Adding this showed that `upgrade` also dropped the owner of data that had one: it read no manifest, and its drafts named nobody. It now refuses replicas that name different owners, and a draft keeps the name for the start to check.
 
 The tests are `UpgradeTest.anotherNetworksBackupOfAnEarlierReleaseIsRefused`, `GatheredUpgradeTest.andSoAreTwoSuchStrangers` and `dataThatNamesItsOwnerKeepsItAndNeedsNoAdoption`, and `.ci/check-upgrade`.
-What is left is among the [assumptions](../../docs/assumptions.md#whose-data-it-is).
+What is left is among the [assumptions](../../docs/start/assumptions.md#whose-data-it-is).

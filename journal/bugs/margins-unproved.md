@@ -14,7 +14,7 @@ The margin is not a bound on one hop. What must hold is that the queues on one r
 
 ## Fix
 
-Buyers [have a window](buying-branch-expires.md), and a route whose round trips need more than the descent [widens it](failovers-exceed-ladder.md). We ran `scenario margins` again, and [the manual](../../docs/overload.md#the-ladders-margins) has the figures. The worst overloaded hop took 275 ms, and the worst failover 228.
+Buyers [have a window](buying-branch-expires.md), and a route whose round trips need more than the descent [widens it](failovers-exceed-ladder.md). We ran `scenario margins` again, and [the manual](../../docs/internals/overload.md#the-ladders-margins) has the figures. The worst overloaded hop took 275 ms, and the worst failover 228.
 
 The checks had also excused any outage of a whole ledger, however short. They now [excuse only what outlasts the margins](../loosened-checks.md#brief-outages).
 

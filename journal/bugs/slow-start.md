@@ -29,7 +29,7 @@ No document bounds the time of a start. Those that depend on one count a startin
 
 | Promise | In that run |
 |---|---|
-| [Saved on a majority](../../docs/promises.md) | One replica had lost its disk and one was starting. The rules then demand that the group waits, and nothing was lost |
+| [Saved on a majority](../../docs/start/promises.md) | One replica had lost its disk and one was starting. The rules then demand that the group waits, and nothing was lost |
 | By the deadline | It holds while only minorities fail, or through an outage of 3 s. Every replica had lost power, and the quickest start takes those 3 s |
 | The operator's tools | `up` waits five minutes for a start, and `restart` stops no replica before the last has caught up |
 

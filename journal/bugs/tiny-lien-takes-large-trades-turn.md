@@ -15,7 +15,7 @@ A covered waiter that weak liens hold back gets a pass, and no turn. A pass need
 
 ## Fix
 
-A waiter whose pass is due, and which locks keep out, calls a [lull](../../docs/liquidity.md#who-gets-funds). Buyers then ask without bidding, and payers wait.
+A waiter whose pass is due, and which locks keep out, calls a [lull](../../docs/integrate/liquidity.md#who-gets-funds). Buyers then ask without bidding, and payers wait.
 
 ## Test
 

@@ -34,4 +34,4 @@ A copy is now encoded after it is cleared, and not beside that, so that its byte
 ## Test
 
 `ConfirmationTest.wrongBooksAreNotCopiedThoughTheOnlyPeerThatCouldDisputeThemIsGone`, `aDiskConfirmsACopyFromItsSnapshotAndTheLogAfterIt` and `aDamagedTableEndsItsProcessAndIsNotCopied`.
-What is left is among the [assumptions](../../docs/assumptions.md#memory).
+What is left is among the [assumptions](../../docs/start/assumptions.md#memory).

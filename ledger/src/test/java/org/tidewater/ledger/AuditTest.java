@@ -295,7 +295,9 @@ class AuditTest {
     throw new AssertionError("no page holds those bytes");
   }
 
-  /** Mends every checksum, link, the head and the seal, by the layouts in docs/formats.md. */
+  /**
+   * Mends every checksum, link, the head and the seal, by the layouts in docs/reference/formats.md.
+   */
   private void rechain() {
     for (int i = 0; i < pages().size() - 1; i++) {
       Page.seal(pages().get(i));

@@ -19,9 +19,9 @@ import org.tidewater.ledger.Contest.Seen;
 import org.tidewater.ledger.Contest.Sight;
 
 /**
- * The rules of docs/liquidity.md, one method for each, with the manual's own figures. It has no
- * lines and no claims: after every command it adds up what look-ups and balances say, and it knows
- * when each counterparty was really there.
+ * The rules of docs/integrate/liquidity.md, one method for each, with the manual's own figures. It
+ * has no lines and no claims: after every command it adds up what look-ups and balances say, and it
+ * knows when each counterparty was really there.
  */
 final class NaiveAllocator {
   private static final long LEAST_PATIENCE_MILLIS = 1_750;

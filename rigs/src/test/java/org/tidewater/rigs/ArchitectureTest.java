@@ -34,7 +34,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.log.EntryBody;
 
-/** The lines that docs/architecture.md draws. */
+/** The lines that docs/internals/architecture.md draws. */
 class ArchitectureTest {
   private static final String PROTOCOL = "org.tidewater.protocol..";
   private static final String LEDGER = "org.tidewater.ledger..";

@@ -25,7 +25,7 @@ class ReleaseIT {
   @Test
   void theArchiveRunsTheDemoOnItsOwn(@TempDir Path temporary) throws IOException {
     Path folder = Files.createDirectory(temporary.resolve("a folder"));
-    Manual runbook = Manual.read("docs/runbooks/install.md");
+    Manual runbook = Manual.read("docs/operate/install.md");
     try (Terminal terminal = new Terminal(folder)) {
       Files.writeString(
           folder.resolve("tidewater"),
@@ -35,11 +35,13 @@ class ReleaseIT {
       terminal.follow(runbook);
 
       Path release = Path.of(terminal.type("pwd").strip());
-      assertThat(release.resolve("docs/runbooks/install.md")).isRegularFile();
+      assertThat(release.resolve("docs/operate/install.md")).isRegularFile();
       assertThat(brokenLinks(release)).isEmpty();
       assertThat(release.resolve("README.md")).content().doesNotContain("mvn ", ".ci/");
       String version = release.getFileName().toString().replaceFirst("tidewater-", "");
-      assertThat(release.resolve("docs/api.md")).content().contains("<version>" + version + "<");
+      assertThat(release.resolve("docs/integrate/api.md"))
+          .content()
+          .contains("<version>" + version + "<");
       for (String file : List.of("tidewater.pom", "tidewater-api.jar", "tidewater-protocol.jar")) {
         assertThat(
                 release.resolve(

@@ -121,7 +121,7 @@ public abstract sealed class LocalProcess permits NodeProcess, KeeperProcess {
     if (living().isEmpty()) {
       if (!Files.exists(config)) {
         throw new IOException(
-            config + " is missing; if its machine was lost, see docs/runbooks/disaster.md");
+            config + " is missing; if its machine was lost, see docs/operate/disaster.md");
       }
       endLife();
       handle = launcher.launch(main, config, log()).toHandle();

@@ -167,7 +167,7 @@ public final class CertificateCommand {
       serials.forEach(serial -> say("revoked " + serial));
       if (!given.isEmpty()) {
         say(
-            "Only Tidewater's own clients hear of this. If the key was stolen, also change the authority and their tokens; see docs/runbooks/certificates.md.");
+            "Only Tidewater's own clients hear of this. If the key was stolen, also change the authority and their tokens; see docs/operate/certificates.md.");
       }
       return publish(keyring, null);
     }

@@ -253,7 +253,7 @@ public final class RecoverCommand extends OperatorCommand {
     for (LedgerName ledger : old.ledgers()) {
       if (!CredentialList.read(file).admits(ledger, folder().readProfile(ledger).token())) {
         throw new IOException(
-            "%s does not admit the token in %s, so one of them is out of date; nothing was changed. Make them agree, as in docs/credentials.md"
+            "%s does not admit the token in %s, so one of them is out of date; nothing was changed. Make them agree, as in docs/integrate/credentials.md"
                 .formatted(file, folder().profileFile(ledger)));
       }
     }

@@ -29,7 +29,7 @@ import org.tidewater.replica.cover.Turns;
 
 /** Follows a ledger's new replicas as they load from its keeper, until it serves. */
 final class RecoveryWatch {
-  static final String RUNBOOK = "docs/runbooks/disaster.md";
+  static final String RUNBOOK = "docs/operate/disaster.md";
 
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(5);

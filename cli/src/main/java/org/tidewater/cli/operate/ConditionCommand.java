@@ -117,7 +117,8 @@ public final class ConditionCommand extends LedgerCommand {
     if (now.lagging() != null && now.stage() != Condition.Stage.BEHIND) {
       return "the replica of " + now.ledger() + " that answered has not caught up";
     } else if (now.stage() == Condition.Stage.SERVING && isMismatched(now)) {
-      return now.ledger() + " is frozen until its omnibus is reconciled; see docs/operations.md";
+      return now.ledger()
+          + " is frozen until its omnibus is reconciled; see docs/operate/operations.md";
     }
     return now.ledger()
         + switch (now.stage()) {
@@ -128,19 +129,19 @@ public final class ConditionCommand extends LedgerCommand {
                       .formatted(now.booksAt(), String.join(", ", now.unheard()))
                   + unwitnessed(now);
           case HALTED ->
-              " is halted: its books are from %s, and may lack work that was acknowledged; see docs/runbooks/disaster.md"
+              " is halted: its books are from %s, and may lack work that was acknowledged; see docs/operate/disaster.md"
                   .formatted(now.booksAt());
           case REBUILDING ->
               " is being rebuilt, and waits to hear from " + String.join(", ", now.unheard());
           case BEHIND ->
-              " is frozen: its books are from %s, and it has lost messages since. Look for a later disk, or run 'tidewater rebuild'; see docs/runbooks/disaster.md"
+              " is frozen: its books are from %s, and it has lost messages since. Look for a later disk, or run 'tidewater rebuild'; see docs/operate/disaster.md"
                   .formatted(now.booksAt());
         };
   }
 
   private static String unwitnessed(Condition now) {
     return now.links().stream().anyMatch(link -> link.unwitnessed() != null)
-        ? ". A neighbour that is restored or frozen too may lack the same messages; if the wait does not end, see 'Rebuild a ledger' in docs/runbooks/disaster.md"
+        ? ". A neighbour that is restored or frozen too may lack the same messages; if the wait does not end, see 'Rebuild a ledger' in docs/operate/disaster.md"
         : "";
   }
 
@@ -157,7 +158,7 @@ public final class ConditionCommand extends LedgerCommand {
             ? "\n'tidewater suspense list' shows what is left open"
             : "")
         + (now.alarms().containsKey("restored")
-            ? "\nIt was restored from a backup, or from its keeper without proof: any later changes that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/runbooks/disaster.md"
+            ? "\nIt was restored from a backup, or from its keeper without proof: any later changes that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/operate/disaster.md"
             : "");
   }
 
@@ -168,6 +169,6 @@ public final class ConditionCommand extends LedgerCommand {
     }
     return "It is "
         + cover.describe()
-        + (cover.isCovered() ? " by its keeper.\n" : "; see docs/runbooks/disaster.md\n");
+        + (cover.isCovered() ? " by its keeper.\n" : "; see docs/operate/disaster.md\n");
   }
 }

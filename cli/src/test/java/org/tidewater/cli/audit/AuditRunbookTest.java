@@ -28,7 +28,7 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.Tuning;
 
-/** Performs docs/runbooks/audit.md as it is written, on running processes under load. */
+/** Performs docs/operate/audit.md as it is written, on running processes under load. */
 @Timeout(300)
 class AuditRunbookTest {
   private static final LedgerName CUSTODIAN = new LedgerName("harbor-custody");
@@ -55,7 +55,7 @@ class AuditRunbookTest {
             LiveNetwork.start(folder.resolve(NetworkFolder.DEFAULT), SHAPE, smallPages);
         Terminal terminal = new Terminal(folder);
         Trading trading = live.trade(ALDER, BIRCH)) {
-      terminal.follow(Manual.read("docs/runbooks/audit.md"));
+      terminal.follow(Manual.read("docs/operate/audit.md"));
       trading.awaitMoreSettled();
       trading.finish();
 

@@ -41,7 +41,7 @@ import org.tidewater.replica.config.Tuning;
 
 /**
  * Works a short day on a real network, and kills it in the middle of a trade. Runs only when it is
- * named. See docs/formats.md.
+ * named. See docs/reference/formats.md.
  */
 class WriteSamples {
   /** Not the samples' own folder, which holds what earlier releases wrote. */

@@ -12,9 +12,9 @@ class DeskPagesTest {
   @Test
   void theDeskAndCredentialPagesWorkAsWritten(@TempDir Path folder) throws IOException {
     try (Terminal terminal = new Terminal(folder)) {
-      terminal.follow(Manual.read("docs/desk.md"));
-      terminal.follow(Manual.read("docs/matching.md"));
-      assertThat(terminal.follow(Manual.read("docs/credentials.md")))
+      terminal.follow(Manual.read("docs/integrate/desk.md"));
+      terminal.follow(Manual.read("docs/integrate/matching.md"));
+      assertThat(terminal.follow(Manual.read("docs/integrate/credentials.md")))
           .contains("trader of growth at alder");
     } finally {
       Tidewater.commandLine().execute("down", "--dir", folder.resolve(".tidewater").toString());

@@ -29,7 +29,7 @@ public record Manual(List<Step> steps) {
    */
   public record Step(String heading, String commands, String prints) {}
 
-  /** Takes a path such as {@code docs/tutorial.md}. */
+  /** Takes a path such as {@code docs/start/tutorial.md}. */
   public static Manual read(String page) throws IOException {
     return parse(Files.readString(CHECKOUT.resolve(page)));
   }

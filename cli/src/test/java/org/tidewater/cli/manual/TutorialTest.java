@@ -12,7 +12,7 @@ class TutorialTest {
   @Test
   void twoInstitutionsTradeWithCurlAsWritten(@TempDir Path folder) throws IOException {
     try (Terminal terminal = new Terminal(folder)) {
-      assertThat(terminal.follow(Manual.read("docs/tutorial.md"))).contains("\"settled\"");
+      assertThat(terminal.follow(Manual.read("docs/start/tutorial.md"))).contains("\"settled\"");
     } finally {
       Tidewater.commandLine().execute("down", "--dir", folder.resolve(".tidewater").toString());
     }

@@ -99,7 +99,7 @@ class MembershipTest {
       granite.get(2).kill();
       OTHER_FOLDERS.add(folder.resolve("cedar"));
       terminal.type("hosts=" + hosts());
-      terminal.follow(Manual.read("docs/runbooks/join.md"));
+      terminal.follow(Manual.read("docs/operate/join.md"));
       assertThat(Files.readString(folder.resolve("cedar/for-granite-bank.json")))
           .doesNotContain("harbor", "PRIVATE");
       include(new Member(CEDAR, LedgerKind.INSTITUTION, HARBOR, GRANITE));
@@ -146,7 +146,7 @@ class MembershipTest {
       int logged = log(harbor.get(2)).length();
       String address = host();
       terminal.type("host=" + address);
-      terminal.follow(Manual.read("docs/runbooks/replace-replica.md").under("Replace"));
+      terminal.follow(Manual.read("docs/operate/replace-replica.md").under("Replace"));
       live.reach(HARBOR, new NetworkFolder(home()).readProfile(HARBOR));
       await(
           "a neighbour has the address",
@@ -183,7 +183,7 @@ class MembershipTest {
     Path oldAuthority = Files.copy(profile.caFile(), folder.resolve("old-authority.crt"));
     try (Trading trading = live.trade(ALDER, BIRCH)) {
       away.kill();
-      Manual runbook = Manual.read("docs/runbooks/certificates.md");
+      Manual runbook = Manual.read("docs/operate/certificates.md");
       terminal.follow(runbook.under("Renew"));
       terminal.follow(runbook.under("Revoke"));
       trading.awaitMoreSettled();

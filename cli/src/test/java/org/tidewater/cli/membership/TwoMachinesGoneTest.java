@@ -38,7 +38,7 @@ class TwoMachinesGoneTest {
       try {
         terminal.type("first=" + host(ports) + " second=" + host(ports));
         terminal.follow(
-            Manual.read("docs/runbooks/replace-replica.md")
+            Manual.read("docs/operate/replace-replica.md")
                 .under("When two machines of three are gone"));
 
         assertThat(live.succeed(balances + 2)).contains("USD").isEqualTo(before);

@@ -226,6 +226,6 @@ class DisasterTest {
   }
 
   private String follow(String heading) throws IOException {
-    return terminal.follow(Manual.read("docs/runbooks/disaster.md").under(heading));
+    return terminal.follow(Manual.read("docs/operate/disaster.md").under(heading));
   }
 }

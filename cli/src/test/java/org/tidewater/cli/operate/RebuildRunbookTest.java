@@ -68,6 +68,6 @@ class RebuildRunbookTest {
   }
 
   private static String follow(Terminal terminal, String heading) throws IOException {
-    return terminal.follow(Manual.read("docs/runbooks/disaster.md").under(heading));
+    return terminal.follow(Manual.read("docs/operate/disaster.md").under(heading));
   }
 }

@@ -312,7 +312,7 @@ class RunbooksTest {
     assertThat(metricsIn(leaders)).containsAll(metricsIn(rules));
     String dashboard = Files.readString(Manual.CHECKOUT.resolve("release/grafana/dashboard.json"));
     assertThat(metricsIn(leaders)).containsAll(metricsIn(dashboard));
-    String runbook = Files.readString(Manual.CHECKOUT.resolve("docs/runbooks/watch.md"));
+    String runbook = Files.readString(Manual.CHECKOUT.resolve("docs/operate/watch.md"));
     assertThat(metricsIn(leaders))
         .allSatisfy(name -> assertThat(runbook).contains(name.replace("tidewater_", "`")));
 
@@ -352,11 +352,11 @@ class RunbooksTest {
   }
 
   private String follow(String runbook) throws IOException {
-    return terminal.follow(Manual.read("docs/runbooks/" + runbook + ".md"));
+    return terminal.follow(Manual.read("docs/operate/" + runbook + ".md"));
   }
 
   private String follow(String runbook, String heading) throws IOException {
-    return terminal.follow(Manual.read("docs/runbooks/" + runbook + ".md").under(heading));
+    return terminal.follow(Manual.read("docs/operate/" + runbook + ".md").under(heading));
   }
 
   private static long settledLocks(LedgerName ledger) {

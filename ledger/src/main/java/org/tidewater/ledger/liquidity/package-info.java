@@ -1,6 +1,6 @@
 /**
  * Who gets an account's funds. The {@link org.tidewater.ledger.liquidity.Allocator} decides, by the
- * rules in docs/liquidity.md.
+ * rules in docs/integrate/liquidity.md.
  */
 @NullMarked
 package org.tidewater.ledger.liquidity;

@@ -18,7 +18,7 @@ class StoredMessagesTest {
   static final Path TODAYS_FILE = Path.of("src/test/samples/messages-4.bin");
   static final List<Message> MESSAGES = MessageCodecTest.oneOfEach(new Random(1));
 
-  /** If this fails after a release, raise the links' version. See docs/formats.md. */
+  /** If this fails after a release, raise the links' version. See docs/reference/formats.md. */
   @Test
   void todaysLayoutHasNotChanged() throws IOException {
     assertThat(new ByteReader(Files.readAllBytes(TODAYS_FILE)).readList(MessageCodec::read))

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** Runs only when it is named. See docs/formats.md. */
+/** Runs only when it is named. See docs/reference/formats.md. */
 class WriteSamples {
   @Test
   void write() throws IOException {

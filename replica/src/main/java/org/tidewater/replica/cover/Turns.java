@@ -324,8 +324,7 @@ public final class Turns {
   }
 
   private void halt(Protecting.Cause cause) {
-    warn(
-        "halts, since " + CoverStatus.obstacleOf(cause).text() + "; see docs/runbooks/disaster.md");
+    warn("halts, since " + CoverStatus.obstacleOf(cause).text() + "; see docs/operate/disaster.md");
     log(new Protecting.Halted(cause));
     turnByMillis = NEVER;
     start = Start.UNTURNED;

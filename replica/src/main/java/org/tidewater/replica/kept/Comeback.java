@@ -279,7 +279,7 @@ public final class Comeback {
     if (obstacle != why) {
       obstacle = why;
       observer.warn(
-          ledger + ": cannot start, since " + why.text() + "; see docs/runbooks/disaster.md");
+          ledger + ": cannot start, since " + why.text() + "; see docs/operate/disaster.md");
     }
   }
 

@@ -134,7 +134,7 @@ public final class EntryBody {
     Rules own = ledger.config().rules();
     if (stamp != own.stamp()) {
       throw new MalformedException(
-          "a log entry was written under the rules %s, and this release has %s; see docs/runbooks/upgrade.md"
+          "a log entry was written under the rules %s, and this release has %s; see docs/operate/upgrade.md"
               .formatted(new Rules(stamp), own));
     }
     return in;

@@ -455,7 +455,7 @@ public final class GroupMember {
           config.name()
               + ": has diverged and stopped serving, because "
               + why
-              + "; keep its data, and see docs/runbooks/diverged.md");
+              + "; keep its data, and see docs/operate/diverged.md");
     }
   }
 
@@ -691,7 +691,7 @@ public final class GroupMember {
       Position lacked = rejoin.lacked();
       if (lacked != null && !known) {
         observer.warn(
-            "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/runbooks/disaster.md"
+            "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/operate/disaster.md"
                 .formatted(config.name(), lacked.index()));
       }
       raft().clock().reportSaved(peer, standing.savedMillis());

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
-/** Runs only when it is named. See docs/formats.md. */
+/** Runs only when it is named. See docs/reference/formats.md. */
 class WriteSamples {
   @Test
   void write() throws IOException {

@@ -64,7 +64,7 @@ public record FixedSettings(
       throw new ConfigException(
           file,
           "rules: another release wrote this data, and its log could mean something else to this"
-              + " one; start it with that release, and run 'tidewater upgrade' (docs/runbooks/upgrade.md)",
+              + " one; start it with that release, and run 'tidewater upgrade' (docs/operate/upgrade.md)",
           null);
     }
     if (!equals(first)) {

@@ -69,7 +69,7 @@ public final class Heap {
     if (ledger.usedBytes() >= ledger.limits().memoryBytes() / 100 * NEARLY_FULL_PERCENT) {
       LOG.warn(
           "{} uses {} MiB of its memory limit of {}, so it may refuse new accounts and instructions;"
-              + " see 'Raise a limit' in docs/operations.md",
+              + " see 'Raise a limit' in docs/operate/operations.md",
           ledger.config().name(),
           Math.ceilDiv(ledger.usedBytes(), 1 << 20),
           ledger.limits().memoryMib());

@@ -132,7 +132,7 @@ final class Census {
     List<HostId> against = farBehind(host, replica).filter(id -> hasEntries(id, replica)).toList();
     if (against.size() >= replica.members().size() - farBehind(host, replica).count()) {
       throw new IOException(
-          "the data of %s is too far ahead of that of %s to be compared, so it may be another network's; see \"too far ahead\" in docs/runbooks/upgrade.md"
+          "the data of %s is too far ahead of that of %s to be compared, so it may be another network's; see \"too far ahead\" in docs/operate/upgrade.md"
               .formatted(host, against));
     }
   }

@@ -116,7 +116,7 @@ record StoppedHost(HostConfig config, Path data) {
     Draft draft = Draft.packedIn(draftFile());
     String refusal = whyRefuses(draft);
     if (refusal != null) {
-      throw new IOException(draftFile() + ": " + refusal + " (docs/runbooks/upgrade.md)");
+      throw new IOException(draftFile() + ": " + refusal + " (docs/operate/upgrade.md)");
     }
     DiskFailedException.during(() -> putInPlace(draft));
   }

@@ -213,7 +213,7 @@ public final class Upgrade implements Closeable {
     for (StoppedHost host : hosts) {
       if (host.hasRun()) {
         throw new IOException(
-            "%s has run on this release already, so no upgrade may replace it, and %s has not; see \"A replica was left out\" in docs/runbooks/upgrade.md"
+            "%s has run on this release already, so no upgrade may replace it, and %s has not; see \"A replica was left out\" in docs/operate/upgrade.md"
                 .formatted(host.folder("").path(), old.getFirst().folder("").path()));
       }
     }

@@ -64,7 +64,7 @@ public final class ProcedureEndpoints {
           ErrorCode.DISK_DAMAGED,
           null,
           "this replica found damage on its disk, or knows that it is old, so it may lack an acknowledged"
-              + " write; its log says which. Bring the missing replica back, or see docs/runbooks/disaster.md");
+              + " write; its log says which. Bring the missing replica back, or see docs/operate/disaster.md");
     }
     reply.ok(new Done(true));
   }
