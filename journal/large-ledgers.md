@@ -138,5 +138,21 @@ that page took 60 to 129 ms and the largest pages 74 to 161. In one of them the 
 A fifth, at `3125687` with about 8% lost, missed only that page, with 59 ms. The cost is the same at 10,000 accounts. The first full page of each kind is now written beside the loop too,
 which gave 39 and 49 ms against 53 and 76, alternately on that small ledger. The rest is the ledger's own uncompiled code.
 
-[The last run](../docs/operate/operations.md#memory), at `a76de8a`, passed both kinds of page, and missed on all instructions with 71 ms. That step had shown 11 to 32 ms in the four runs at full size before it.
+[The last run](../docs/operate/memory.md), at `a76de8a`, passed both kinds of page, and missed on all instructions with 71 ms. That step had shown 11 to 32 ms in the four runs at full size before it.
 The run had no logging of turns, so the cause is not known. The probe also counts other work's syncs on the disk, and the collector's pauses in the driver, which parses 200,000 rows there.
+
+## The figures that 0.3.0 published
+
+The ledger has 2 million accounts with four holdings each, and 200,000 open instructions. `scenario large-ledger` builds one, and demands that no backup, listing, snapshot or copy holds its leader's loop for over 50 ms, the collector's pauses aside.
+A starved machine misses that. This run, of `bf5b62ab`, had nine replicas on 8 cores, a disk shared with other work, and 2,000 writes a second going on:
+
+| Work | Takes | Longest hold, ms | With the collector's pauses |
+|---|---|---|---|
+| State hash | 1.1 s | 9 | 10 |
+| Backup; audit export | 2.1 s; 2.8 s | 11; 6 | 11; 10 |
+| A page of balances; the largest pages of each kind | 0.1 s; 1.4 s | 17; 26 | 17; 26 |
+| All balances; all instructions; all locks | 11 s; 1.4 s; 0.2 s | 40; 9; 11 | 40; 14; 11 |
+| Two snapshots | 15 s | 14 | 14 |
+| Catching up with one copy, from an empty disk; from an old one | 15 s; 21 s | 10; 14 | 26; 19 |
+
+That ledger uses 989 MiB of its limit. In a heap of 396 MiB, 126 of 1,000 of the largest blocks are taken and the rest get a 429, and all three replicas come back after a kill.

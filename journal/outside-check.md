@@ -302,3 +302,51 @@ On one machine, groups of three had a replica struck 37 times and a whole ledger
 | `look-up-without-asking`; never naming a leg to come; heartbeats for one header; a follower's patience of 1.6 s | `562e354` | Planted together, and each caught by its own check. The slow failovers also made five outcomes late |
 | `follow-the-leaders-clock` | Shortly before `e274a55` | Caught |
 | `acknowledge-before-sync` | Shortly before `e274a55` | **Missed,** through 11 power losses on whole ledgers. Only the simulator catches it |
+
+## The figures that 0.3.0 published
+
+With keepers, groups of three passed all 54 checks at `2f4281ab`, on eight shared cores, and seven failovers took 2.96 s. Groups of five starved there, took 8.3 s, and were [not judged further](outside-check.md#runs-of-040).
+
+The runs of 0.3.0 were on one 32-core machine that was busy with other work. The last two had priority over that work.
+
+| | Groups of three | Groups of five | Three, with `--wrong-clocks` |
+|---|---|---|---|
+| Commit; seed | `6075923b`; 123818697 | `eb1d72cd`; 805771632 | `eb1d72cd`; 123818697 |
+| Checks passed, of 54 | 54 | 54 | 54 |
+| Trades and transfers; with one leg | 26,513; 0 | 26,461; 0 | 25,365; 0 |
+| Outcomes held to their deadline; late | 36,473; 0 | 32,284; 0 | 37,256; 0 |
+| Acknowledged writes; lost | 49,868; 0 | 50,121; 0 | 48,139; 0 |
+| Seven failovers in turn, of the 3 s allowed | 2.39 s | 2.31 s | 2.20 s |
+
+Without that priority, groups of five passed **49, 53 and 52**, at load averages of up to 140. Failovers were slow, and where the relays stalled, outcomes were late and reads were refused. No trade had one leg, and no write was lost.
+
+0.3.0 has not been run on separate machines. The figures below are of 0.2.0, whose checks excused any outage.
+
+At `021fad74`, each replica had a one-core virtual machine, in three sites 20 ms apart, for 600 s of load under every fault above that separate machines allow.
+On one machine, each run of `bf5b62ab`, which has the same code, had eight cores. Each column is one run. Two fixes to recovery came later. With them (`e543b1ef`), only groups of three on one machine have been checked, and passed all 54.
+
+| | Separate, groups of three | Separate, groups of five | One machine, three | One machine, five |
+|---|---|---|---|---|
+| Checks passed, of 54 | **53** | **52** | 54 | 54 |
+| Trades and transfers; with one leg | 56,054; 0 | 56,928; 0 | 20,617; 0 | 21,293; 0 |
+| Outcomes held to their deadline; late | 62,273; 0 | 63,201; 0 | 10,808; 0 | 18,629; 0 |
+| Of those, while a site was lost and returned | 9,441 | 10,285 | | |
+| Acknowledged writes; lost | 105,284; 0 | 106,929; 0 | 38,927; 0 | 39,994; 0 |
+| Fresh reads of balances and look-ups; stale | 43,863; 0 | 43,449; 0 | 16,693; 0 | 16,286; 0 |
+| Seven failovers in turn, of the 3 s allowed: with no delay between sites, and with it | **3.37** and 2.96 s | 2.99 and **3.28 s** | 1.84 s | 1.81 s |
+
+Two checks failed on separate machines:
+
+- **Failovers in turn** outlasted their allowance in one round of two, in both sizes of group. None of the 1,871 outcomes behind them was late.
+- **Two replicas of one group of five took 66 and 70 s to serve again,** against a minute. The group lost power twice in 40 s, and each time waited over 20 s for one of the two to start.
+
+On hosts that are starved of processor time, [promise 2](../docs/start/promises.md#2-by-the-deadline) fails: at a load average of about 100, 209 of 7,780 outcomes were late at `b33f6a2`. The other promises held.
+
+It has caught each [planted bug](../docs/internals/simulator.md#planted-bugs) that was built into the product. `acknowledge-before-sync` needs `before-power-loss`, which struck four more networks twice:
+
+| Acknowledged writes lost | With the bug | Without |
+|---|---|---|
+| As shipped | 3 of 22,885 | 0 of 23,363 |
+| Built to sync every batch beside the loop | 12 of 23,281 | 0 of 22,902 |
+
+The [journal](outside-check.md) has every run.

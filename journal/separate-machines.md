@@ -251,3 +251,71 @@ a 3 ms round trip through software tunnels.
 
 Only the third row keeps p99 within a second; its worst wait was 1,308 ms. The modified build had four
 driver loops, `-Xmn3g` and a patch that is not shipped. [Where the speed stops](speed.md) has the details.
+
+## The runs of 0.2.0
+
+These were on 216 machines with 450 cores. [The manual](../docs/reference/scale.md) has the method.
+
+### At 5,000 a second
+
+One run of `full` at `5036f500`, provisioned with `--neighbours-apart`, with the conditions changed as it went. Its p99 over all 130 s was 536 ms.
+
+| Condition | Trades of | p50 | p99 | Cores |
+|---|---|---|---|---|
+| Just after the warm-up | 10 s | 279 ms | **1,407 ms** | **65** |
+| Calm | The next 44 s | 280 ms | 444 ms | **53**, falling to 48 |
+| Calm, after the faults | 12 s | 282 ms | 431 ms | 46 |
+| The cash root's leader cut off | 10 s | 285 ms | 630 ms | 49 |
+| The depository's leader paused | 10 s | 291 ms | 672 ms | 48 |
+| Power lost where the largest custodian led at the start | 10 s | 283 ms | 435 ms | 47 |
+| 20 ms between neighbouring operators | 10 s | 376 ms | **574 ms** | 45 |
+
+The limits are 50 cores with a p99 of 500 ms, and 1 s after a fault. They hold once the hubs' compilers have finished, after about half a minute of load. The slow trades of the first row all passed one custodian, and the cause is not proved.
+The aims of 25 cores, of 500 ms after a silent leader, and of 300 ms across 20 ms are **missed**. The network pays for commits and hardly for what is in them, so thirteen times the trades take under twice the cores.
+
+Idle, the 2,001 processes take 3.0 cores (`5e4ef14f`, on 162 machines).
+
+#### Three sites
+
+Each ledger had a replica in each of three sites, and the drivers were near all three. Both runs were of `full` at 5,000 a second, and settled 100% of the ideal count with nobody told late.
+
+| Sites apart | Commit | Condition | p50 | p99 | Limit |
+|---|---|---|---|---|---|
+| 20 ms | `5e4ef14f` | Calm, for 28 s | 559 ms | 859 ms | 1 s |
+| | | The site where the roots and hubs led is cut off | 586 ms | 1,731 ms | 3 s |
+| | | It returns 25 s later, and catches up | 549 ms | 882 ms | |
+| 60 ms | `a467ce77` | Calm | 1,252 ms | 2,147 ms | |
+| | | A site is cut off | 1,409 ms | 3,449 ms | |
+
+The 60 ms rows are by when trades settled, in `bench`'s own spans of ten seconds. While some processes are silent, `--every` hears from few of the others, and says so.
+
+### At 80,000 a second
+
+`full-regulars` for 80 s at `5e4ef14f`. That is about three quarters of the highest [steady rate](#fewer-machines) that has held within 1 s.
+
+| Condition | p50 | p99 |
+|---|---|---|
+| The first 10 s | 554 ms | **1,073 ms** |
+| The next 20 s | 435 ms | 695 ms |
+| The cash root's leader cut off | 479 ms | 1,238 ms |
+| The depository's leader paused | 438 ms | 1,749 ms |
+
+Waits were back under 1 s within four seconds of each fault. A loss of power has not been measured at this rate.
+
+### Past capacity
+
+`full-regulars` was offered at 160,000 a second for 120 s (`5e4ef14f`). It settled 91,500 a second in the first ten seconds, and from 110,700 to 130,000 in each later ten.
+The p50 was 1.6 s, a fifth of the sales were refused, and nobody was told late. One machine failed for good after about 95 s, and the rate did not fall.
+
+### Fewer machines
+
+`full-stairs` for 50 s at `5e4ef14f`, so each rate lasted only 5 s, with no spikes. Both networks kept the nine larger machines.
+
+| Machines, cores | Offered a second | p99 | Limited by |
+|---|---|---|---|
+| 162, 342 | Every step up to the top, 109,000 | 478 to 839 ms | Not reached, though the cash root's leader took a whole core on the top step |
+| 108, 234 | 8,000 to 41,000 | 644 to **1,107 ms** | Crowded hosts: 62% of all cores were busy, and a tenth of the machines were above 88% |
+| | 49,000 to 82,000 | **2.9 to 9.2 s** | The same, with the busiest machines full |
+
+So 108 machines carry about 40,000 a second, but **miss** the aim of 25,000 within 1 s by a little.
+That run also **failed a check**. One fund told its client nothing for 7 s on the top steps, and so told 65 parties of their refunds up to 2 s late. Nothing was half done, and the [cause is not known](separate-machines.md#too-few-machines).

@@ -118,7 +118,7 @@ public final class ConditionCommand extends LedgerCommand {
       return "the replica of " + now.ledger() + " that answered has not caught up";
     } else if (now.stage() == Condition.Stage.SERVING && isMismatched(now)) {
       return now.ledger()
-          + " is frozen until its omnibus is reconciled; see docs/operate/operations.md";
+          + " is frozen until its omnibus is reconciled; see docs/operate/alarms.md";
     }
     return now.ledger()
         + switch (now.stage()) {

@@ -315,6 +315,10 @@ class RunbooksTest {
     String runbook = Files.readString(Manual.CHECKOUT.resolve("docs/operate/watch.md"));
     assertThat(metricsIn(leaders))
         .allSatisfy(name -> assertThat(runbook).contains(name.replace("tidewater_", "`")));
+    String alarms = Files.readString(Manual.CHECKOUT.resolve("docs/operate/alarms.md"));
+    assertThat(Pattern.compile("alarm=\"(\\w+)\"").matcher(leaders).results())
+        .isNotEmpty()
+        .allSatisfy(alarm -> assertThat(alarms).contains("`" + alarm.group(1) + "`"));
 
     List<String> tickets =
         trading.finish().stream().map(deal -> requireNonNull(deal.ticket())).toList();
