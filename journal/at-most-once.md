@@ -38,7 +38,7 @@ Moves have no new try. A job that is run again would book a move that was refuse
 
 A control that finds its instruction uses the reference up too. Otherwise, after the keeping time, its late copy ended a new instruction of that reference. The other way was to let the reference be used again and demand a proof of each later cancel, which would refuse a desk just when it wants to stop a trade.
 
-An issue is remembered by what its sender gave, and not by the token or the client that the server chose for one copy. The guard after a restore moved from the server into the ledger, since a refusal that is not logged binds nothing. [One case](bugs/drawn-token-issued-twice.md) has no fix.
+An issue is remembered by what its sender gave, and not by the token or the client that the server chose for one copy. The guard after a restore moved from the server into the ledger, since a refusal that is not logged binds nothing. The server [draws a token for one request only once](bugs/drawn-token-issued-twice.md).
 
 An instruction that is sent again with its parties named otherwise, or not at all, stays a conflict. As a repeat it would get the old ticket, which still binds the old names. The refusal now says that the first one stands.
 

@@ -16,7 +16,8 @@ A ledger knows only its own name, and no BIC. A side that gives only the other's
 
 A card lists a ledger's BICs and LEI. An issuer that has the card puts both ledgers' own names in the ticket, and a taker compares the issuer with every name on the card. By name, a BIC with no card is refused, and the lock bears a proof.
 
-Between two ledgers with no cards, a BIC on a ticket still names nobody, and the manual says so. To refuse those would stop every right pair of 0.3.0's messages too.
+With no cards, a right pair and a wrong pair that each give only the other's BIC look the same. Both are now refused at the taker, which is asked for its own `party`.
+So the name that an issuer gives is always compared if the taker names anybody. An issuer that gives no name of its own, and has no card, has stated nothing for the taker's `counterparty` to differ from.
 
 ## Test
 

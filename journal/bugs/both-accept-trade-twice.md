@@ -7,11 +7,15 @@ Two desks instructed one trade with different amounts and no common id. Each acc
 ## Cause
 
 An acceptance is a new instruction, and leaves the desk's own one open for the other desk to accept. With no common id, a ledger cannot tell a mismatch from two trades that are alike.
+Under one id accepting was refused, but not in the five seconds for which the desk's own instruction was still guessing, since matching did not know of it yet.
 
 ## Fix
 
-Under one common id, accepting is refused. With none it is open: the allegement is only marked `resembles_own`. Give trades a common id, and amend your own instruction instead of accepting.
+Accepting is refused while an unmatched instruction here has the allegement's id or nearly its terms, whether it is listed or guessing. A desk that knows them to be two trades instructs the terms itself.
+Guesses have no index, so the open rows are searched when an allegement is read or accepted. Among listed ones the search goes 1,000 each way, which a wrong ISIN needs.
+
+Instructions with no id that differ in three terms, or in the ISIN and one more, count as two trades. No rule can do without such a line: a desk may well miss one trade while its counterparty misses another.
 
 ## Test
 
-`MatchingTest.desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice` is expected to fail. `ByNameTest.theOtherHalfOfOnesOwnMismatchIsMarkedAndCannotBeAccepted` covers the refusal.
+`MatchingTest.desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice`, and the two that follow it.

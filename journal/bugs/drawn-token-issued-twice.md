@@ -14,9 +14,11 @@ The copy has the same bytes as a request to replace the token.
 
 ## Fix
 
-None. The ledger must refuse both or neither, and "revoke and issue again" is what such a program has always been told to do. A copy of a request that was refused never acts.
-The commands, the console and the Java client draw their own tokens, and are safe.
+The ledger must refuse both or neither, and now refuses both: it draws a token for one request only once, and the refusal says to send `token_sha256`. A restore revokes every credential, so after one each may be asked for once more.
+The commands, the console and the Java client draw their own tokens, and see no change.
+
+To keep "revoke and issue again" as it was, the second credential could have slept until its token was first used. A read would then have had to write, and a listing would have denied a credential that had just been issued.
 
 ## Test
 
-`RefusedMeansNotDoneTest.norDoesOneThatWasCarriedOutActAgain` is expected to fail.
+`RefusedMeansNotDoneTest.norDoesOneThatWasCarriedOutActAgain`.

@@ -21,7 +21,8 @@ The date itself still does not arrive.
 | Send the date along the hash's route | Every hop would learn why the trade waits |
 | Put a box's address and a key in the ticket, and send a sealed note | It would work between institutions, and is not built. Payments, internal trades and `tw1.` tickets have no way through the depository's boxes |
 
-State the date on the issuer's side.
+No fix covers every ticket. The date could reach the issuer only through the ledgers between the two, which may carry it only sealed. Two parties with no cards share nothing but the ticket, and those ledgers see every field of a `tw1.` ticket, so there is no key to seal it with.
+What is left is a missing answer, and not a wrong one. State the date on the issuer's side, or trade by name, where both sides learn it.
 
 ## Test
 

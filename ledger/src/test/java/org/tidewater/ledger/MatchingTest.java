@@ -338,7 +338,6 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "both-accept-trade-twice", withExceptions = AssertionError.class)
   void desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice() {
     sale().cents(10_000).send();
     purchase().cents(10_500).send();
@@ -350,6 +349,44 @@ class MatchingTest extends NamedDesks {
     net.pass(7_000);
 
     assertThat(net.balance("beta", SHARE)).isLessThanOrEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "X")
+  void anInstructionThatIsStillGuessingStopsAnAcceptanceToo(String buyersId) {
+    purchase().id(buyersId).cents(10_500).send();
+    net.pass(7_000);
+    assertThat(allegements("alpha").getFirst().resemblesOwn()).isFalse();
+    Handle own = sale().id("X").send();
+    Draft accepting = sale().cents(10_500);
+    accepting.allegement = allegements("alpha").getFirst().id();
+
+    assertThat(allegements("alpha").getFirst().resemblesOwn()).isTrue();
+    assertThat(net.submit("alpha", accepting.order()))
+        .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
+    own.cancel();
+    Handle accepted = accepting.send();
+    talk();
+    assertAll(Status.SETTLED, accepted);
+  }
+
+  @Test
+  void aWrongIsinAmongManyOpenTradesStopsAnAcceptanceButNotAnotherInstruction() {
+    IntStream.range(1, 100)
+        .forEach(n ->
+            sale().with(draft -> draft.shares = split(Orders.isin(n), n == 1 ? 10 : 77)).send());
+    Consumer<Draft> wrongIsin = draft -> draft.shares = split(Orders.isin(100), 10);
+    Handle purchase = purchase().with(wrongIsin).send();
+    talk();
+    Draft accepting = sale().with(wrongIsin);
+    accepting.allegement = allegements("alpha").getFirst().id();
+
+    assertThat(net.submit("alpha", accepting.order()))
+        .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
+    sale().with(wrongIsin).send();
+    net.pass(7_000);
+    assertThat(isMatched(purchase)).isTrue();
   }
 
   @ParameterizedTest

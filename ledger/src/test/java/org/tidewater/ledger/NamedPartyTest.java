@@ -70,7 +70,12 @@ class NamedPartyTest extends NamedDesks {
     ",BETAGB2L,beta,beta,alpha,",
     "ALPHGB2L,BETAGB2L,beta,BETAGB2L,alpha,",
     ",BETAGB2L,gamma,,ALPHGB2L,OTHER_TAKER",
-    "OTHRGB2L,BETAGB2L,beta,,ALPHGB2L,OTHER_ISSUER"
+    "OTHRGB2L,BETAGB2L,beta,,ALPHGB2L,OTHER_ISSUER",
+    ",CEDRGB2L,beta,,DOGWGB2L,TAKER_UNNAMED",
+    "DOGWGB2L,CEDRGB2L,beta,,DOGWGB2L,TAKER_UNNAMED",
+    ",CEDRGB2L,beta,BIRCGB2L,DOGWGB2L,OTHER_TAKER",
+    ",CEDRGB2L,beta,CEDRGB2L,DOGWGB2L,",
+    "DOGWGB2L,beta,beta,,DOGWGB2L,"
   })
   void aTicketsBicsAreReadFromTheCards(
       String seller,

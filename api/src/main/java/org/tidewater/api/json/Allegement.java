@@ -61,6 +61,7 @@ public record Allegement(
           case TRADE_DATE -> tradeDate;
           case DEADLINE -> deadline;
           case COUNTERPARTY -> counterparty;
+          case BY_NAME -> true;
           case ALLEGEMENT -> id;
           default -> null;
         });

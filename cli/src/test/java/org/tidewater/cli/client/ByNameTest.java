@@ -48,9 +48,14 @@ class ByNameTest {
   }
 
   @Test
-  void theBuyerGoesFirstAndPaysTheSellersAmount() {
+  void theBuyerGoesFirstAndPaysTheSellersAmount() throws InterruptedException {
     assertThat(live.succeed(buy("close", 2, "200.01"))).contains("unmatched");
     assertThat(live.succeed(sell("close", 2, "200.00") + " --wait")).doesNotContain("ticket");
+    LiveNetwork.await(
+        "the buyer is told",
+        () ->
+            live.client(BIRCH).events(0, 100).join().events().stream()
+                .anyMatch(event -> event.reference().equals("close")));
     assertThat(live.client(BIRCH).lookUp("close").join().matchedAmount()).isEqualTo("200.00");
     assertThat(live.client(BIRCH).files().confirmation("close").join().text()).contains(">200.00<");
     assertThat(live.client(BIRCH).events(0, 100).join().events())
@@ -68,6 +73,7 @@ class ByNameTest {
 
     live.succeed("amend near --ledger alder --amount 350");
     awaitAdvice(ALDER, "near", "<Mtchd");
+    awaitAdvice(BIRCH, "near", "<Mtchd");
     assertThat(live.succeed("amend near --ledger alder --amount 350"))
         .contains("held matched", "sent before");
     assertThat(live.fail("amend near --ledger alder --amount 360")).contains("already_matched");

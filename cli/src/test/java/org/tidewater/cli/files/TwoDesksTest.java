@@ -84,6 +84,10 @@ class TwoDesksTest {
     for (String desk : List.of("birch", "alder")) {
       List<Map<String, String>> missed = await("allegements", desk, 20, 0);
       missed.forEach(row -> row.put("securities_account", LiveNetwork.ACCOUNT));
+      // These only look like trades of its own, which the other desk has missed.
+      missed.stream()
+          .filter(row -> !row.get("differences").isEmpty())
+          .forEach(row -> row.put("allegement", ""));
       send(desk, csv(missed));
     }
 

@@ -183,6 +183,11 @@ public final class Credentials {
     return restoredMillis != 0 && drawnMillis < restoredMillis;
   }
 
+  /** When the ledger was last restored, or 0. */
+  public long restoredMillis() {
+    return restoredMillis;
+  }
+
   private void awaitReplacement(Grant grant) {
     if (mayTrade(grant)) {
       unreplaced.putIfAbsent(grant.client(), grant);

@@ -46,6 +46,14 @@ public record Subject(int kind, String owner, String text) {
             issue.tokenGiven() ? grant.tokenSha256() : ""));
   }
 
+  /**
+   * An issue that was given a token. A restore revokes them all, and each may be asked for anew.
+   */
+  public static Subject drawing(Access.Issue issue, long restoredMillis) {
+    Subject asked = issue(issue);
+    return new Subject(asked.kind, asked.owner, asked.text + "\n" + restoredMillis);
+  }
+
   /** One that does not say which credential of that name it means. */
   public static Subject revocation(CredentialName name) {
     return new Subject(5, "", name.value());

@@ -48,7 +48,7 @@ public enum Refusal {
   UNKNOWN_ALLEGEMENT(
       "this counterparty has no such allegement now; it may have been matched or withdrawn"),
   ALLEGEMENT_DISPUTED(
-      "an unmatched instruction here has the same common id, so to accept this could trade twice; amend or cancel that one"),
+      "an unmatched instruction here has the same common id or nearly these terms, so to accept this could trade twice; amend or cancel that one, or if this is another trade, instruct its terms by name, with no allegement"),
   ALLEGEMENT_DIFFERS("this term does not match the allegement's"),
   NOTHING_TO_AMEND("no open instruction by name has this reference"),
   ALREADY_MATCHED(
@@ -122,6 +122,10 @@ public enum Refusal {
       "the ticket is from a party of another name; one that gives no party goes by its ledger's name"),
   OTHER_TAKER(
       "the ticket names another counterparty than this side, which goes by its party, or else by its ledger's name"),
+  TAKER_UNNAMED(
+      "the ticket names its counterparty, and with no card for the issuer this ledger cannot tell whether that is this side; give your own name, BIC or LEI as party, or exchange cards that list the BICs"),
+  TOKEN_DRAWN_BEFORE(
+      "nothing was issued: the ledger has drawn a token for this very request before, and this may be a late copy of it; draw the token yourself, and give its token_sha256"),
   REFERENCE_REFUSED(
       "this reference was used up when a different request was refused under it; use a new one, or for an instruction send after_refusal"),
   REFERENCE_CONTROLLED(
@@ -196,6 +200,7 @@ public enum Refusal {
           OTHER_DAY,
           OTHER_ISSUER,
           OTHER_TAKER,
+          TAKER_UNNAMED,
           OWN_TICKET ->
           !(order instanceof Order.Settle);
       default -> !putsOff();

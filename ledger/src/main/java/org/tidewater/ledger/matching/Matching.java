@@ -32,6 +32,9 @@ public final class Matching {
 
   private static final long MARGINS_TO_A_SECOND_LOOK = 4;
 
+  /** A wrong ISIN puts a trade's two halves far apart in the index. */
+  private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
+
   final Listings listings;
   final Outgoing outgoing;
   final Fit fit;
@@ -189,17 +192,23 @@ public final class Matching {
         : fit.differences(terms, theirs.terms());
   }
 
-  /** Whether an unmatched instruction here has that allegement's common id. */
+  /** Whether an unmatched instruction here may be meant as that allegement's other side. */
   public boolean isDisputed(int pair, long allegement) {
     Listing theirs = listings.allegement(pair, allegement);
-    return theirs != null && !listings.open().namesakes(pair, theirs.terms()).isEmpty();
+    return theirs != null && resemblesOwn(theirs, NEIGHBOURS_OF_AN_ACCEPTANCE);
+  }
+
+  private boolean resemblesOwn(Listing theirs, int reach) {
+    MatchTerms terms = theirs.terms();
+    return nearMisses.resemblesAny(theirs, listings.open(), reach)
+        || principals.hasUnlisted(theirs.pair(), own -> nearMisses.mayBeOneTrade(own, terms));
   }
 
   public List<Allegement> allegements(long after, int limit) {
     return listings
         .allegementsAfter(after)
         .limit(limit)
-        .map(one -> nearMisses.allegementOf(one, nearMisses.resemblesAny(one, listings.open())))
+        .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
         .toList();
   }
 

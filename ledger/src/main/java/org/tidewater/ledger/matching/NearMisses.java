@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
@@ -34,7 +35,7 @@ public final class NearMisses {
     alleged = alleged != null ? alleged : source.get();
     List<Listing> candidates = alleged.namesakes(pair, own);
     if (candidates.isEmpty() && viewer.isWhole()) {
-      candidates = alleged.neighbours(pair, own);
+      candidates = alleged.neighbours(pair, own, TermsIndex.NEIGHBOURS);
       candidates.removeIf(one -> !isNear(own, one.terms()));
     }
     return candidates.stream()
@@ -70,11 +71,16 @@ public final class NearMisses {
   }
 
   /** Whether one of these, which is no acceptance of another, may be meant as its other side. */
-  boolean resemblesAny(Listing theirs, TermsIndex own) {
+  boolean resemblesAny(Listing theirs, TermsIndex own, int reach) {
     MatchTerms terms = theirs.terms();
     return !own.namesakes(theirs.pair(), terms).isEmpty()
-        || own.neighbours(theirs.pair(), terms).stream()
+        || own.neighbours(theirs.pair(), terms, reach).stream()
             .anyMatch(one -> !one.isAcceptance() && isNear(one.terms(), terms));
+  }
+
+  boolean mayBeOneTrade(MatchTerms own, MatchTerms theirs) {
+    return (own.commonId() != CommonId.NONE && own.commonId() == theirs.commonId())
+        || isNear(own, theirs);
   }
 
   Allegement allegementOf(Listing listing, boolean resemblesOwn) {

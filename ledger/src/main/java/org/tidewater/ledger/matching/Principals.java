@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import java.util.function.Predicate;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
@@ -20,6 +21,9 @@ public interface Principals {
 
   /** A counterparty has offered these terms, so it has no guess for them that could be met. */
   void endGuessAgainst(Counterparty from, MatchTerms theirs);
+
+  /** Whether an open instruction with that counterparty, and such terms, has yet to be listed. */
+  boolean hasUnlisted(int pair, Predicate<MatchTerms> wanted);
 
   void holdAllWith(Counterparty counterparty);
 }

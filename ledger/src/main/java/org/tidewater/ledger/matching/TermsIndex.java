@@ -32,7 +32,7 @@ final class TermsIndex {
   /** Of those with the best amount, which only a near deadline can make unfit. */
   private static final int MOST_TRIES = 16;
 
-  private static final int NEIGHBOURS = 16;
+  static final int NEIGHBOURS = 16;
 
   private record Key(
       int pair,
@@ -225,22 +225,22 @@ final class TermsIndex {
   List<Listing> namesakes(int pair, MatchTerms terms) {
     List<Listing> found = new ArrayList<>();
     if (terms.commonId() != CommonId.NONE) {
-      around(mirror(pair, terms.commonId(), terms), found);
+      around(mirror(pair, terms.commonId(), terms), NEIGHBOURS, found);
     }
     return found;
   }
 
   /** Those that lie nearest to where the other side of these terms would. */
-  List<Listing> neighbours(int pair, MatchTerms terms) {
+  List<Listing> neighbours(int pair, MatchTerms terms, int reach) {
     List<Listing> found = new ArrayList<>();
-    around(mirror(pair, CommonId.NONE, terms), found);
-    around(mirror(pair, ANY_ID, terms), found);
+    around(mirror(pair, CommonId.NONE, terms), reach, found);
+    around(mirror(pair, ANY_ID, terms), reach, found);
     return found;
   }
 
-  private void around(Key middle, List<Listing> found) {
+  private void around(Key middle, int reach, List<Listing> found) {
     for (var half : List.of(slots.tailMap(middle, true), slots.headMap(middle, false).reversed())) {
-      int left = NEIGHBOURS;
+      int left = reach;
       for (Map.Entry<Key, Integer> next : half.entrySet()) {
         if (left-- == 0 || next.getKey().pair != middle.pair || next.getKey().id != middle.id) {
           break;

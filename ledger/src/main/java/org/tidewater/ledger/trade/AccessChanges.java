@@ -12,6 +12,9 @@ final class AccessChanges {
   private static final Result.Refused WHICH =
       new Result.Refused(Refusal.WHICH_CREDENTIAL, Field.ISSUED_AT);
 
+  private static final Result.Refused DRAWN =
+      new Result.Refused(Refusal.TOKEN_DRAWN_BEFORE, Field.TOKEN_SHA256);
+
   private final Credentials credentials;
   private final PastRefusals refusals;
 
@@ -26,12 +29,19 @@ final class AccessChanges {
     if (earlier != null) {
       return earlier.again();
     }
+    Subject drawing = Subject.drawing(request, credentials.restoredMillis());
+    if (!request.tokenGiven() && refusals.binding(drawing) != null) {
+      refusals.keep(subject, DRAWN);
+      return DRAWN;
+    }
     Result result =
         !request.clientGiven() && credentials.awaitingReplacement(request.grant()) != null
             ? new Result.Refused(Refusal.AWAITS_REPLACEMENT, Field.CLIENT)
             : credentials.issue(request.grant());
     if (result instanceof Result.Refused refused) {
       refusals.keep(subject, refused);
+    } else if (!request.tokenGiven()) {
+      refusals.keep(drawing, DRAWN);
     }
     return result;
   }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
@@ -40,6 +41,7 @@ public final class Naming implements Principals {
   private final Guesses guesses;
   private final Counterparties counterparties;
   private final Matching matching;
+  private final Unlisted unlisted;
   private final ByteWriter scratch = new ByteWriter(80);
 
   Naming(
@@ -48,6 +50,7 @@ public final class Naming implements Principals {
     this.parties = parties;
     this.table = parties.table();
     this.archive = archive;
+    this.unlisted = new Unlisted(table);
     this.guesses = new Guesses(context, lag, parties.pacer());
     this.counterparties = counterparties;
     this.matching = new Matching(context, counterparties, this);
@@ -70,6 +73,7 @@ public final class Naming implements Principals {
   HashLock begin(PartyRow row, Command.Instruct request, int original) {
     Order.Settle order = (Order.Settle) request.order();
     Counterparty other = requireNonNull(counterpartyOf(order));
+    unlisted.oneBegins();
     row.name(other.number(), requireNonNull(request.secret()), order, original);
     if (isGuessable(order) && !order.held() && order.notBeforeMillis() <= context.nowMillis()) {
       MatchTerms terms = MatchTerms.of(order, context.hasher());
@@ -173,6 +177,11 @@ public final class Naming implements Principals {
   @Override
   public boolean hasUsed(HashLock hash) {
     return hasPlayed(hash, false) || hasPlayed(hash, true);
+  }
+
+  @Override
+  public boolean hasUnlisted(int pair, Predicate<MatchTerms> wanted) {
+    return unlisted.hasAny(pair, wanted);
   }
 
   /** Rule 10: whether an instruction, open or finished, has this hash in this part. */

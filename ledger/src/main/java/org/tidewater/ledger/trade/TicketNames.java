@@ -27,6 +27,13 @@ record TicketNames(PartyName ledger, Naming naming) {
         && other.names().stream().anyMatch(name -> mayName(ticket.issuer(), name, ticket));
   }
 
+  /** Where both sides name the other, the name in the ticket must be compared with something. */
+  boolean canTellWhoseItIs(Order.Settle order, Ticket ticket) {
+    return order.names().counterparty() == null
+        || order.names().party() != null
+        || mayName(ticket.taker(), ledger, ticket);
+  }
+
   /**
    * A side goes by its ledger's name too. One with no name of its own, and no card to go by, is not
    * checked.

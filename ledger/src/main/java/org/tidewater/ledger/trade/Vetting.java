@@ -242,6 +242,7 @@ final class Vetting {
                 names.isFromCounterparty(order, theirs), Refusal.OTHER_ISSUER, Field.COUNTERPARTY))
         .or(() ->
             unless(names.isForThisSide(order, theirs), Refusal.OTHER_TAKER, ownNameField(order)))
+        .or(() -> unless(names.canTellWhoseItIs(order, theirs), Refusal.TAKER_UNNAMED, Field.PARTY))
         .or(() ->
             unless(
                 ours.deadline().equals(theirs.deadline()), Refusal.TICKET_MISMATCH, Field.DEADLINE))

@@ -25,7 +25,6 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
@@ -380,7 +379,7 @@ class RefusedMeansNotDoneTest extends WithClient {
   @ValueSource(booleans = {false, true})
   void aRevocationByNameAloneSparesTheNextCredential(boolean foundOne) throws Exception {
     if (foundOne) {
-      post("credentials", READER);
+      client.credentials().issue("desk", null, CredentialRole.READER, null, Tokens.draw()).join();
     }
     String revocation = "{\"name\": \"desk\"}";
     post("credentials/revoke", revocation);
@@ -403,12 +402,14 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
-  @ExpectedToFail(value = "drawn-token-issued-twice", withExceptions = AssertionError.class)
   void norDoesOneThatWasCarriedOutActAgain() throws Exception {
     post("credentials", READER);
     client.credentials().revoke("desk").join();
 
-    assertThat(post("credentials", READER)).doesNotContain("twk_");
+    assertThat(post("credentials", READER))
+        .contains("credential_conflict", "token_sha256")
+        .doesNotContain("twk_");
+    assertThat(client.credentials().list().join().credentials().getFirst().revokedAt()).isNotNull();
   }
 
   @Test
