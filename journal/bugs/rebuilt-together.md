@@ -11,7 +11,7 @@ A root, its custodian and that custodian's client all went back. The root learne
 ## Cause
 
 A hub leaves the name of each record's holder with its parent, and the holder knows it too. Both were lost. An institution leaves no name at all, since that would show its parents a split, so losing it together with a fund is enough.
-What the old books of either had open is still placed. A purchase by name that was unmatched in the old books does not know its hash, and is not placed either.
+What the old books of either had open is still placed.
 
 ## Fix
 
@@ -23,10 +23,6 @@ None. No value is lost: the alarm `suspense` stands at the parent, and `suspense
 
 ## Also open
 
-- A purchase by name that took its hash from a lost note cannot find its legs. `RebuildTest.aPurchaseByNameThatMayHaveSettledIsNotReleased` holds the guard.
-  A copy that came after `clear-alarms` used to start with no hold, and settled again. Suspense now remembers each allocated leg, and a payer by name with a like leg starts on hold for as long as a deadline can be open (`aLateCopyOfAPurchaseByNameDoesNotSettleByItself`).
-  Refusing it would bar a new, like purchase for 31 days. So its desk can still release it once the legs are allocated, and the hold gives no reason.
-  If an amendment changed every leg before it settled, a late copy of the first version is not held.
 - `model/check --trace MODEL=rebuild AFTER_READY=1 LOST=M+B` ends half done. Nobody has tried that order of events on the code.
 - `SeedsTest.theCashRootAndABankThatAreRebuiltTogetherLeaveNoDebitInSuspense` (seed 329) is expected to fail. The cash root and a bank are lost, the bank answers late, and a transfer's debit stays in its suspense. The cause is not known.
 - `simulate` seeds 260 and 338 also leave something unclaimed in suspense. The cause is not known.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,11 +28,13 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Rebuilding;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.rebuild.Deposition;
@@ -43,7 +46,9 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
@@ -67,6 +72,10 @@ class RebuildTest {
     net.fund("alpha", SHARE, 100);
     net.fund("beta", EURO, 1_000);
     net.fund("gamma", EURO, 1_000);
+    backUp();
+  }
+
+  private void backUp() {
     net.acknowledgeAll();
     net.ledgers.forEach((name, ledger) -> backups.put(name, ledger.snapshot()));
   }
@@ -122,77 +131,161 @@ class RebuildTest {
 
     assertThat(next.status()).isEqualTo(Status.SETTLED);
     assertThat(net.balance("beta", EURO)).isEqualTo(500);
-    assertThat(sendAgain(lost))
-        .isEqualTo(new Result.Refused(Refusal.ALREADY_ALLOCATED, Field.REFERENCE));
+    assertThat(sendAgain(lost)).extracting("instruction.status").isEqualTo(Status.SETTLED);
+    assertThat(net.balance("beta", EURO)).isEqualTo(500);
     net.assertEverythingEnds();
   }
 
-  @Test
-  void aPurchaseByNameThatMayHaveSettledIsNotReleased() {
-    loseAPurchaseByName();
+  @Nested
+  class ByNotes {
+    private static final Result OTHERWISE =
+        new Result.Refused(Refusal.SETTLED_OTHERWISE, Field.NONE);
 
-    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 400))))
-        .isEqualTo(new Result.Refused(Refusal.MAY_HAVE_SETTLED, Field.REFERENCE));
-    assertThat(release(net.instruct("beta", byName(Side.RECEIVE, "alpha", 401))))
-        .isNotInstanceOf(Result.Refused.class);
-  }
+    private final Deadline deadline = net.in(120_000);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLateCopyOfAPurchaseByNameDoesNotSettleByItself(boolean allocatedFirst) {
-    loseAPurchaseByName();
-    var leg = net.ledgers.get("beta").rebuild().suspense().after(null).findFirst().orElseThrow();
-    Clearing allocation = new Clearing.Allocate(leg.settlement().attempt().hash(), null, MAIN);
-    if (allocatedFirst) {
-      net.apply("beta", allocation);
+    @BeforeEach
+    void introduce() {
+      Cards.add(net, "alpha", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
+      Cards.add(net, "beta", Cards.of("alpha", 1, NamedDesks.bicOf("alpha")));
+      net.pass(3_000);
+      backUp();
     }
-    goOn("beta");
-    net.restoreTwin("beta");
 
-    Handle copy = net.instruct("beta", byName(Side.RECEIVE, "alpha", 400));
-    assertThat(net.apply("beta", allocation)).isEqualTo(Result.DONE);
-    net.instruct("alpha", byName(Side.DELIVER, "beta", 400));
-    net.pass(20_000);
+    @ParameterizedTest
+    @CsvSource({
+      "beta, 400, false",
+      "beta, 390, false",
+      "beta, 390, true",
+      "alpha, 400, false",
+      "alpha, 400, true"
+    })
+    void aCopyHasSettledAndItsUnsettledTwinHasNot(String lost, long cents, boolean allocated) {
+      Command.Instruct first = order(lost, "first", 40, cents, 0);
+      trade(lost, first);
+      Command.Instruct twin = order(lost, "twin", 40, cents, 0);
+      net.apply(lost, twin);
+      rebuild(lost);
+      if (allocated) {
+        net.apply(lost, new Clearing.Allocate(hashInSuspense(lost), null, MAIN));
+      }
+      net.restoreTwin(lost);
 
-    assertThat(net.balance("beta", EURO)).isEqualTo(600);
-    assertThat(copy.now().standing().held()).isTrue();
-    release(copy);
-    net.pass(20_000);
-    assertThat(copy.status()).as("its desk may say that it is new").isEqualTo(Status.SETTLED);
-    Handle sale = net.instruct("beta", byName(Side.DELIVER, "alpha", 400));
-    assertThat(sale.now().standing().held()).isFalse();
-  }
+      assertThat(net.apply(lost, twin))
+          .extracting("instruction.standing.cause")
+          .isEqualTo(Standing.Cause.LOST_WORK);
+      net.apply(lost, new Command.Cancel(CLIENT, twin.reference()));
+      goOn(lost);
+      assertSettled(net.apply(lost, first));
+      assertSettled(net.apply(lost, new Command.Cancel(CLIENT, first.reference())));
+      assertItSettledOnce(lost);
+    }
 
-  private void loseAPurchaseByName() {
-    Cards.add(net, "alpha", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
-    Cards.add(net, "beta", Cards.of("alpha", 1, NamedDesks.bicOf("alpha")));
-    net.pass(3_000);
-    net.acknowledgeAll();
-    backups.put("beta", net.ledgers.get("beta").snapshot());
-    Order purchase = byName(Side.RECEIVE, "alpha", 400);
-    net.instruct("alpha", byName(Side.DELIVER, "beta", 400));
-    Handle lost = net.instruct("beta", purchase);
-    net.pass(10_000);
-    assertThat(lost.status()).isEqualTo(Status.SETTLED);
+    @ParameterizedTest
+    @CsvSource({"beta, false", "beta, true", "alpha, false", "alpha, true"})
+    void onlyTheVersionThatSettledIsTakenAgain(String lost, boolean firstIsInTheBackup) {
+      Command.Instruct first = order(lost, "one", 30, 900, 0);
+      net.apply(lost, first);
+      net.pass(1_000);
+      if (firstIsInTheBackup) {
+        backUp();
+      }
+      Command.Instruct amended = order(lost, "one", 40, 400, 1);
+      trade(lost, amended);
+      rebuild(lost);
+      goOn(lost);
 
-    rebuild("beta");
-  }
+      assertThat(net.apply(lost, first)).isEqualTo(OTHERWISE);
+      assertSettled(net.apply(lost, amended));
+      assertSettled(net.apply(lost, first));
+      net.apply(otherThan(lost), order(otherThan(lost), "like-the-first", 30, 900, 0));
+      assertItSettledOnce(lost);
+    }
 
-  private Order byName(Side side, String counterparty, long cents) {
-    return new Order.Settle(
-            side,
-            Split.of(SHARE, new Amount(40), MAIN),
-            Split.of(EURO, new Amount(cents), MAIN),
-            net.in(60_000),
-            Scope.NETWORK,
-            0,
-            null)
-        .named(new PartyNames(null, new PartyName(counterparty), new ByName(null, 0, 0, 0)));
-  }
+    @Test
+    void aCancelThatFoundNothingAndAPastDeadlineDoNotStopAClaim() {
+      Command.Instruct purchase = order("beta", "one", 40, 400, 0);
+      trade("beta", purchase);
+      net.pass(130_000);
+      rebuild("beta");
+      net.apply("beta", new Command.Cancel(CLIENT, purchase.reference()));
 
-  private Result release(Handle held) {
-    return net.apply(
-        held.ledger, new Control.Hold(TestNetwork.CLIENT, held.first.reference(), false));
+      assertSettled(net.apply("beta", purchase));
+    }
+
+    @Test
+    void withOneLegItCanBeNeitherReleasedNorCancelled() {
+      Command.Instruct purchase = order("beta", "one", 40, 390, 0);
+      trade("beta", purchase);
+      lies.put("cust2", _ -> List.of());
+      rebuild("beta");
+      goOn("beta");
+
+      assertThat(net.apply("beta", purchase))
+          .extracting("instruction.status")
+          .isEqualTo(Status.HELD);
+      assertThat(
+              List.of(
+                  net.apply("beta", new Command.Cancel(CLIENT, purchase.reference())),
+                  net.apply("beta", new Control.Hold(CLIENT, purchase.reference(), false))))
+          .containsOnly(new Result.Refused(Refusal.HALF_FOUND, Field.REFERENCE));
+    }
+
+    private void trade(String ledger, Command.Instruct own) {
+      net.apply(otherThan(ledger), order(otherThan(ledger), "theirs", 40, 400, 0));
+      net.apply(ledger, own);
+      net.pass(10_000);
+      assertSettled(net.apply(ledger, own));
+    }
+
+    private void assertItSettledOnce(String lost) {
+      net.apply(otherThan(lost), order(otherThan(lost), "another", 40, 400, 0));
+      net.pass(20_000);
+      assertThat(
+              List.of(
+                  net.balance("beta", SHARE),
+                  net.balance("beta", EURO),
+                  net.balance("alpha", EURO)))
+          .containsExactly(40L, 600L, 400L);
+      assertThat(net.ledgers.get(lost).rebuild().suspense().size()).isZero();
+    }
+
+    private static void assertSettled(Result answer) {
+      assertThat(answer).extracting("instruction.status").isEqualTo(Status.SETTLED);
+    }
+
+    private HashLock hashInSuspense(String ledger) {
+      return net.ledgers
+          .get(ledger)
+          .rebuild()
+          .suspense()
+          .after(null)
+          .findFirst()
+          .orElseThrow()
+          .settlement()
+          .attempt()
+          .hash();
+    }
+
+    private static String otherThan(String ledger) {
+      return ledger.equals("beta") ? "alpha" : "beta";
+    }
+
+    private Command.Instruct order(
+        String ledger, String reference, long shares, long cents, int amendment) {
+      Order order =
+          new Order.Settle(
+                  ledger.equals("beta") ? Side.RECEIVE : Side.DELIVER,
+                  Split.of(SHARE, new Amount(shares), MAIN),
+                  Split.of(EURO, new Amount(cents), MAIN),
+                  deadline,
+                  Scope.NETWORK,
+                  0,
+                  null)
+              .named(
+                  new PartyNames(
+                      null, new PartyName(otherThan(ledger)), new ByName(null, 0, amendment, 0)));
+      return new Command.Instruct(CLIENT, new Reference(reference), order, net.drawSecret());
+    }
   }
 
   @Test

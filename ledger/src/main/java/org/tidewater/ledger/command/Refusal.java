@@ -104,7 +104,8 @@ public enum Refusal {
   SUSPENSE_ACCOUNT(
       "this account holds what a rebuild could not place, which leaves it only by being allocated"),
   NOT_IN_SUSPENSE("nothing with this hash is in suspense or held"),
-  ALREADY_ALLOCATED("this has settled, and an operator has booked it from suspense"),
+  SETTLED_OTHERWISE(
+      "an instruction with this reference and other terms settled before the ledger was rebuilt; send that one again, as it was last amended"),
   DECIDED_ELSEWHERE("only the cash root can end a trade that is held"),
   NOBODY_SAW_IT_SETTLE("no ledger has shown its secret and its payer, so it can only be refunded"),
   UNCLEAR_REFERENCE(
@@ -149,8 +150,8 @@ public enum Refusal {
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
-  MAY_HAVE_SETTLED(
-      "legs like this one's are in suspense, so it may have settled already; if so, cancel it, and have an operator allocate them");
+  HALF_FOUND(
+      "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down");
 
   private final String explanation;
 
@@ -186,7 +187,14 @@ public enum Refusal {
    */
   public boolean usesUpReferenceOf(Order order) {
     return switch (this) {
-      case REVOKED, FORBIDDEN, OUTSIDE_SUBTREE, UNCLEAR_REFERENCE, BAD_SECRET -> false;
+      case REVOKED,
+          FORBIDDEN,
+          OUTSIDE_SUBTREE,
+          UNCLEAR_REFERENCE,
+          BAD_SECRET,
+          SETTLED_OTHERWISE,
+          HALF_FOUND ->
+          false;
       case NOT_A_LEAF,
           UNDER_A_LEAF,
           OMNIBUS_ACCOUNT,

@@ -43,6 +43,8 @@ public record Standing(
     HOLD,
     /** Its only hold is the one that a second person's approval lifts. */
     APPROVAL,
+    /** The ledger holds it, having lost work that may have included its cancel. */
+    LOST_WORK,
     SETTLEMENT_DATE,
     OTHER_SIDE,
     /** It was short and is now funded, and must not show by which credit. */

@@ -7,6 +7,7 @@ import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.MalformedException;
 
@@ -103,17 +104,19 @@ final class Incoming implements Counterparties.Listener {
       outgoing.setOffered(issuer, false);
       issuer.setAgreed(agreed);
       listings.change(issuer, State.MATCHED, issuer.hash());
+      HashLock settling = principals.bind(issuer.party(), take.mark());
+      issuer.setSettling(settling);
       outgoing.owe(issuer, Owed.CONFIRM);
-      principals.matched(issuer.party(), issuer.hash(), agreed);
+      principals.matched(issuer.party(), settling, agreed);
     }
   }
 
   private void whileTaking(Listing taker, Note note) {
-    if (note instanceof Note.Confirm) {
+    if (note instanceof Note.Confirm confirm && !principals.hasUsed(confirm.settling())) {
       listings.change(taker, State.MATCHED, taker.hash());
       repeatCancel(taker);
-      principals.matched(taker.party(), taker.hash(), taker.agreed());
-    } else if (note instanceof Note.Withdraw) {
+      principals.matched(taker.party(), confirm.settling(), taker.agreed());
+    } else if (note instanceof Note.Withdraw || note instanceof Note.Confirm) {
       matching.release(taker);
     }
   }

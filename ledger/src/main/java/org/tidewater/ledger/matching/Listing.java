@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
@@ -53,6 +54,9 @@ final class Listing extends Row {
   private static final RowLayout LAYOUT = new RowLayout();
   private static final RowLayout.Wide HASH = LAYOUT.wide();
   private static final RowLayout.Wide OFFER = LAYOUT.wide();
+  private static final RowLayout.Wide SETTLING = LAYOUT.wide();
+  private static final Field MARK_VERSION = LAYOUT.word();
+  private static final Field MARK_REFERENCE = LAYOUT.word();
   private static final Field NUMBER = LAYOUT.word();
   private static final Field PARTY = LAYOUT.word();
   private static final Field ISIN = LAYOUT.word();
@@ -221,6 +225,21 @@ final class Listing extends Row {
     set(AGREED_OFFSET, agreed.date().offsetMinutes());
   }
 
+  /** A taker's, from {@link State#TAKING} on. */
+  private Mark mark() {
+    return new Mark(get(MARK_VERSION), get(MARK_REFERENCE));
+  }
+
+  void setMark(Mark mark) {
+    set(MARK_VERSION, mark.version());
+    set(MARK_REFERENCE, mark.reference());
+  }
+
+  /** An issuer's, once it is matched. */
+  void setSettling(HashLock hash) {
+    set(SETTLING, hash);
+  }
+
   /** Whether the counterparty may hold it as an allegement. */
   boolean isOffered() {
     return is(OFFERED);
@@ -268,8 +287,8 @@ final class Listing extends Row {
       case OFFER ->
           new Note.Offer(
               offer(), state() == State.MATCHED ? terms().at(agreed()) : terms(), get(ANSWERS));
-      case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date());
-      case CONFIRM -> new Note.Confirm(hash());
+      case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date(), mark());
+      case CONFIRM -> new Note.Confirm(hash(), getHash(SETTLING));
       case CANCEL -> new Note.Cancel(hash());
       case WITHDRAW -> new Note.Withdraw(offer());
     };
@@ -281,6 +300,8 @@ final class Listing extends Row {
     hash().write(out.writeEnum(state()));
     out.writeNullable(hasTerms() ? terms() : null, MatchTerms::write);
     agreed().write(0, out);
+    mark().write(out);
+    getHash(SETTLING).write(out);
     out.writeVarint(get(ANSWERS)).writeVarint(get(OWED)).writeVarint(secondLookMillis());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }
@@ -293,6 +314,8 @@ final class Listing extends Row {
       setTerms(MatchTerms.read(in));
     }
     setAgreed(Match.Agreed.read(0, in));
+    setMark(Mark.read(in));
+    setSettling(HashLock.read(in));
     set(ANSWERS, in.readVarint());
     set(OWED, in.readVarint());
     setSecondLook(in.readVarint());

@@ -112,13 +112,13 @@ public final class Matching {
   boolean mayTake(Listing taker, Listing ticket) {
     MatchTerms theirs = ticket.terms();
     return fit.matches(theirs, taker.terms(), context.nowMillis())
-        && theirs.cashUnits() >= taker.leastAmount()
-        && !principals.hasUsed(ticket.hash());
+        && theirs.cashUnits() >= taker.leastAmount();
   }
 
   void take(Listing taker, Listing ticket) {
     MatchTerms own = taker.terms();
     taker.setAgreed(ticket.terms().agreedWith(own.deadline(), own.date()));
+    taker.setMark(principals.markOf(taker.party(), ticket.hash()));
     outgoing.drop(taker, Owed.OFFER);
     listings.change(taker, State.TAKING, ticket.hash());
     listings.remove(ticket);

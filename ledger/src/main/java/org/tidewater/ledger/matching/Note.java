@@ -2,6 +2,7 @@ package org.tidewater.ledger.matching;
 
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.seal.Mark;
 import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
@@ -29,11 +30,11 @@ sealed interface Note {
   record Withdraw(HashLock hash) implements Note {}
 
   /** The taker binds itself to a ticket, for these times, and ends its own offer. */
-  record Take(HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date)
+  record Take(HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark)
       implements Note {}
 
-  /** The issuer is bound too, so the trade is matched. */
-  record Confirm(HashLock hash) implements Note {}
+  /** The issuer is bound too, so the trade is matched. It settles under the second hash. */
+  record Confirm(HashLock hash, HashLock settling) implements Note {}
 
   /** Its sender wants the matched trade ended, and cannot take that back. */
   record Cancel(HashLock hash) implements Note {}
@@ -48,8 +49,9 @@ sealed interface Note {
         take.ownOffer().write(out.writeByte(3));
         take.deadline().write(out);
         take.date().write(out);
+        take.mark().write(out);
       }
-      case Confirm _ -> out.writeByte(4);
+      case Confirm confirm -> confirm.settling().write(out.writeByte(4));
       case Cancel _ -> out.writeByte(5);
     }
     return out.toArray();
@@ -71,8 +73,10 @@ sealed interface Note {
         yield new Offer(hash, terms, answers);
       }
       case 2 -> new Withdraw(hash);
-      case 3 -> new Take(hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in));
-      case 4 -> new Confirm(hash);
+      case 3 ->
+          new Take(
+              hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in), Mark.read(in));
+      case 4 -> new Confirm(hash, HashLock.read(in));
       case 5 -> new Cancel(hash);
       default -> throw new MalformedException("no such note");
     };

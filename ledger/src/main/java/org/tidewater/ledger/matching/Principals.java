@@ -4,19 +4,26 @@ import java.util.function.Predicate;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.seal.Mark;
 import org.tidewater.protocol.value.HashLock;
 
 /** This ledger's own instructions, each by its number, as matching deals with them. */
 public interface Principals {
+  /** What it leaves in the secret of a trade with this ticket. */
+  Mark markOf(long party, HashLock ticket);
+
+  /** An issuer puts both marks in its secret. Returns the hash of that. */
+  HashLock bind(long party, Mark taker);
+
   /** It is to settle under this hash. */
-  void matched(long party, HashLock ticket, Match.Agreed agreed);
+  void matched(long party, HashLock hash, Match.Agreed agreed);
 
   void counterpartyCancels(long party);
 
   /** Nobody else has a say in its cancel any more. */
   void cancelled(long party);
 
-  /** Whether an instruction here has used this hash, so that it is no ticket to take. */
+  /** Whether an instruction here has used this hash, so that no other may settle under it. */
   boolean hasUsed(HashLock hash);
 
   /** A counterparty has offered these terms, so it has no guess for them that could be met. */

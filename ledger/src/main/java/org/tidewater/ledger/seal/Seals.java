@@ -10,18 +10,22 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Via;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Makes and reads a ledger's {@link Via}s, {@link Seal}s and {@link Memo}s. Until its key is logged
@@ -40,6 +44,7 @@ public final class Seals {
   // What a mask is for.
   private static final int VIA = 0;
   private static final int MEMO = 1;
+  private static final int MARK = 3;
 
   /** What a memo says. */
   public record Match(Leg leg, int payer, int receiver) {}
@@ -104,6 +109,21 @@ public final class Seals {
   private ByteBuffer viaMask(HashLock hash, long cutoffMillis) {
     putMaskBlock(0, hash, cutoffMillis, VIA);
     return encrypt(masks, BLOCK);
+  }
+
+  /** Stands for a client's reference. Without the key, nobody can test a guess at that. */
+  public long digest(ClientId client, Reference reference, Hasher hasher) {
+    ByteWriter name =
+        new ByteWriter(64).writeString(client.value()).writeString(reference.composed());
+    return key == null ? 0 : hasher.mac(key, (byte) MARK, name.toArray()).word0();
+  }
+
+  /** So that two uses of one reference look unrelated. Doing it again undoes it. */
+  public Mark hide(Mark mark, HashLock ticket) {
+    putMaskBlock(0, ticket, 0, MARK);
+    return hasKey()
+        ? new Mark(mark.version(), mark.reference() ^ encrypt(masks, BLOCK).getLong(0))
+        : mark;
   }
 
   public Memo memo(Attempt attempt, Leg leg, int payer, int receiver) {

@@ -47,16 +47,8 @@ public final class Suspense {
 
   private record Pocket(AccountPath account, Asset asset) {}
 
-  private record Movement(Direction direction, Leg leg) {
-    static final Comparator<Movement> ORDER =
-        Comparator.comparing(Movement::direction)
-            .thenComparing(one -> one.leg().asset())
-            .thenComparingLong(one -> one.leg().amount().units());
-
-    static Movement of(SuspenseEntry entry) {
-      return new Movement(entry.settlement().direction(), entry.settlement().leg());
-    }
-  }
+  /** A leg that an operator has booked, and where. */
+  private record Allocated(Settlement leg, AccountPath account) {}
 
   private final Context context;
   private final Book book;
@@ -66,14 +58,10 @@ public final class Suspense {
   private final Map<Pocket, NavigableSet<HashLock>> waiting =
       new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
 
-  /** What operators have said, so that a repeat gets the same answer. */
-  private final NavigableMap<HashLock, List<Pocket>> allocated = new TreeMap<>();
+  /** What operators have said, for a repeat, and for an instruction that comes again. */
+  private final NavigableMap<HashLock, List<Allocated>> allocated = new TreeMap<>();
 
-  /** How many entries there are of each. */
-  private final Map<Movement, Integer> present = new TreeMap<>(Movement.ORDER);
-
-  /** The latest cut-off of each that an operator has allocated. */
-  private final Map<Movement, Long> allocatedCutoffs = new TreeMap<>(Movement.ORDER);
+  private final MarkIndex marks;
 
   private @Nullable AccountPath account;
   private int size;
@@ -81,6 +69,7 @@ public final class Suspense {
   public Suspense(Context context, Book book) {
     this.context = context;
     this.book = book;
+    this.marks = new MarkIndex(context);
   }
 
   public int size() {
@@ -114,6 +103,7 @@ public final class Suspense {
   public void add(SuspenseEntry entry) {
     entries.computeIfAbsent(entry.hash(), _ -> new ArrayList<>(2)).add(entry);
     count(entry, 1);
+    marks.add(entry.settlement());
     pocketsOf(entry)
         .forEach(pocket -> waiting.computeIfAbsent(pocket, _ -> new TreeSet<>()).add(entry.hash()));
   }
@@ -125,6 +115,8 @@ public final class Suspense {
       entries.remove(entry.hash());
     }
     count(entry, -1);
+    marks.remove(entry.settlement());
+    legsUnder(entry.hash()).forEach(marks::add);
     for (Pocket pocket : pocketsOf(entry)) {
       NavigableSet<HashLock> hashes = waiting.get(pocket);
       boolean isShared = same.stream().anyMatch(other -> pocketsOf(other).contains(pocket));
@@ -136,7 +128,7 @@ public final class Suspense {
 
   private void count(SuspenseEntry entry, int sign) {
     size += sign;
-    present.merge(Movement.of(entry), sign, (had, more) -> had + more == 0 ? null : had + more);
+
     Leg leg = entry.settlement().leg();
     if (entry.settlement().isDebit()) {
       context.aftermath().addUnbooked(leg.asset(), sign * leg.amount().units());
@@ -215,11 +207,18 @@ public final class Suspense {
     return allocated.containsKey(hash);
   }
 
-  /** Whether such a leg is here, or was cut off no earlier than this and has been allocated. */
-  public boolean hasSeen(Direction direction, Leg leg, long sinceMillis) {
-    Movement movement = new Movement(direction, leg);
-    return present.containsKey(movement)
-        || allocatedCutoffs.getOrDefault(movement, Long.MIN_VALUE) >= sinceMillis;
+  /** Those under this hash that no instruction has booked, whether or not an operator has. */
+  public List<Settlement> legsUnder(HashLock hash) {
+    return Stream.concat(
+            under(hash).stream().filter(entry -> !isClaimed(entry)).map(SuspenseEntry::settlement),
+            allocated.getOrDefault(hash, List.of()).stream()
+                .filter(said -> !said.account().isOmnibus())
+                .map(Allocated::leg))
+        .toList();
+  }
+
+  public MarkIndex marks() {
+    return marks;
   }
 
   /** Books it, now or when those accounts can pay. */
@@ -313,18 +312,22 @@ public final class Suspense {
         give(
             child == null ? entry : handDown(entry, child),
             new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
-        allocatedCutoffs.merge(
-            Movement.of(entry), entry.settlement().attempt().cutoff().epochMillis(), Math::max);
-        List<Pocket> said = allocated.computeIfAbsent(request.hash(), _ -> new ArrayList<>(2));
-        said.removeIf(pocket -> pocket.asset().equals(leg.asset()));
-        said.add(new Pocket(request.account(), leg.asset()));
+        remember(new Allocated(entry.settlement(), request.account()));
       }
     }
     boolean done =
         allocated.getOrDefault(request.hash(), List.of()).stream()
-            .anyMatch(
-                pocket -> named.test(pocket.asset()) && pocket.account().equals(request.account()));
+            .anyMatch(said ->
+                named.test(said.leg().leg().asset()) && said.account().equals(request.account()));
     return done ? Result.DONE : new Result.Refused(Refusal.NOT_IN_SUSPENSE, Field.HASH);
+  }
+
+  private void remember(Allocated word) {
+    List<Allocated> said =
+        allocated.computeIfAbsent(word.leg().attempt().hash(), _ -> new ArrayList<>(2));
+    said.removeIf(earlier -> earlier.leg().equals(word.leg()));
+    said.add(word);
+    marks.add(word.leg());
   }
 
   private SuspenseEntry handDown(SuspenseEntry entry, Link child) {
@@ -352,21 +355,13 @@ public final class Suspense {
   }
 
   private void writeAllocated(ByteWriter out) {
-    out.writeNullable(account, AccountPath::write).writeInt(allocated.size());
-    allocated.forEach((hash, pockets) -> {
-      hash.write(out);
-      out.writeList(
-          pockets,
-          (pocket, _) -> {
-            pocket.account().write(out);
-            pocket.asset().write(out);
-          });
-    });
-    out.writeInt(allocatedCutoffs.size());
-    allocatedCutoffs.forEach((movement, cutoffMillis) -> {
-      movement.leg().write(out.writeEnum(movement.direction()));
-      out.writeLong(cutoffMillis);
-    });
+    out.writeNullable(account, AccountPath::write);
+    out.writeList(
+        allocated.values().stream().flatMap(List::stream).toList(),
+        (said, _) -> {
+          said.leg().write(out);
+          said.account().write(out);
+        });
   }
 
   private void restore(ByteReader in) {
@@ -374,14 +369,8 @@ public final class Suspense {
     if (account != null) {
       var _ = book.reserve(account);
     }
-    for (int left = in.readCount(); left > 0; left--) {
-      allocated.put(
-          HashLock.read(in),
-          new ArrayList<>(in.readList(_ -> new Pocket(AccountPath.read(in), Asset.read(in)))));
-    }
-    for (int left = in.readCount(); left > 0; left--) {
-      allocatedCutoffs.put(new Movement(Direction.read(in), Leg.read(in)), in.readLong());
-    }
+    in.readList(_ -> new Allocated(Settlement.read(in), AccountPath.read(in)))
+        .forEach(this::remember);
     in.readList(SuspenseEntry::read).forEach(this::add);
   }
 }

@@ -32,7 +32,8 @@ record Amendments(Parties parties) {
       if (order.amendment() > 0) {
         return refuse(Refusal.REVISION_CONFLICT);
       }
-      return PastRefusals.contentOf(order) == match.original()
+      // One that claimed its legs after a rebuild has not seen its first version.
+      return PastRefusals.contentOf(order) == match.original() || match.original() == 0
           ? new Result.Accepted(current, false)
           : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
     } else if (match.isMatched() || (open != null && isBound(open))) {
@@ -52,14 +53,12 @@ record Amendments(Parties parties) {
   }
 
   /** The old party ends with no outcome. Its hold stays, and so do its controls' revisions. */
-  PartyRow replace(
-      Command.Instruct request, Subtree sender, boolean needsApproval, boolean mayBeACopy) {
+  PartyRow replace(Command.Instruct request, Subtree sender, boolean needsApproval) {
     Order.Settle order = (Order.Settle) request.order();
     PartyRow old = requireNonNull(parties.table().find(request.client(), request.reference()));
     Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
-    HoldState hold =
-        mayBeACopy || (order.held() && !before.held()) ? old.hold().heldBy(sender) : old.hold();
+    HoldState hold = order.held() && !before.held() ? old.hold().heldBy(sender) : old.hold();
     Revision priorityRevision = old.priorityRevision().next();
     parties.retire(old, false);
     parties.party(old).advance();

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Control;
@@ -7,6 +8,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Standing.Cause;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -16,19 +18,26 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * @param placedBy the widest sub-tree of those that have held it since its last release, or null
  * @param revision how many holds and releases it has taken, those that changed nothing too
- * @param forApproval whether the only hold is one that awaits a second person
+ * @param cause {@link Cause#APPROVAL} only if it has no other hold
  */
-record HoldState(@Nullable Subtree placedBy, Revision revision, boolean forApproval) {
-  private static final int HELD = 1;
-  private static final int FOR_APPROVAL = 2;
+record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
+  /** Snapshots store a hold's cause by its place here, from 1. */
+  private static final List<Cause> CAUSES = List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK);
+
   static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
 
   HoldState(@Nullable Subtree placedBy, Revision revision) {
-    this(placedBy, revision, false);
+    this(placedBy, revision, Cause.HOLD);
   }
 
   HoldState awaitingApproval(Subtree sender) {
-    return isHeld() && !forApproval ? heldBy(sender) : new HoldState(sender, revision.next(), true);
+    return isHeld() && cause != Cause.APPROVAL
+        ? heldBy(sender)
+        : new HoldState(sender, revision.next(), Cause.APPROVAL);
+  }
+
+  HoldState doubtedBy(Subtree sender) {
+    return new HoldState(heldBy(sender).placedBy, revision.next(), Cause.LOST_WORK);
   }
 
   boolean isHeld() {
@@ -42,7 +51,9 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, boolean forAppro
     }
     return revision.guard(
         change.revision(),
-        change.held() ? placedBy != null && !forApproval && placedBy.covers(sender) : !isHeld(),
+        change.held()
+            ? placedBy != null && cause != Cause.APPROVAL && placedBy.covers(sender)
+            : !isHeld(),
         Field.HOLD_REVISION,
         () -> next.accept(change.held() ? heldBy(sender) : new HoldState(null, revision.next())));
   }
@@ -53,7 +64,7 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, boolean forAppro
   }
 
   void write(ByteWriter out) {
-    out.writeByte(placedBy == null ? 0 : forApproval ? FOR_APPROVAL : HELD);
+    out.writeByte(placedBy == null ? 0 : CAUSES.indexOf(cause) + 1);
     if (placedBy != null) {
       placedBy.write(out);
     }
@@ -63,6 +74,6 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, boolean forAppro
   static HoldState read(ByteReader in) {
     int kind = in.readByte();
     return new HoldState(
-        kind == 0 ? null : Subtree.read(in), Revision.read(in), kind == FOR_APPROVAL);
+        kind == 0 ? null : Subtree.read(in), Revision.read(in), CAUSES.get(Math.max(0, kind - 1)));
   }
 }

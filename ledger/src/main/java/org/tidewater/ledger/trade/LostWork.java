@@ -1,6 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -9,31 +10,36 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.ledger.suspense.SuspenseEntry;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Secret;
 
 /** Joins a rebuilt ledger's instructions to their legs in suspense, by hash. */
 public final class LostWork {
-  private final Ladder ladder;
+  static final Result.Refused HALF_FOUND = new Result.Refused(Refusal.HALF_FOUND, Field.REFERENCE);
+
+  private final Context context;
+  private final Traces traces;
   private final Parties parties;
   private final Suspense suspense;
 
-  LostWork(Ladder ladder, Parties parties, Suspense suspense) {
-    this.ladder = ladder;
+  LostWork(Context context, Parties parties, Suspense suspense) {
+    this.context = context;
     this.parties = parties;
     this.suspense = suspense;
+    this.traces = new Traces(context, parties.naming(), suspense);
     parties.whenOneStarts(this::claim);
+  }
+
+  Traces traces() {
+    return traces;
   }
 
   /**
@@ -74,75 +80,54 @@ public final class LostWork {
 
   /** For legs that come after their instruction, which is on hold and so has no record. */
   public void offer(HashLock hash) {
-    for (boolean holdsSecret : List.of(true, false)) {
-      PartyRow row =
-          parties
-              .table()
-              .firstPlayer(
-                  hash,
-                  holdsSecret,
-                  one -> one.phase() == Phase.HELD && one.getting() != PartyRow.Getting.EXPECTING);
-      if (row != null && isWhole(row)) {
-        restate(row);
+    List<PartyRow> rows =
+        Stream.of(true, false)
+            .map(holdsSecret -> parties.table().firstPlayer(hash, holdsSecret, LostWork::standsBy))
+            .filter(Objects::nonNull)
+            .toList();
+    // One by name does not know its hash yet.
+    for (PartyRow row : rows.isEmpty() ? parties.oldestFirst() : rows) {
+      if (standsBy(row)) {
+        claim(row);
         parties.party(row).advance();
       }
     }
   }
 
-  /** Vets an order. One that has settled is judged as of then, and needs no room. */
+  private static boolean standsBy(PartyRow row) {
+    return row.isHeld()
+        && !row.isFinished()
+        && !row.hasLock()
+        && row.getting() != PartyRow.Getting.EXPECTING;
+  }
+
+  /** Vets an order. One that has settled is judged as of then, and needs no room or allegement. */
   Optional<Result.Refused> check(
       Vetting vetting, Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
-    if (suspense.wasEverUsed() && request.order() instanceof Order.Settle order) {
-      HashLock hash =
-          order.byName() != null
-              ? usedHashOf(order, request.secret())
-              : order.ticket() != null ? order.ticket().hash() : drawn;
-      Cutoff settled = hash == null ? null : settledBy(order, hash);
-      if (settled != null) {
-        return vetting
-            .check(
-                request.client(),
-                order,
-                drawn,
-                settled.epochMillis() - ladder.furthestCutoffMillis())
-            .filter(refused -> refused.reason() != Refusal.OVERLOADED);
-      } else if (hash != null && suspense.wasAllocated(hash)) {
-        return Optional.of(new Result.Refused(Refusal.ALREADY_ALLOCATED, Field.REFERENCE));
-      }
+    Traces.Found settled = traces.of(request);
+    if (settled == null) {
+      return vetting.check(request.client(), request.order(), drawn, nowMillis);
     }
-    return vetting.check(request.client(), request.order(), drawn, nowMillis);
+    long thenMillis = settled.cutoff().epochMillis() - context.ladder().furthestCutoffMillis();
+    return vetting
+        .check(request.client(), request.order(), drawn, settled.isWhole() ? thenMillis : nowMillis)
+        .map(refused ->
+            switch (refused.reason()) {
+              case OVERLOADED, UNKNOWN_ALLEGEMENT, ALLEGEMENT_DIFFERS, ALLEGEMENT_DISPUTED -> null;
+              case DEADLINE_TOO_NEAR -> HALF_FOUND;
+              default -> refused;
+            });
   }
 
-  /** One by name may have taken its hash from a note that is lost, so only its legs can tell. */
-  boolean mayHaveSettled(PartyRow row) {
-    return suspense.size() > 0
-        && row.isByName()
-        && !row.holdsSecret()
-        && row.isHeld()
-        && suspense
-            .after(null)
-            .anyMatch(entry -> settledBy(row.order(), entry.settlement().attempt().hash()) != null);
-  }
-
-  /**
-   * Whether a payer by name may repeat one that settled under a lost hash, and whose deadline could
-   * still be open. One like leg is enough, since the other may be in a parent's suspense.
-   */
-  boolean mayBeACopy(Order.Settle order, long nowMillis) {
-    if (!suspense.wasEverUsed() || order.byName() == null || order.holdsSecret()) {
-      return false;
-    }
-    long sinceMillis = nowMillis - Ladder.HORIZON_MILLIS - ladder.skewMillis();
-    return Stream.of(Direction.values())
-        .anyMatch(direction -> {
-          Split split = splitOf(order, direction);
-          return split != null && suspense.hasSeen(direction, split.leg(), sinceMillis);
-        });
+  /** Whether it has settled, and waits for its other leg. No control may start or end it then. */
+  boolean isHalfFound(PartyRow row) {
+    return suspense.wasEverUsed()
+        && lackingLegs(row).anyMatch(direction -> hasSettled(row, direction));
   }
 
   /** For an instruction that has just come. */
   private void claim(PartyRow row) {
-    if (suspense.size() > 0) {
+    if (suspense.wasEverUsed()) {
       findHashOf(row);
       if (isWhole(row)) {
         restate(row);
@@ -150,63 +135,48 @@ public final class LostWork {
     }
   }
 
-  private @Nullable HashLock usedHashOf(Order.Settle byName, @Nullable Secret own) {
-    return own == null
-        ? null
-        : parties
-            .naming()
-            .hashesOf(byName, own)
-            .filter(hash -> suspense.holds(hash) || suspense.wasAllocated(hash))
-            .findFirst()
-            .orElse(null);
-  }
-
-  /** One that is held makes no guess, though it may have settled by one. */
+  /** The old books' version of one that was amended ends with no outcome, as it did then. */
   private void findHashOf(PartyRow row) {
-    HashLock used =
-        row.isByName() && !row.isFinished() ? usedHashOf(row.order(), row.ownSecret()) : null;
-    if (used != null && !used.equals(row.hash())) {
-      parties.table().rehash(row, used);
+    if (!row.isByName() || row.isFinished() || row.isMatched()) {
+      return;
+    }
+    Command.Instruct asSent =
+        new Command.Instruct(row.client(), row.reference(), row.order(), row.ownSecret());
+    Traces.Found settled = traces.of(asSent);
+    if (settled != null) {
+      parties.naming().found(row, settled.hash(), settled.cashUnits());
+    } else if (traces.showAnotherVersionOf(asSent)) {
+      parties.retire(row, false);
     }
   }
 
-  /** When the attempt that settled this order was cut off, if all its legs are in suspense. */
-  private @Nullable Cutoff settledBy(Order.Settle order, HashLock hash) {
-    Cutoff cutoff = null;
-    for (Direction direction : Direction.values()) {
-      Split split = splitOf(order, direction);
-      if (split != null) {
-        SuspenseEntry entry = suspense.find(hash, direction, split.leg());
-        if (entry == null) {
-          return null;
-        }
-        cutoff = entry.settlement().attempt().cutoff();
-      }
-    }
-    return cutoff;
-  }
-
-  private static @Nullable Split splitOf(Order.Settle order, Direction direction) {
-    return direction == Direction.OUT ? order.gives() : order.gets();
+  private boolean hasSettled(PartyRow row, Direction direction) {
+    return suspense.legsUnder(row.hash()).stream()
+        .anyMatch(
+            one -> one.direction() == direction && one.leg().equals(row.terms(direction).leg()));
   }
 
   private boolean isWhole(PartyRow row) {
-    return lackingLegs(row).allMatch(direction -> entryOf(row, direction) != null);
+    return lackingLegs(row).allMatch(direction -> hasSettled(row, direction));
   }
 
   /** One leg alone stays in suspense, since the other may be in a parent's. */
   private void restate(PartyRow row) {
     Party party = parties.party(row);
     party.forgetRecords();
+    if (!isWhole(row)) {
+      return;
+    }
     for (Direction direction : lackingLegs(row).toList()) {
       SuspenseEntry entry = entryOf(row, direction);
-      if (entry != null && isWhole(row)) {
+      // A leg that an operator has booked stays where that one put it.
+      if (entry != null) {
         suspense.give(
             entry,
             new SuspenseEntry.Owner(
                 accountsOf(row.stake(direction, parties.book())), row.origin()));
-        party.wasSettled(direction);
       }
+      party.wasSettled(direction);
     }
   }
 

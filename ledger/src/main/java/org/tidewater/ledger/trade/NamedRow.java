@@ -29,7 +29,9 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
     UNLISTED,
     /** {@link Matching} is looking for its other side. */
     LISTED,
-    MATCHED
+    MATCHED,
+    /** A rebuild has shown that it settled. */
+    FOUND
   }
 
   private static final Pairing[] PAIRINGS = Pairing.values();

@@ -7,17 +7,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.matching.Principals;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.trade.NamedRow.Pairing;
 import org.tidewater.protocol.message.Message;
@@ -85,17 +89,59 @@ public final class Naming implements Principals {
         return hash;
       }
     }
-    return context.hasher().hash(row.ownSecret());
+    return offerOf(row);
   }
 
-  /** The hashes that it may have settled under, as far as its own terms tell. */
-  Stream<HashLock> hashesOf(Order.Settle order, Secret own) {
+  /** The hash that it would have guessed, if any. */
+  Stream<HashLock> guessOf(Order.Settle order) {
     Counterparty other = counterpartyOf(order);
-    Secret guess =
-        other != null && isGuessable(order)
-            ? guess(other, order.holdsSecret(), MatchTerms.of(order))
-            : own;
-    return Stream.of(guess, own).map(context.hasher()::hash);
+    return other != null && other.isLive() && isGuessable(order)
+        ? Stream.of(context.hasher().hash(guess(other, order.holdsSecret(), MatchTerms.of(order))))
+        : Stream.empty();
+  }
+
+  private HashLock offerOf(PartyRow row) {
+    return context.hasher().hash(Mark.stem(row.ownSecret()));
+  }
+
+  /** Before it is hidden. */
+  Mark markOf(ClientId client, Reference reference, Secret own, boolean isIssuer) {
+    Seals seals = context.seals();
+    return Mark.of(
+        own,
+        isIssuer,
+        seals.hasKey() ? seals.digest(client, reference, context.hasher()) : own.word2());
+  }
+
+  @Override
+  public Mark markOf(long party, HashLock ticket) {
+    PartyRow row = table.get(party);
+    return context
+        .seals()
+        .hide(markOf(row.client(), row.reference(), row.ownSecret(), row.holdsSecret()), ticket);
+  }
+
+  @Override
+  public HashLock bind(long party, Mark taker) {
+    PartyRow row = table.get(party);
+    row.setSecret(Mark.settling(row.ownSecret(), markOf(party, offerOf(row)), taker));
+    return context.hasher().hash(row.secret());
+  }
+
+  /** It settled under this hash, and for this much, in books that were lost. */
+  void found(PartyRow row, HashLock hash, long cashUnits) {
+    if (row.hasListing()) {
+      matching.close(row.number());
+    }
+    table.rehash(row, hash);
+    agreeOn(row, cashUnits);
+    row.become(Pairing.FOUND);
+  }
+
+  private void agreeOn(PartyRow row, long cashUnits) {
+    if (row.paysOtherThan(cashUnits)) {
+      parties.dues().recount(row, () -> row.pay(cashUnits, parties.book()));
+    }
   }
 
   /** A transfer pays whoever knows its secret, so the payer must not be able to work that out. */
@@ -128,7 +174,7 @@ public final class Naming implements Principals {
   /** For one that has no EXPECT or lock. */
   void list(PartyRow row) {
     row.setSecret(row.ownSecret());
-    table.rehash(row, context.hasher().hash(row.ownSecret()));
+    table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
     matching.list(table.enrol(row), row.pair(), row.hash(), row.order());
   }
@@ -150,14 +196,12 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void matched(long party, HashLock ticket, Match.Agreed agreed) {
+  public void matched(long party, HashLock hash, Match.Agreed agreed) {
     PartyRow row = table.get(party);
     parties.setTimer(row, Timers.NEVER);
-    table.rehash(row, ticket);
+    table.rehash(row, hash);
     row.agreeOn(agreed.deadline(), agreed.date());
-    if (row.paysOtherThan(agreed.cashUnits())) {
-      parties.dues().recount(row, () -> row.pay(agreed.cashUnits(), parties.book()));
-    }
+    agreeOn(row, agreed.cashUnits());
     row.setBackoff(0, 0);
     row.setAnswered(false);
     row.become(Pairing.MATCHED);
@@ -207,6 +251,6 @@ public final class Naming implements Principals {
 
   @Override
   public void holdAllWith(Counterparty counterparty) {
-    parties.holdAll(row -> row.pair() == counterparty.number());
+    parties.holdAll(row -> row.pair() == counterparty.number(), HoldState::heldBy);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -261,7 +262,7 @@ public final class Parties {
   }
 
   /** No desk may release these holds. The oldest is first, and its errands run before the next. */
-  void holdAll(Predicate<PartyRow> wanted) {
+  void holdAll(Predicate<PartyRow> wanted, BiFunction<HoldState, Subtree, HoldState> hold) {
     long[] numbers =
         table
             .rows()
@@ -274,7 +275,7 @@ public final class Parties {
     for (long number : numbers) {
       PartyRow row = table.find(number);
       if (row != null && !row.isFinished()) {
-        party(row).setHold(row.hold().heldBy(Subtree.WHOLE));
+        party(row).setHold(hold.apply(row.hold(), Subtree.WHOLE));
         context.runErrands();
       }
     }

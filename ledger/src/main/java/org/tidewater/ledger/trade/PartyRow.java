@@ -155,7 +155,10 @@ final class PartyRow extends NamedRow {
 
   @Override
   boolean isMatched() {
-    return pairing() == Pairing.MATCHED || isBooked(Direction.OUT) || isBooked(Direction.IN);
+    return pairing() == Pairing.MATCHED
+        || pairing() == Pairing.FOUND
+        || isBooked(Direction.OUT)
+        || isBooked(Direction.IN);
   }
 
   boolean isCancelRequested() {

@@ -30,7 +30,7 @@ final class PartyViews {
   }
 
   private static final Wait LOCKED = new Wait(Status.LOCKED, Standing.Cause.NETWORK);
-  private static final Wait HELD = new Wait(Status.HELD, Standing.Cause.HOLD);
+
   private static final Wait SCHEDULED = new Wait(Status.SCHEDULED, Standing.Cause.SETTLEMENT_DATE);
   private static final Wait NO_CASH = new Wait(Status.SHORT, Standing.Cause.OWN_CASH);
   private static final Wait NO_SHARES = new Wait(Status.SHORT, Standing.Cause.OWN_SECURITIES);
@@ -81,7 +81,7 @@ final class PartyViews {
 
   private static Wait standingBy(PartyRow row, long nowMillis) {
     if (row.isHeld()) {
-      return row.hold().forApproval() ? new Wait(Status.HELD, Standing.Cause.APPROVAL, 0) : HELD;
+      return new Wait(Status.HELD, row.hold().cause());
     }
     return nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
   }

@@ -93,7 +93,7 @@ public final class Reception implements Clerk {
     this.counterparties = counterparties;
     this.roster = roster;
     this.rebuild = rebuild;
-    this.lostWork = new LostWork(context.ladder(), parties, rebuild.suspense());
+    this.lostWork = new LostWork(context, parties, rebuild.suspense());
     this.context = context;
     this.restrictions = restrictions;
     this.book = book;
@@ -301,12 +301,20 @@ public final class Reception implements Clerk {
 
   /** The answer that does not depend on the order's terms being sound, or null. */
   private @Nullable Result answerUnvetted(Command.Instruct request) {
-    if (request.order().amendment() > 0
-        || parties.table().holdsAnySpelling(request.client(), request.reference())
-        || archive.holdsAnySpelling(request.client(), request.reference())) {
+    boolean hasSettled = lostWork.traces().of(request) != null;
+    if ((hasSettled || lostWork.traces().showAnotherVersionOf(request)) && !isKnown(request)) {
+      Refusal reason = hasSettled ? whyStopped() : Refusal.SETTLED_OTHERWISE;
+      return reason == null ? null : new Result.Refused(reason, Field.NONE);
+    }
+    if (request.order().amendment() > 0 || isKnown(request)) {
       return answerUnderAKnownReference(request);
     }
     return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
+  }
+
+  private boolean isKnown(Command.Instruct request) {
+    return parties.table().holdsAnySpelling(request.client(), request.reference())
+        || archive.holdsAnySpelling(request.client(), request.reference());
   }
 
   private @Nullable Result answerUnderAKnownReference(Command.Instruct request) {
@@ -427,16 +435,16 @@ public final class Reception implements Clerk {
   private PartyRow startParty(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     boolean stopped = oversight.stops(request);
-    boolean mayBeACopy = lostWork.mayBeACopy(order, context.nowMillis());
-    if (order.amendment() > 0) {
-      return amendments.replace(
-          request, credentials.subtreeOf(request.client()), stopped, mayBeACopy);
+    if (order.amendment() > 0 && isKnown(request)) {
+      return amendments.replace(request, credentials.subtreeOf(request.client()), stopped);
     }
-    // After a rebuild it may be an old one that is sent again, and whose cancel was lost.
-    HoldState hold =
-        order.held() || mayBeACopy || context.isRaised(Alarm.REBUILT)
-            ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
-            : HoldState.NEVER_HELD;
+    HoldState hold = HoldState.NEVER_HELD;
+    if (order.held()) {
+      hold = hold.heldBy(credentials.subtreeOf(request.client()));
+    } else if (context.isRaised(Alarm.REBUILT) || lostWork.traces().of(request) != null) {
+      // It may be an old one that is sent again, and whose cancel was lost.
+      hold = hold.doubtedBy(credentials.subtreeOf(request.client()));
+    }
     if (stopped) {
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
     }
@@ -481,13 +489,14 @@ public final class Reception implements Clerk {
       Party party = parties.party(row);
       Result result =
           switch (request) {
+            case Command.Cancel _ when lostWork.isHalfFound(row) -> LostWork.HALF_FOUND;
             case Command.Cancel _ -> {
               party.cancel(sender);
               yield Result.DONE;
             }
             case Control.Prioritise change -> party.prioritise(change);
-            case Control.Hold change when !change.held() && lostWork.mayHaveSettled(row) ->
-                new Result.Refused(Refusal.MAY_HAVE_SETTLED, Field.REFERENCE);
+            case Control.Hold change when !change.held() && lostWork.isHalfFound(row) ->
+                LostWork.HALF_FOUND;
             case Control.Hold change -> party.changeHold(change, sender);
           };
       if (result instanceof Result.Refused) {
@@ -520,7 +529,7 @@ public final class Reception implements Clerk {
    */
   public void distrustPast() {
     // The hold that was lost may have been anyone's, so no desk may release this one.
-    parties.holdAll(_ -> true);
+    parties.holdAll(_ -> true, HoldState::doubtedBy);
     parties.allocator().pauses().policies().forgetAll();
     credentials.revokeAllAfterRestore();
     archive.resumeFromBackup();

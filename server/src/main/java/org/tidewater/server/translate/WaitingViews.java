@@ -95,6 +95,8 @@ final class WaitingViews {
       case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
       case APPROVAL -> "a second person to approve it";
       case HOLD -> "you to release it from hold";
+      case LOST_WORK ->
+          "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent";
       case SETTLEMENT_DATE ->
           "its settlement date, " + SettlementDay.format(MatchViews.settlesFrom(instruction));
       case PAUSE ->
@@ -164,7 +166,7 @@ final class WaitingViews {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL -> Waiting.Cause.APPROVAL;
-      case HOLD -> Waiting.Cause.HOLD;
+      case HOLD, LOST_WORK -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
       case PAUSE, NETWORK -> Waiting.Cause.NETWORK;

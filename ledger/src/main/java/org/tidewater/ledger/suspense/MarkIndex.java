@@ -1,0 +1,60 @@
+package org.tidewater.ledger.suspense;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.seal.Mark;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Tree;
+
+/** Finds settlements by either part of the {@link Mark} that this ledger left in their secrets. */
+public final class MarkIndex {
+  private static final HashLock LEAST = new HashLock(0, 0, 0, 0);
+
+  /** A reference is filed as its complement, so that it equals no version. */
+  private record Key(long bits, boolean isFiled, HashLock hash) {}
+
+  private final Context context;
+  private final NavigableSet<Key> keys =
+      new TreeSet<>(
+          Comparator.comparingLong(Key::bits).thenComparing(Key::isFiled).thenComparing(Key::hash));
+
+  MarkIndex(Context context) {
+    this.context = context;
+  }
+
+  void add(Settlement leg) {
+    keys.addAll(keysOf(leg));
+  }
+
+  void remove(Settlement leg) {
+    keysOf(leg).forEach(keys::remove);
+  }
+
+  private List<Key> keysOf(Settlement leg) {
+    boolean isIssuers =
+        leg.isDebit() == (leg.kind() == Kind.TRADE && leg.leg().tree() != Tree.CASH);
+    HashLock ticket = context.hasher().hash(Mark.stem(leg.secret()));
+    Mark mark = context.seals().hide(Mark.in(leg.secret(), isIssuers), ticket);
+    HashLock hash = leg.attempt().hash();
+    return List.of(new Key(mark.version(), true, hash), new Key(~mark.reference(), true, hash));
+  }
+
+  public Stream<HashLock> withVersionOf(Mark mark) {
+    return under(mark.version());
+  }
+
+  public Stream<HashLock> withReferenceOf(Mark mark) {
+    return under(~mark.reference());
+  }
+
+  private Stream<HashLock> under(long bits) {
+    return keys.subSet(new Key(bits, false, LEAST), new Key(bits + 1, false, LEAST)).stream()
+        .map(Key::hash);
+  }
+}

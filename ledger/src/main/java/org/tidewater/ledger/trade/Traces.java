@@ -1,0 +1,100 @@
+package org.tidewater.ledger.trade;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tolerance;
+import org.tidewater.protocol.value.Tree;
+
+/** Finds what an instruction that is sent again had done in the books that were lost. */
+record Traces(Context context, Naming naming, Suspense suspense) {
+  /**
+   * @param isWhole false if a leg is missing, which may be in a parent's suspense
+   */
+  record Found(HashLock hash, Cutoff cutoff, long cashUnits, boolean isWhole) {}
+
+  /** Null unless it has settled, under a hash that no instruction here has. */
+  @Nullable Found of(Command.Instruct request) {
+    if (!suspense.wasEverUsed() || !(request.order() instanceof Order.Settle order)) {
+      return null;
+    }
+    return hashesOf(request, order)
+        .map(hash -> under(hash, order))
+        .filter(found -> found != null && !naming.hasPlayed(found.hash(), order.holdsSecret()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<HashLock> hashesOf(Command.Instruct request, Order.Settle order) {
+    Secret own = request.secret();
+    if (order.ticket() != null) {
+      return Stream.of(order.ticket().hash());
+    } else if (own == null || order.byName() == null) {
+      return Stream.ofNullable(own).map(context.hasher()::hash);
+    }
+    Mark mark = naming.markOf(request.client(), request.reference(), own, order.holdsSecret());
+    return Stream.concat(suspense.marks().withVersionOf(mark), naming.guessOf(order));
+  }
+
+  private @Nullable Found under(HashLock hash, Order.Settle order) {
+    List<Settlement> legs =
+        suspense.legsUnder(hash).stream().filter(one -> isLegOf(order, one)).distinct().toList();
+    if (legs.isEmpty()) {
+      return null;
+    }
+    long cashUnits =
+        legs.stream()
+            .map(Settlement::leg)
+            .filter(leg -> leg.tree() == Tree.CASH)
+            .mapToLong(leg -> leg.amount().units())
+            .findFirst()
+            .orElse(order.cash() == null ? 0 : order.cash().units());
+    boolean isWhole =
+        order.kind() == Kind.TRANSFER
+            || legs.stream().map(Settlement::direction).distinct().count() == 2;
+    return new Found(hash, legs.getFirst().attempt().cutoff(), cashUnits, isWhole);
+  }
+
+  /** A buyer by name paid the seller's amount. */
+  private static boolean isLegOf(Order.Settle order, Settlement one) {
+    Split own = one.isDebit() ? order.gives() : order.gets();
+    if (own == null || !own.asset().equals(one.leg().asset()) || one.kind() != order.kind()) {
+      return false;
+    }
+    long units = one.leg().amount().units();
+    return units == own.units()
+        || (order.byName() != null
+            && order.mayBid()
+            && one.isDebit()
+            && units >= own.leastTotal()
+            && Tolerance.allows(own.asset(), own.units(), units));
+  }
+
+  /** Whether one by name has settled with other terms, and its reference is not yet free again. */
+  boolean showAnotherVersionOf(Command.Instruct request) {
+    Secret own = request.secret();
+    if (!suspense.wasEverUsed() || own == null) {
+      return false;
+    }
+    return suspense
+        .marks()
+        .withReferenceOf(naming.markOf(request.client(), request.reference(), own, true))
+        .flatMap(hash -> suspense.legsUnder(hash).stream())
+        .map(Settlement::attempt)
+        .anyMatch(attempt ->
+            suspense.holds(attempt.hash())
+                || context.nowMillis() - attempt.cutoff().epochMillis()
+                    < context.limits().keepMillis());
+  }
+}
