@@ -96,8 +96,9 @@ public final class Switchover {
 
   /** Whether its leader here has yet to replace a base of earlier rules at the keeper. */
   public boolean owesBase(LedgerName ledger) {
-    KeeperLine keeper = requireNonNull(replicas.get(ledger)).member().keeper();
-    return keeper != null && keeper.isBaseEarlier();
+    GroupMember member = requireNonNull(replicas.get(ledger)).member();
+    KeeperLine keeper = member.keeper();
+    return keeper != null && member.readyLeader() == member.self() && keeper.isBaseEarlier();
   }
 
   public boolean isReady() {

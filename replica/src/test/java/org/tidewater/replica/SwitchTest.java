@@ -146,12 +146,36 @@ class SwitchTest extends KeptNetwork {
     assertComesBackWith("before", "after");
   }
 
+  @Test
+  void aLeaderThatIsReplacedBeforeItsBaseIsSentOwesNone() {
+    open(Rig.SELLER, "before");
+    upgrade(Rig.SELLER, NEXT);
+    rig.group(Rig.SELLER).forEach(machine -> machine.backgroundHeld = true);
+    open(Rig.SELLER, "after");
+    Machine first = rig.leader(Rig.SELLER);
+    Machine next = rig.followers(Rig.SELLER).getFirst();
+
+    assertThat(first.replica().handOver(rig.group(Rig.SELLER).indexOf(next))).isTrue();
+    rig.runUntil(() -> next.equals(rig.findLeader(Rig.SELLER)));
+    rig.group(Rig.SELLER).forEach(machine -> machine.backgroundHeld = false);
+
+    awaitNewBase();
+  }
+
+  private void awaitNewBase() {
+    rig.runUntil(() ->
+        rig.group(Rig.SELLER).stream()
+            .noneMatch(machine -> machine.host.switchover().owesBase(Rig.SELLER)));
+  }
+
   private void assertComesBackWith(String... accounts) {
     rig.group(Rig.SELLER)
         .forEach(machine -> machine.config = machine.config.under(FIRST).after(Arrival.NONE));
     wipe(Rig.SELLER);
     rig.runUntil(
         () -> look(Rig.SELLER, NEXT) || status(Rig.SELLER).state() == KeeperStatus.State.COVERED);
+    await(Rig.SELLER, KeeperStatus.State.COVERED);
+    awaitNewBase();
     assertHas(Rig.SELLER, accounts);
     assertTrades("t");
   }

@@ -143,12 +143,18 @@ final class Chain {
   }
 
   private boolean holdsBundlesOf(KeptRun.Base other) throws IOException {
+    return firstPartial(other) == null;
+  }
+
+  /** What is here of that base's first bundle that is not whole, or null. */
+  KeptRun.@Nullable Bundle firstPartial(KeptRun.Base other) throws IOException {
     for (KeptRun.Bundle bundle : other.bundles()) {
-      if (locker.count(bundle(bundle.id())) != bundle.parts()) {
-        return false;
+      int parts = locker.count(bundle(bundle.id()));
+      if (parts != bundle.parts()) {
+        return new KeptRun.Bundle(bundle.id(), parts);
       }
     }
-    return true;
+    return null;
   }
 
   /** Those that a restore would read. */

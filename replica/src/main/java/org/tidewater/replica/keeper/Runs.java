@@ -187,9 +187,13 @@ final class Runs {
     // The named run's base must stay, while a run that shares it may yet come to nothing.
     if (run == null
         || !run.follows(rebase.term())
-        || (!run.equals(named) && named != null && named.chain().id() == run.chain().id())
-        || !run.chain().rebase(rebase.base())) {
+        || (!run.equals(named) && named != null && named.chain().id() == run.chain().id())) {
       return null;
+    }
+    if (!run.chain().rebase(rebase.base())) {
+      // A sweep takes the parts of a base that is still arriving.
+      KeptRun.Bundle held = run.chain().firstPartial(rebase.base());
+      return held == null ? null : new KeeperFrame.Stored(held.id(), held.parts(), false);
     }
     saveAndSweep();
     KeptRun.Bundle first = rebase.base().bundles().getFirst();
