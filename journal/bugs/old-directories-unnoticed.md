@@ -19,9 +19,17 @@ until a right directory is back or an operator gives the work up. Nothing leaves
 
 If `known/` goes back too, a start gets the lost entries from [the keeper](../keeper.md), or the referee shows that a turn is missing and the ledger halts. An uncovered ledger takes a fresh tag each second, whatever its work, so a snapshot from the same spell lacks a turn too.
 
-What is left has no fix within the promises: machines that go back by less than that second, or while the referee is out too, or that never had a keeper. Take two runs, one with a local move that is then rolled back on every machine, and one without.
-Privacy demands that the neighbours saw the same bytes in both, and the machines are the same, so the replicas must act alike. The second must serve. Holding each answer for the next tag would close the first case.
-But a keeper's failure would then cost every write up to a second, and it would bring nothing back: the work was only on those disks.
+A snapshot from that very second lacks no turn. If it lacked a cancel, a hold or a revocation, the ledger would go on to do what a client had been told it would not. So an uncovered ledger answers those three only once the referee has a later tag (`Retractions`), which takes up to a second.
+
+What is left is other local work, such as a move, from an uncovered ledger's last second, or its last four if the referee is out too; and any at a ledger that has no referee or never had a keeper.
+Nothing can bring it back, since it was only on those disks. Nor can it be noticed. Take two runs, one with a move that is answered and then rolled back on every machine before anything else leaves the ledger, and one without.
+The machines are the same and so is all that others hold, so the replicas must act alike, and the second must serve. The only way out is that something leaves before each answer:
+
+| What leaves | Why not |
+|---|---|
+| The entry, to the keeper | That is a covered ledger. If it could never go on without, one machine's failure would stop it |
+| A new tag for each write | The referee would see when its child does local work |
+| The next second's tag | A keeper's failure would add up to a second to every write, where it must cost under half a second, once |
 
 A vouch used to give up marked work with no precautions, so a cancelled sale could settle and a revoked token come back. It is now refused. `vouch --accept-local-loss` gives the work up, and the first leader then treats its books as restored.
 If every process dies between that leader's election and its next entry, a few milliseconds, the precautions are skipped.

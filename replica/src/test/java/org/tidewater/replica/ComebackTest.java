@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
@@ -451,6 +453,22 @@ class ComebackTest extends KeptNetwork {
 
     rollBack.run();
     awaitBlocked(SELLER, Obstacle.KEEPER_SILENT);
+    keeper.cutOff.clear();
+
+    awaitBlocked(SELLER, Obstacle.OUTDATED);
+    assertServesNobody(SELLER);
+  }
+
+  @Test
+  void disksFromJustBeforeAnUncoveredCancelDoNotServe() {
+
+    keeper.cutOff.add(SELLER);
+    await(SELLER, State.UNCOVERED);
+    Runnable rollBack = snapshot(SELLER);
+    var cancel = new Command.Cancel(Orders.DESK, new Reference("withdrawn"));
+    assertThat(rig.submit(rig.followers(SELLER).getFirst(), cancel)).isInstanceOf(Answer.Ok.class);
+
+    rollBack.run();
     keeper.cutOff.clear();
 
     awaitBlocked(SELLER, Obstacle.OUTDATED);
