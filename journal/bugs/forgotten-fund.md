@@ -19,20 +19,24 @@ Each process records admissions in `known/`, outside its data, and `admit` recor
 Every copy of that record can be lost, so the child keeps one too. Its parent gives it a **pass**: the admission, sealed with the parent's ledger key. A child whose connection is refused shows its pass, each second.
 It does so without TLS, since the parent no longer knows its certificate, and letting strangers finish a handshake would expose more code. A pass that is copied and shown again only repeats the truth.
 
-A restored ledger listens for 6 s before it asks its neighbours. It was 3 s, until a pass came after 3 to 4.7 s on a busy host, and the ledger served meanwhile. If a pass comes later, it stops serving and asks them all again.
+A pass proves that a fund exists, but silence proves nothing. At first a restored ledger listened for 3 s, and then for 6, and a fund that was slower or down was forgotten.
+We had argued that no fix exists, since the parents must hold the same whether a fund has joined or not. That was wrong: what they hold need only look the same.
+
+So each of an institution's [tags](../keeper.md) now bears the number of funds that have joined, in 13 bits under a mask from the ledger's key (`RollCall`). After an admission it takes a turn, and hears none of the fund's messages until the referee has the new tag.
+Restored books ask the referee for that tag, and take no confirmation or testimony from it while they know fewer funds. They wait for the pass, or for `vouch --accept-local-loss`. If a pass comes after that, the ledger stops serving and asks everybody again.
+
+| Option | Why not |
+|---|---|
+| The operator confirms the list of children after every restore | Nearly every answer is yes, so it would be given unread |
+| A message that tells the parent of an admission | The parent would learn that there are funds |
+| Ask the keeper | A backup is restored only when the keeper is lost |
 
 ## Test
 
-`ForgottenFundTest`, `RestoredTogetherTest.aFundThatJoinedAfterTheBackupIsAskedToo` and `ShutOutTest.aRestoreWaitsForAChildThatJoinedAfterTheBackup`.
+`ForgottenFundTest`, `ShutOutTest.aRestoreWaitsForAChildThatJoinedAfterTheBackup`, and in `RestoredTogetherTest`, `aFundThatJoinedAfterTheBackupIsAskedToo` and `oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost`.
 
 ## Cost
 
-A process must be able to write in `known/`.
+A process must be able to write in `known/`. The referee sees one more turn, like that of a restart. A new fund cannot begin to trade while the referee is down.
 
-## Still open
-
-While such a fund is down, or knows none of its parent's new addresses, it is still forgotten: `RestoredTogetherTest.oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost` is expected to fail.
-
-Take one history in which a fund joined after the backup, was paid, and is now down or cut off, and one in which nobody joined. The backup and the folder are the same. So is all that the parents hold, since nothing of a fund may reach them. The ledger must serve in the second, and so serves in the first.
-
-A keeper does not change that. A ledger that it covered comes back with the admission, so the case needs the keeper to be lost too.
+The count is itself a record, at another operator. If that ledger has lost its books too, or an operator's word stood in for it, or the institution never had a keeper, only the pass is left.

@@ -509,7 +509,9 @@ final class HostedReplica implements Replica {
     Leadership leading = leadership();
     if (leading == null) {
       return member.giveUpMarkedWork();
-    } else if (!isHalted() || !leading.mayAcceptLoss()) {
+    } else if (!isHalted()) {
+      return leading.giveUpMissingFunds();
+    } else if (!leading.mayAcceptLoss()) {
       return false;
     }
     loop.ports().observer().warn(name() + ": an operator has given up whatever these books lack");

@@ -2,6 +2,7 @@ package org.tidewater.replica;
 
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -222,6 +223,10 @@ final class Leadership {
         && (recovery.isServing() || recovery.protection().isAdrift() || turns.mayAcceptLoss());
   }
 
+  boolean giveUpMissingFunds() {
+    return turns.giveUpMissingFunds();
+  }
+
   Hearing hearing() {
     return hearing;
   }
@@ -260,6 +265,11 @@ final class Leadership {
           new LinkFrame.Swapped(swap.nonce(), ledger.recovery().protection().tagOf(neighbour));
       uplink.withCourier(neighbour, carrier -> carrier.broadcast(answer));
       return;
+    }
+    if ((frame instanceof LinkFrame.Positions || frame instanceof LinkFrame.Testified)
+        ? turns.awaitsRollCall(neighbour)
+        : frame instanceof LinkFrame.Messages && turns.isUncounted(neighbour)) {
+      return; // It will come again.
     }
     boolean ofTurns = frame instanceof LinkFrame.Swap || frame instanceof LinkFrame.Swapped;
 
@@ -324,13 +334,9 @@ final class Leadership {
 
   /** Does all that is due, and returns when more will be. */
   long step(long nowMillis) {
-    if (ledger.recovery().isServing() && hasFoundForgottenChild(nowMillis)) {
-      haltIndex = log(new Protecting.Halted(Protecting.Cause.GIVEN_UP));
-    }
+    recallChildren(nowMillis);
     if (member.appliedIndex() < haltIndex) {
       return Long.MAX_VALUE;
-    } else if (!ledger.recovery().isServing() && nowMillis < uplink.admissionsKnownMillis()) {
-      return uplink.admissionsKnownMillis();
     }
     if (ledger.recovery().protection().haltedBy() == Protecting.Cause.GIVEN_UP && isIdle()) {
       guard.acceptLoss();
@@ -340,16 +346,24 @@ final class Leadership {
   }
 
   /** One that was down at a restore may show its pass at any later time. */
-  private boolean hasFoundForgottenChild(long nowMillis) {
-    if (nowMillis < rollCallMillis) {
-      return false;
+  private void recallChildren(long nowMillis) {
+    Recovery.Stage stage = ledger.recovery().stage();
+    if (nowMillis < rollCallMillis
+        || (stage != Recovery.Stage.SERVING && stage != Recovery.Stage.CONFIRMING)) {
+      return;
     }
     rollCallMillis = nowMillis + ROLL_CALL_MILLIS;
-    return forgotten.addAll(
+    List<Newcomer> found =
         uplink.admitted().stream()
-            .map(Newcomer::name)
-            .filter(child -> ledger.links().find(child) == null)
-            .toList());
+            .filter(child -> ledger.links().find(child.name()) == null)
+            .toList();
+    if (forgotten.addAll(found.stream().map(Newcomer::name).toList())) {
+      haltIndex =
+          log(
+              stage == Recovery.Stage.SERVING
+                  ? new Protecting.Halted(Protecting.Cause.GIVEN_UP)
+                  : new Command.Restored(found));
+    }
   }
 
   private long lead(long nowMillis) {

@@ -12,10 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.Newcomer;
@@ -23,6 +21,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Recovery.Stage;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.simulator.client.Deal;
@@ -156,18 +155,28 @@ class RestoredTogetherTest {
     subscribe();
   }
 
-  @Test
-  @ExpectedToFail(value = "forgotten-fund", withExceptions = AssertionError.class)
-  void oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost() throws IOException {
-    start(withFund().joiningLate(List.of(FUND)), 1);
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost(int seed) throws IOException {
+    start(withFund().joiningLate(List.of(FUND)).kept(false), seed);
     Map<String, byte[]> backup = backUp("alice");
     sim.runUntil("it is admitted", sim.admit(FUND));
     subscribe();
+    LedgerName alice = sim.ledger("alice");
 
+    sim.cluster().keeper(alice).crash();
     restore(backup, List.of());
     sim.runFor(LONG_ENOUGH_MILLIS);
 
     assertThat(recovery("alice").isServing()).isFalse();
+    sim.leader("alice")
+        .call(
+            alice,
+            replica -> {
+              assertThat(replica.keeper().obstacle()).isEqualTo(KeeperStatus.Obstacle.FUND_MISSING);
+              assertThat(replica.acceptLoss()).isTrue();
+            });
+    await(Stage.SERVING, "alice");
   }
 
   private static Layout withFund() {

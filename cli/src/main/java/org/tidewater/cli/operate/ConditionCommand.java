@@ -120,6 +120,10 @@ public final class ConditionCommand extends LedgerCommand {
       return now.ledger()
           + " is frozen until its omnibus is reconciled; see docs/operate/alarms.md";
     }
+    Cover cover = now.keeper();
+    if (cover != null && "fund_missing".equals(cover.obstacle())) {
+      return now.ledger() + " serves nothing, since " + cover.reason();
+    }
     return now.ledger()
         + switch (now.stage()) {
           case SERVING ->

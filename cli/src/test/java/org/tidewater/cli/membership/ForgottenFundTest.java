@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,7 +28,7 @@ class ForgottenFundTest {
   @TempDir Path folder;
 
   @Test
-  void theFundRemindsItBeforeItServesOrAsSoonAsItRuns() throws Exception {
+  void itServesNobodyBeforeTheFundHasRemindedItOrIsGivenUp() throws Exception {
     try (PortLease ports = new PortLease();
         LiveNetwork live =
             LiveNetwork.start(folder.resolve("machines"), ShutOutTest.SHAPE, Settings.DEFAULT)) {
@@ -49,6 +50,8 @@ class ForgottenFundTest {
 
           one.kill();
           restore(live, backup);
+          await("it misses a fund", () -> missesFund(live));
+          await("the fund is given up", () -> giveUpFund(live));
           live.succeed("condition --ledger alder --wait");
           one.start();
           await("it asks the fund", () -> asksFund(live));
@@ -88,6 +91,20 @@ class ForgottenFundTest {
     for (NodeProcess process : replicas) {
       process.start();
     }
+  }
+
+  private static boolean missesFund(LiveNetwork live) {
+    return IntStream.range(0, 3)
+        .mapToObj(replica -> live.run("condition --ledger alder --replica " + replica).out())
+        .anyMatch(said -> said.contains("a fund joined after these books"));
+  }
+
+  /** Only the leader takes it, and a new leader must be told again. */
+  private static boolean giveUpFund(LiveNetwork live) {
+    for (int replica = 0; replica < 3; replica++) {
+      var _ = live.run("vouch --accept-local-loss --ledger alder --replica " + replica);
+    }
+    return live.run("condition --ledger alder --json").out().contains("\"restored\"");
   }
 
   private static boolean asksFund(LiveNetwork live) {

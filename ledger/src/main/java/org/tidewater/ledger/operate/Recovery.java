@@ -271,6 +271,8 @@ public final class Recovery {
           protection.forget();
           unwitnessed.clear();
           disputed.addAll(compared.keySet());
+        }
+        if (stage == Stage.CONFIRMING) {
           admitted.forEach(roster::admit);
         }
       }

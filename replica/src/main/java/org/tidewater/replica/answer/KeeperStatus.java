@@ -41,6 +41,9 @@ public record KeeperStatus(State state, long keptIndex, @Nullable Obstacle obsta
     LATER_RUN("the keeper has later books than these"),
     BROKEN_RUN("these books came from a run that a crash of the keeper may have cut short"),
     NO_REFEREE("these books came from the keeper, and no referee can say that they are the last"),
+    FUND_MISSING(
+        "a fund joined after these books, and has yet to connect; start it, or give it up with"
+            + " 'vouch --accept-local-loss' at the leader"),
     OUTDATED("the ledger has gone on since these books, without this keeper or on other machines");
 
     private final String text;

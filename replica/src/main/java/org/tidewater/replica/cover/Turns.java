@@ -1,10 +1,13 @@
 package org.tidewater.replica.cover;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Protecting;
+import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
@@ -55,6 +58,7 @@ public final class Turns {
   private final @Nullable KeeperLine keeper;
   private final @Nullable RefereeLine referee;
   private final @Nullable Presence presence;
+  private final @Nullable RollCall rollCall;
   private final Proposer proposer;
   private final RandomGenerator tags;
   private final Observer observer;
@@ -109,6 +113,10 @@ public final class Turns {
     this.referee = name == null ? null : new RefereeLine(links.to(name), uplink.noncesFor(name));
     LedgerName above = name == null ? member.ledger().config().otherRoot() : name;
     this.presence = above == null ? null : new Presence(links.to(above), uplink.noncesFor(above));
+    this.rollCall =
+        keeper == null || name == null || member.ledger().config().role() != Role.INSTITUTION
+            ? null
+            : new RollCall(member.ledger(), keeper::mask, links.to(name), uplink.noncesFor(name));
     this.proposer = proposer;
     this.tags = tags;
     this.observer = observer;
@@ -146,6 +154,33 @@ public final class Turns {
     return Math.max(
         presence == null ? Long.MIN_VALUE : presence.heardMillis(),
         feed == null ? Long.MIN_VALUE : feed.openMillis());
+  }
+
+  /** Whether that child must not be heard yet, since the referee's tag does not count it. */
+  public boolean isUncounted(LedgerName child) {
+    if (rollCall == null || !protection.hasTurned() || protection.isWaived()) {
+      return false;
+    }
+    List<Newcomer> uncounted = rollCall.uncountedBy(protection.granted());
+    return !uncounted.isEmpty() && uncounted.stream().anyMatch(fund -> fund.name().equals(child));
+  }
+
+  /** Whether that neighbour must not confirm these books yet, since they may lack a fund. */
+  public boolean awaitsRollCall(LedgerName neighbour) {
+    return rollCall != null
+        && !recovery.isServing()
+        && !rollCall.isComplete()
+        && neighbour.equals(protection.referee());
+  }
+
+  /** Returns false unless these books are known to lack a fund. */
+  public boolean giveUpMissingFunds() {
+    if (rollCall == null || !rollCall.isShort()) {
+      return false;
+    }
+    warn("an operator has given up the funds that these books lack");
+    rollCall.waive();
+    return true;
   }
 
   /** Whether halted books may give up what they lack. */
@@ -222,6 +257,7 @@ public final class Turns {
   public long flush(long nowMillis) {
     long due = referee == null || !recovery.isServing() ? NEVER : referee.step(nowMillis);
     due = presence == null ? due : Math.min(due, presence.step(nowMillis));
+    due = rollCall == null ? due : Math.min(due, rollCall.step(nowMillis));
     if (feed == null || feed.isOver()) {
       return due;
     }
@@ -274,9 +310,29 @@ public final class Turns {
       referee.ask(protection.granted(), protection.tag(), nowMillis);
     } else if (!protection.isCovered() && protection.isInForce() && start == Start.DONE) {
       coverWhenReady(nowMillis);
+    } else if (referee != null && owesCount()) {
+      countFunds(referee, nowMillis);
     } else if (referee != null && !referee.isAsking() && referee.isStale(nowMillis)) {
       // A referee that was restored has forgotten the tag, and could prove no start until a turn.
       referee.ask(protection.tag(), protection.tag(), nowMillis);
+    }
+  }
+
+  private boolean owesCount() {
+    return rollCall != null
+        && protection.isGranted()
+        && start == Start.DONE
+        && feed != null
+        && feed.keptIndex() > 0
+        && !rollCall.uncountedBy(protection.tag()).isEmpty();
+  }
+
+  /** A turn that the referee is not there to grant would stop the whole ledger. */
+  private void countFunds(RefereeLine line, long nowMillis) {
+    if (line.hasJustAnswered(nowMillis)) {
+      turnAnew(nowMillis);
+    } else if (!line.isAsking()) {
+      line.ask(protection.tag(), protection.tag(), nowMillis);
     }
   }
 
@@ -388,7 +444,8 @@ public final class Turns {
   }
 
   private CoverTag newTag() {
-    return CoverTag.of(tags.nextLong());
+    CoverTag tag = CoverTag.of(tags.nextLong());
+    return rollCall == null ? tag : rollCall.stamp(tag);
   }
 
   private void turnWhenReady(long nowMillis) {
@@ -476,6 +533,7 @@ public final class Turns {
   public void receive(LinkEnd from, LinkFrame.Swapped answer, long nowMillis) {
     if (referee == null
         || !from.link().neighbour().equals(protection.referee())
+        || (rollCall != null && rollCall.receive(answer))
         || !referee.receive(answer, nowMillis)) {
       return;
     }
@@ -580,6 +638,9 @@ public final class Turns {
 
   public KeeperStatus status(long nowMillis) {
     KeeperStatus logged = CoverStatus.of(member);
+    if (rollCall != null && rollCall.isShort() && logged.state() != State.HALTED) {
+      return new KeeperStatus(State.TURNING, 0, Obstacle.FUND_MISSING);
+    }
     boolean silent = isForsaken(nowMillis) || (referee != null && referee.isSilent(nowMillis));
     Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
     long kept = feed == null ? 0 : feed.keptIndex();

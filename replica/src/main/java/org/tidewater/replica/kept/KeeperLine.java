@@ -81,6 +81,10 @@ public final class KeeperLine {
         : OptionalLong.empty();
   }
 
+  public long mask(long input) {
+    return sealer.mask(input);
+  }
+
   long nonce() {
     return random.nextLong();
   }

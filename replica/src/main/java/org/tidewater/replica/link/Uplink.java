@@ -53,10 +53,6 @@ public final class Uplink {
     return ports.network().admittedBy(config.name());
   }
 
-  public long admissionsKnownMillis() {
-    return ports.network().admissionsKnownMillis();
-  }
-
   /**
    * A child's hosts come from the log, so a replica that was down or has lost its disk has them.
    */

@@ -22,9 +22,4 @@ public interface Network {
   default List<Newcomer> admittedBy(LedgerName parent) {
     return List.of();
   }
-
-  /** By this monotonic time, each child that runs has had its chance to be among those. */
-  default long admissionsKnownMillis() {
-    return Long.MIN_VALUE;
-  }
 }

@@ -9,4 +9,7 @@ public interface Sealer {
 
   /** Empty if the key or the context is another, or the bytes are damaged. */
   Optional<byte[]> open(byte[] context, byte[] sealed);
+
+  /** Always the same for that input and key, and random to anybody without the key. */
+  long mask(long input);
 }

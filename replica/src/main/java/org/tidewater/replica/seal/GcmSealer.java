@@ -78,6 +78,13 @@ final class GcmSealer implements Sealer {
     }
   }
 
+  @Override
+  public long mask(long input) {
+
+    byte[] salt = ByteBuffer.allocate(Long.BYTES).putLong(input).array();
+    return ByteBuffer.wrap(keys.apply(salt).getEncoded()).getLong();
+  }
+
   /** The nonce is the end of the salt, and the count. */
   private Cipher cipher(int mode, Salted salted, byte[] sealed, byte[] context)
       throws GeneralSecurityException {

@@ -53,9 +53,6 @@ public final class PeerNetwork implements Network {
   /** Each new edition costs a sync on the loop, so a neighbour gets only one in this time. */
   private static final long EDITION_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A running child has shown its pass by then. On a busy host that has taken over 3 s. */
-  private static final int PASSES_MILLIS = 6_000;
-
   private final HostId self;
   private final Directory directory;
   private final Passes passes;
@@ -70,7 +67,6 @@ public final class PeerNetwork implements Network {
   private @Nullable Switchover switchover;
   private long refusedConnections;
   private long unsoundCards;
-  private volatile long passesDueMillis = Long.MAX_VALUE;
 
   /**
    * Talks to the directory's hosts and to nobody else.
@@ -96,7 +92,6 @@ public final class PeerNetwork implements Network {
   public void listen(Address address, BiConsumer<HostId, byte[]> receiver) throws IOException {
     loop.executor().submit(this::reachAll).syncUninterruptibly();
     loop.socketLoop().listen(address, channel -> accept(channel, receiver));
-    passesDueMillis = loop.nowMillis() + PASSES_MILLIS;
   }
 
   @Override
@@ -131,11 +126,6 @@ public final class PeerNetwork implements Network {
         .filter(request -> request.parent().equals(parent.value()))
         .map(Admissions::newcomer)
         .toList();
-  }
-
-  @Override
-  public long admissionsKnownMillis() {
-    return passesDueMillis;
   }
 
   void keepPass(HostId from, byte[] pass) {

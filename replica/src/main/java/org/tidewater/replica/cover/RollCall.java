@@ -1,0 +1,99 @@
+package org.tidewater.replica.cover;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.random.RandomGenerator;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.replica.link.LinkEnd;
+import org.tidewater.replica.wire.LinkFrame;
+
+/**
+ * Keeps old books from forgetting a fund, whose payments move no link but its own. Each of an
+ * institution's tags bears the number of funds that have joined, under a mask that only its key
+ * lifts. No fund is heard before the referee holds a tag that counts it, so restored books can
+ * learn from the referee that one is missing.
+ */
+final class RollCall {
+  /** The bits of a tag that hold the count. The rest are random, and choose the mask. */
+  private static final long COUNT = 0x3FFE;
+
+  private static final int UNKNOWN = -1;
+
+  private final LedgerReader ledger;
+  private final LongUnaryOperator masks;
+  private final Reminder reminder;
+  private final RandomGenerator nonces;
+
+  private CoverTag lastRead = CoverTag.NONE;
+  private int lastCount;
+
+  /** How many funds the referee's tag counts, while the ledger does not serve. */
+  private int owed = UNKNOWN;
+
+  RollCall(LedgerReader ledger, LongUnaryOperator masks, LinkEnd referee, RandomGenerator nonces) {
+    this.ledger = ledger;
+    this.masks = masks;
+    this.reminder = new Reminder(referee);
+    this.nonces = nonces;
+  }
+
+  CoverTag stamp(CoverTag random) {
+    long rest = random.bits() & ~COUNT;
+    return new CoverTag(rest | ((masks.applyAsLong(rest) ^ (2L * ledger.joined().size())) & COUNT));
+  }
+
+  private int countIn(CoverTag tag) {
+    if (tag.equals(CoverTag.NONE) || tag.equals(CoverTag.BLANK)) {
+      return 0;
+    } else if (!tag.equals(lastRead)) {
+      lastRead = tag;
+      lastCount = (int) ((masks.applyAsLong(tag.bits() & ~COUNT) ^ tag.bits()) & COUNT) / 2;
+    }
+    return lastCount;
+  }
+
+  /** The funds that have joined since that tag was drawn. */
+  List<Newcomer> uncountedBy(CoverTag tag) {
+    List<Newcomer> joined = ledger.joined();
+    return joined.isEmpty()
+        ? joined
+        : joined.subList(Math.min(countIn(tag), joined.size()), joined.size());
+  }
+
+  /** Asks the referee once in each spell in which the ledger does not serve. */
+  long step(long nowMillis) {
+    if (ledger.recovery().isServing()) {
+      owed = UNKNOWN;
+      reminder.drop();
+    } else if (owed == UNKNOWN && reminder.question() == null) {
+      reminder.ask(LinkFrame.Swap.glance(nonces.nextLong()), nowMillis);
+    }
+    return reminder.step(nowMillis);
+  }
+
+  /** Returns whether this answers the question. */
+  boolean receive(LinkFrame.Swapped answer) {
+    if (reminder.question() instanceof LinkFrame.Swap asked && asked.nonce() == answer.nonce()) {
+      reminder.drop();
+      owed = countIn(answer.held());
+      return true;
+    }
+    return false;
+  }
+
+  /** Whether books that do not serve are known to lack no fund. */
+  boolean isComplete() {
+    return owed != UNKNOWN && !isShort();
+  }
+
+  boolean isShort() {
+    return owed > ledger.joined().size();
+  }
+
+  /** An operator gives up the funds that are missing. */
+  void waive() {
+    owed = 0;
+  }
+}
