@@ -43,7 +43,7 @@ A root's log holds only what it receives, so it grows by 32 bytes a trade. The c
 | A memo of 8 bytes, with the leg taken from the children | A root that is lost with one child could not book a trade between two of that child's clients |
 | A 32-byte seal, as first agreed | The child has the fields already, so a seal need only vouch for them. `a + b * code` hides the other side in the tag itself |
 | A via from institutions | Two splits would give different bytes outside. The price is [a known issue](bugs/rebuilt-together.md) |
-| The cash root waits for MATCHED after READY | It would change when trades settle. The seal on LOCKED covers that race, unless the buyer's custodian is lost too. The seller's own word then debits it |
+| The cash root settles on the claim alone after READY, and the seal on LOCKED covers the race | It was built, and [left a trade half done](bugs/forgotten-lock.md) when the buyer's branch was lost too |
 | A suspense account that goes below zero | It breaks a promise that audits check. A debit waits off the books, and reads of that asset fail |
 | A key derived from the ledger's | Replicas with a wrong key file would diverge. The first leader draws one, and logs it |
 
@@ -80,8 +80,8 @@ All of these passed the model, which has no own accounts, no second hub and no o
 | Both roots and a party; C, the bank and the buyer | Whole or held | 1.0 to 1.6 million |
 | Both roots, with a cheating seller or bank | Whole or held, outside the cheat's branch | 0.2 million |
 | The bank and M, with a cheating buyer | Whole outside the cheat's branch | 19,762 |
+| Any two; any three | Whole or held | 0.7; 8.1 million |
 | All five | **Not finished:** no fault when it ran out of its 2 GB | 13.3 million |
 
 Not modelled: transfers, internal trades, EXPECTs and tags, a ledger that is wiped twice, amounts, suspense, and an instruction that is sent again.
-After READY, C may settle before it has MATCHED, so M's seal also travels with the LOCKED that it sends the buyer's branch. That was modelled after it was built (`AFTER_READY`).
-The model then finds one hole, which is open: if M and its child on the buyer's side both forget the lock before MATCHED has left, the cash can settle and the shares be refunded.
+An attempt that begins with READY (`AFTER_READY`) was modelled only after it was built, and had [a hole](bugs/forgotten-lock.md).

@@ -100,13 +100,14 @@ The searches of [rejoining](../docs/internals/model.md#rejoining), at `1e68605`,
 
 ## Clauses that the model can do without
 
-Five clauses can be removed with no fault found. `--large` runs each, with two honest parties and a third who knows
+Seven clauses can be removed with no fault found. `--large` runs each, most with two honest parties and a third who knows
 the secret.
 
 | Rule | Clause | Why nothing breaks |
 |---|---|---|
 | 3 | C opens no attempt while it holds a lock for that hash | Attempts have different cut-offs, and each party has only one live. |
+| 3, 15 | READY, and a bid, take no used cut-off | Each was needed until [every trade waited for MATCHED](bugs/forgotten-lock.md). M matches an attempt once, so a second one cannot settle. |
 | 4 | The seller claims only while its own lock is live | The seller gains. Only a payer who broke the protocol loses. |
-| 10 | Roots remember a cut-off that a lock has matched | What safety needs is rule 3: READY never repeats one. |
+| 10 | Roots remember a cut-off that a lock has matched | C never repeats one. Safety needs that or this. |
 | 10 | Roots refuse a past cut-off | Its claim is late, so the lock is refunded anyway. |
 | 11 | M asks C | A party is told "settled" once both legs are booked, so M has booked by then. If it is told on the first leg, the search finds a stale read. |

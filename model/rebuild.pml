@@ -20,7 +20,7 @@
 #define HUB_SEALS_CHILD 10  /* a hub's lock names, under its seal, the child that it came from */
 #define NO_OLD_LOCKS    11  /* a rebuilt ledger takes no lock that it may have refused before */
 #define WORD_IS_WHOLE   12  /* a rebuilt ledger is sure only once it has booked its parent's outcomes */
-#define LOCKED_IS_SEALED 13 /* M's LOCKED names the seller too, since C may settle before MATCHED */
+#define MATCHED_FIRST   13  /* C settles only what it could tell M of, even after READY */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -36,6 +36,10 @@
 /* The ledgers that are wiped, each once and at any step. */
 #ifndef LOST
 #define LOST C
+#endif
+/* How many of them. With fewer than all, every choice is searched. */
+#ifndef AT_MOST
+#define AT_MOST 5
 #endif
 /* One that follows the protocol until it is asked for its view, and then says what it likes. */
 #ifndef CHEAT
@@ -78,6 +82,7 @@ byte fact[FACTS], kept[FACTS];
                  (f == 0 || f == 2 || f == 10 || f == 11 -> M : C))))
 
 byte uncovered, wiped;  /* sets of ledgers */
+byte losses;
 bool lostAbove[6], lostBelow[6];  /* that end has yet to hear the other's view */
 #define flows(link) (!lostAbove[link] && !lostBelow[link])
 
@@ -131,7 +136,8 @@ active proctype Trade() {
   :: d_step { flows(CASH_IN) && below(SHARES_OUT) && (!AFTER_READY || below(CASH_IN)) && !hasClaim ->
        printf("> C takes CLAIM\n"); hasClaim = true }
   :: d_step { flows(ROOTS) && matched && !hasMatched -> printf("> C takes MATCHED\n"); hasMatched = true }
-  :: d_step { !rebuilding && !late && hasClaim && (hasMatched || AFTER_READY) && above(CASH_OUT) == OPEN ->
+  :: d_step { !rebuilding && !late && hasClaim && (hasMatched || AFTER_READY && !with(MATCHED_FIRST)) &&
+              above(CASH_OUT) == OPEN ->
        printf("> C settles\n"); decided = true; above(CASH_OUT) = SETTLED; above(CASH_IN) = SETTLED }
   :: d_step { !rebuilding && !late -> printf("> C passes the cut-off\n"); late = true; refund(CASH_OUT); refund(CASH_IN) }
   :: d_step { flows(ROOTS) && decided && above(SHARES_OUT) == OPEN ->
@@ -151,6 +157,7 @@ active proctype Trade() {
 inline keep(who) {
   printf("> the keeper of %d stops\n", who);
   uncovered = uncovered | who;
+  losses++;
   for (f : 0 .. FACTS - 1) { kept[f] = (owner(f) == who -> fact[f] : kept[f]) }
   skip
 }
@@ -178,7 +185,7 @@ inline wipe(who) {
 }
 
 #define disaster(who) \
-  :: d_step { ((LOST) & who) && !(uncovered & who) -> keep(who) } \
+  :: d_step { ((LOST) & who) && !(uncovered & who) && losses < AT_MOST -> keep(who) } \
   :: d_step { (uncovered & who) && !(wiped & who) -> wipe(who) }
 
 active proctype Disaster() {
@@ -269,8 +276,6 @@ active proctype Rebuild() {
             matched = true;
             above(SHARES_IN) = OPEN;
             above(SHARES_OUT) = (with(M_SEALS_BOTH) || ownsUp(S, SHARES_OUT) -> OPEN : NONE)
-       :: AFTER_READY && !hasMatched && !above(SHARES_OUT) && below(SHARES_IN) ->
-            above(SHARES_OUT) = (with(LOCKED_IS_SEALED) || ownsUp(S, SHARES_OUT) -> OPEN : NONE)
        :: else
        fi;
        above(SHARES_IN) = (!above(SHARES_IN) && below(SHARES_IN) -> OPEN : above(SHARES_IN));

@@ -2,6 +2,7 @@
 
 bool wanted; /* at C: M holds a buyer's EXPECT */
 byte bound;  /* at C: the cut-off that READY bound the EXPECT to */
+byte vouched, claimed; /* at C: the cut-off of an attempt after READY that has its MATCHED, or its CLAIM */
 byte expectTag; /* at M: the tag of the EXPECT, if it came with a bid */
 
 /* At C: the one bid that it holds for this hash. */
@@ -37,7 +38,14 @@ inline endExpect(tree) {
   root(tree).expectTerms = 0
 }
 
-inline dropExpect(tree) { tell(tree, at(tree, ROOT).expect, GONE, 0, 0); endExpect(tree) }
+inline forgetReadied(tree, t) {
+  vouched = (tree == CASH && vouched == t -> 0 : vouched);
+  claimed = (tree == CASH && claimed == t -> 0 : claimed)
+}
+
+inline dropExpect(tree) {
+  tell(tree, at(tree, ROOT).expect, GONE, 0, 0); forgetReadied(tree, bound); endExpect(tree)
+}
 
 inline forgetBid() {
   held.until = 0; held.mark = 0; held.waits = false; held.claimed = false; held.delivered = false
@@ -51,7 +59,7 @@ inline endLock(tree, outcome, t) {
   fi;
   if
   :: isBid(tree, t) -> forgetBid()
-  :: else
+  :: else -> forgetReadied(tree, t)
   fi;
   lockOut(tree, ROOT, t) = NOBODY;
   lockIn(tree, ROOT, t) = NOBODY;
@@ -106,7 +114,7 @@ inline onLock(tree, child) {
        root(tree).used[cutoff - 1] = true;
        tell(tree, at(tree, ROOT).expect, LOCKED, cutoff, detail);
        if
-       :: tree == SECURITIES && expectTag -> send(toC, MATCHED, cutoff, tagged(0, expectTag))
+       :: tree == SECURITIES && expectsTrade(tree) -> send(toC, MATCHED, cutoff, tagged(0, expectTag))
        :: else
        fi;
        if
@@ -134,9 +142,20 @@ inline decideBid() {
 #define vouches \
   ((held.until == cutoff || without(SAME_CUTOFF)) && (held.mark == tag || without(SAME_TAG)))
 
+inline decideReadied() {
+  if
+  :: vouched == cutoff && claimed == cutoff && (!passed(CASH, cutoff) || without(CLAIM_BEFORE_CUTOFF)) ->
+       decide(cutoff)
+  :: else
+  fi
+}
+
+#define isReadied (bound == cutoff || lockIn(CASH, ROOT, cutoff) && !isBid(CASH, cutoff))
+
 inline onMatched() {
   if
   :: held.until && lockIn(CASH, ROOT, held.until) && vouches -> held.delivered = true; decideBid()
+  :: isReadied -> vouched = cutoff; decideReadied()
   :: else
   fi
 }
@@ -162,7 +181,7 @@ inline onClaim(tree) {
        :: root(tree).lockTerms[cutoff - 1] != ONE_LEG && tree == CASH ->
             if
             :: isBid(tree, cutoff) -> held.claimed = true; decideBid()
-            :: else -> decide(cutoff)
+            :: else -> claimed = cutoff; decideReadied()
             fi
        :: else
        fi

@@ -23,6 +23,5 @@ None. No value is lost: the alarm `suspense` stands at the parent, and `suspense
 
 ## Also open
 
-- `model/check --trace MODEL=rebuild AFTER_READY=1 LOST=M+B` ends half done. Nobody has tried that order of events on the code.
 - `SeedsTest.theCashRootAndABankThatAreRebuiltTogetherLeaveNoDebitInSuspense` (seed 329) is expected to fail. The cash root and a bank are lost, the bank answers late, and a transfer's debit stays in its suspense. The cause is not known.
 - `simulate` seeds 260 and 338 also leave something unclaimed in suspense. The cause is not known.

@@ -210,7 +210,7 @@ class BidTest {
     net.hops.clear();
     assertTradeSettles();
     assertThat(first(Message.Expect.class).tag()).isEqualTo(Tag.NONE);
-    assertThat(transcript()).doesNotContain("M>C Matched");
+    assertThat(first(Message.Matched.class).tag()).isEqualTo(Tag.NONE);
   }
 
   @Test

@@ -338,6 +338,32 @@ class RebuildTest {
   }
 
   @Test
+  void aTradeEndsWholeIfTheDepositoryAndTheBuyersBranchAllForgetItsLock() {
+    net.bids = false;
+    net.hold(hop ->
+        hop.message() instanceof Message.Matched || hop.message() instanceof Message.Decided);
+    trade("beta", 40, 400);
+    assertThat(net.hops).anyMatch(hop -> hop.toString().equals("bank1>C Claim"));
+
+    List.of("beta", "cust2", "M").forEach(this::begin);
+    net.hold(_ -> false);
+    net.pass(11_000);
+    for (String pair : List.of("cust2 beta", "M cust1", "M cust2", "M C", "cust2 M")) {
+      hear(pair.split(" ", -1)[0], pair.split(" ", -1)[1]);
+    }
+    hear("beta", "cust2");
+    hear("beta", "bank2");
+    net.pass(61_000);
+
+    assertThat(
+            List.of(
+                net.balance("alpha", SHARE),
+                net.balance("alpha", EURO),
+                omnibus("M", "cust2", SHARE)))
+        .isIn(List.of(100L, 0L, 0L), List.of(60L, 400L, 40L));
+  }
+
+  @Test
   void aChildCannotInventOrEnlargeOrRepeatACredit() {
     net.fund("gamma", EURO, 7);
     lies.put(

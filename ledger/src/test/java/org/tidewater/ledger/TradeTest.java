@@ -66,7 +66,7 @@ class TradeTest {
             "C>M Decided",
             "M>cust2 Settled",
             "cust2>beta Settled")
-        .hasSize(27);
+        .hasSize(28);
     assertThat(List.of(seller.status(), buyer.status())).containsOnly(Status.SETTLED);
     assertThat(
             List.of(
@@ -286,7 +286,7 @@ class TradeTest {
             0,
             ticket));
     net.run();
-    assertThat(net.hops).hasSize(27);
+    assertThat(net.hops).hasSize(28);
     assertThat(net.holding("beta", desk, SHARE).balance().units()).isEqualTo(15);
     assertThat(net.holding("beta", new AccountPath("fund"), SHARE).balance().units()).isEqualTo(40);
   }

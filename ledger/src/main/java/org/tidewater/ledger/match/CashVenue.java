@@ -43,7 +43,7 @@ public final class CashVenue implements Venue {
   private Hashes wanted;
   private final Bids bids;
 
-  /** The memos of attempts that began with READY. No decision waits for one. */
+  /** The attempts that began with READY, and have had their claim or their MATCHED. */
   private final Bids readied;
 
   private final Admission admission;
@@ -236,79 +236,80 @@ public final class CashVenue implements Venue {
     }
   }
 
-  /** Rule 13: a bidder has not seen the shares locked, so its cash also needs MATCHED. */
+  /**
+   * Rule 13: a trade also needs MATCHED. A bidder has not seen the shares locked, and whoever has
+   * may lose its books. With the memo, this root can give the lock back to the other.
+   */
   private void claim(Message.Claim claim) {
-    Bid bid = bids.find(claim.attempt());
-    if (bid == null || bid.stage() == Bid.Stage.VOUCHED) {
-      decide(
-          claim.attempt(),
-          claim.secret(),
-          bid,
-          bid == null ? takeMemo(claim.attempt()) : bid.memo());
-    } else if (bid.stage() == Bid.Stage.TAKEN) {
-      bid.setSecret(claim.secret());
-      bid.become(Bid.Stage.CLAIMED);
+    Attempt attempt = claim.attempt();
+    OpenRecord match = matcher.match(attempt);
+    if (match == null) {
+      return;
+    }
+    if (match.kind() == Kind.TRANSFER) {
+      matcher.settle(match, claim.secret(), null);
+      return;
+    }
+    Bid bid = bids.find(attempt);
+    Bid trade = bid != null ? bid : readied(attempt);
+    if (trade.stage() == Bid.Stage.VOUCHED) {
+      decide(trade, claim.secret(), trade.memo());
+    } else if (trade.stage() == Bid.Stage.TAKEN) {
+      trade.setSecret(claim.secret());
+      trade.become(Bid.Stage.CLAIMED);
     }
   }
 
   /** Rule 14: only the tag shows that the shares go to the bidder. */
   private void vouch(Message.Matched shares) {
-    if (!shares.tag().isPresent()) {
-      keepMemo(shares);
+    Bid trade = bids.find(shares.attempt());
+    if (trade == null ? !isReadied(shares.attempt()) : !trade.tag().equals(shares.tag())) {
       return;
     }
-    Bid bid = bids.find(shares.attempt());
-    if (bid == null || !bid.tag().equals(shares.tag())) {
-      return;
-    }
-    if (bid.stage() == Bid.Stage.CLAIMED) {
-      decide(shares.attempt(), bid.secret(), bid, shares.memo());
-    } else if (bid.stage() == Bid.Stage.TAKEN) {
-      bid.setMemo(shares.memo());
-      bid.become(Bid.Stage.VOUCHED);
+    trade = trade != null ? trade : readied(shares.attempt());
+    if (trade.stage() == Bid.Stage.CLAIMED) {
+      decide(trade, trade.secret(), shares.memo());
+    } else if (trade.stage() == Bid.Stage.TAKEN) {
+      trade.setMemo(shares.memo());
+      trade.become(Bid.Stage.VOUCHED);
     }
   }
 
-  private void keepMemo(Message.Matched shares) {
-    Attempt attempt = shares.attempt();
+  private boolean isReadied(Attempt attempt) {
     OpenRecord seller = relay.records().receiver(attempt.hash());
-    if (seller == null || seller.cutoffMillis() != attempt.cutoff().epochMillis()) {
-      return;
-    }
-    Bid earlier = readied.find(attempt.hash());
-    if (earlier != null) {
-      readied.remove(earlier);
-    }
-    readied.add(attempt, Tag.NONE, attempt.cutoff().epochMillis()).setMemo(shares.memo());
+    return seller != null
+        && seller.kind() == Kind.TRADE
+        && seller.cutoffMillis() == attempt.cutoff().epochMillis();
   }
 
-  private Memo takeMemo(Attempt attempt) {
-    Bid kept = readied.find(attempt);
-    if (kept == null) {
-      return Memo.NONE;
+  private Bid readied(Attempt attempt) {
+    Bid kept = readied.find(attempt.hash());
+    if (kept != null && kept.cutoffMillis() == attempt.cutoff().epochMillis()) {
+      return kept;
     }
-    Memo memo = kept.memo();
-    readied.remove(kept);
-    return memo;
+    if (kept != null) {
+      readied.remove(kept);
+    }
+    Bid trade = readied.add(attempt, Tag.NONE, attempt.cutoff().epochMillis());
+    trade.become(Bid.Stage.TAKEN);
+    return trade;
   }
 
   /** Timers run before each command, so a match that is still here is before its T. */
-  private void decide(Attempt attempt, Secret secret, @Nullable Bid bid, Memo shares) {
+  private void decide(Bid trade, Secret secret, Memo shares) {
+    Attempt attempt = trade.attempt();
     OpenRecord match = matcher.match(attempt);
     if (match == null) {
       return;
     }
-    if (bid != null) {
-      bids.remove(bid);
-    }
-    Receipt.Decision decision = null;
-    if (match.kind() == Kind.TRADE) {
-      toSecurities.send(new Message.Decided(attempt, secret, relay.memoOf(attempt, match)));
-      if (toSecurities instanceof Bridge.Remote roots) {
-        decision = new Receipt.Decision(roots.link().sent(), shares);
-      }
-    }
-    matcher.settle(match, secret, decision);
+    (trade.tag().isPresent() ? bids : readied).remove(trade);
+    toSecurities.send(new Message.Decided(attempt, secret, relay.memoOf(attempt, match)));
+    matcher.settle(
+        match,
+        secret,
+        toSecurities instanceof Bridge.Remote roots
+            ? new Receipt.Decision(roots.link().sent(), shares)
+            : null);
   }
 
   private void endBids() {

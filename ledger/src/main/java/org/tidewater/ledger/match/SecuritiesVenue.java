@@ -18,7 +18,6 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
@@ -96,9 +95,9 @@ public final class SecuritiesVenue implements Venue {
     if (offer == null && waitsForBuyer(lock)) {
       return;
     }
-    Memo memo = offer == null ? Memo.NONE : relay.memoOf(lock.attempt(), offer);
-    if (offer != null && (offer.tag().isPresent() || memo.isPresent())) {
-      toCash.send(new Message.Matched(lock.attempt(), offer.tag(), memo));
+    if (offer != null && offer.kind() == Kind.TRADE) {
+      toCash.send(
+          new Message.Matched(lock.attempt(), offer.tag(), relay.memoOf(lock.attempt(), offer)));
     }
     matcher.answer(lock, offer);
   }
