@@ -15,6 +15,7 @@ Snapshots, copies, backups, repair and the simulator's torn writes then needed n
 
 - Keys are salted, and so spread evenly. A key's value gives its page, so a run needs no tree and nothing in memory.
 - Each page begins with a filter in blocks of 64 bytes, each with its own checksum. A miss costs one block for each run, from a cache of fixed size or by one small read.
+- The one key in 1,700 that passes a block wrongly asks a second one. Without that, a new key read a whole page once in 150, and now it is under once in 10,000. The index takes 17% more disk for it, which the table below does not show.
 - Merges are driven by the keys that are added, four pages at a step, so they are deterministic and never pause the loop for long.
 
 ## Against two embedded stores

@@ -207,7 +207,7 @@ We read every changed or deleted line of the older tests, the checkers and CI, u
 | `StoredMessagesTest` | Its samples of versions 1 and 2 are gone with their reader. Every one of those messages is in the sample of version 3, and `BusyDayTest` opens each release's outboxes |
 | `DeskTest` | As strict in purpose. A refusal is now remembered, so two sections may change. The count of outcomes may not |
 | `ProcessMemoryTest`, the old `PageIndexTest` | Deleted with the index in direct memory |
-| `HistoryTest` | **A new reference may read a page of the index once in 100,** by `PageIndexTest`, where it could read any page once in 1,000. Its snapshot may be 8 KiB, not 4 |
+| `HistoryTest` | **Its snapshot may be 8 KiB, not 4,** since it has the newest keys |
 | `CsvMeaningTest`, `Sese023Test` | **Two sound files are now refused:** whole amounts before ids that rise by 311, and a wrapper's group called `RoutingInstr`. Each could hide a damaged file, and the changelog says what to do |
 | `AbsenceTest`, `OutageTest`, `PriorityTest` | **A priority keeps its funds for under 2 s** for a counterparty that is late or stalled, where they demanded 12 to 20. That is [the new rule](../docs/integrate/liquidity.md#who-gets-funds) |
 | `RightOfWayTest` | **It no longer shows that its block gave way at all,** and its buyer is now told not to bid, where the ledger had to stop it |
@@ -221,7 +221,7 @@ A checker who wrote none of them read these changes, from `92ed2d29` to `3c918bc
 | Check | Verdict |
 |---|---|
 | `RefusedMeansNotDoneTest` | **Weaker, and mended.** No test was left that a row in doubt is counted and gets 504. `aRowInDoubtIsCountedAndAnsweredWith504` demands it again |
-| `PageIndexTest` | **Weaker, with the product:** a new key may read a page of the index once in 100. It may lead to no wrong page of outcomes, where one in 10,000 could |
+| `PageIndexTest` | **Weaker, and mended.** A new key could read a page of the index once in 100. With [a second filter](index-on-disk.md#the-design) it is once in 10,000 again, and the same for any read at all once the filters are in memory |
 | `NewLedgerTest` | As strict. Its keepers now run, so that it reaches the same three refusals |
 | `NaiveAllocator.theHigherIsFundedFirst` | It only adds a demand. It does not judge equal priorities, or a higher one whose counterparty is late |
 | The outside check's privacy | As strict for replicas, and it now searches keepers. A record with no scan of a keeper passes, though the rig always makes one |

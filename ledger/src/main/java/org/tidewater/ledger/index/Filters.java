@@ -38,9 +38,12 @@ public final class Filters {
   private void share() {
     runs.sort(Comparator.comparingLong(Run::filterBytes));
     long leftBytes = mostBytes.getAsLong();
+    long spareBytes = leftBytes - runs.stream().mapToLong(Run::shortFilterBytes).sum();
     for (Run run : runs) {
-      run.allow(leftBytes);
-      leftBytes = Math.max(0, leftBytes - run.filterBytes());
+      long secondBytes = run.filterBytes() - run.shortFilterBytes();
+      spareBytes -= secondBytes;
+      run.allow(spareBytes >= 0 ? run.filterBytes() : Math.min(leftBytes, run.shortFilterBytes()));
+      leftBytes = Math.max(0, leftBytes - run.shortFilterBytes());
     }
   }
 }

@@ -26,6 +26,9 @@ final class Run {
   /** The filters of its first pages, each from when it is first needed. */
   private long[] @Nullable [] cached = new long[0][];
 
+  /** How much of each it keeps. */
+  private int cachedBytes;
+
   Run(Level level, long first, int pages, int homes, long keys, long lastTapePage) {
     this.level = level;
     this.layout = level.layout();
@@ -56,10 +59,20 @@ final class Run {
     return (long) homes * layout.filterBytes();
   }
 
-  /** Lets it keep this much of its filter in memory. */
+  long shortFilterBytes() {
+    return (long) homes * layout.shortFilterBytes();
+  }
+
+  /** Lets it keep this much of its filter in memory. The second blocks are the first to go. */
   void allow(long bytes) {
-    int count = (int) Math.min(homes, bytes / layout.filterBytes());
+    int each = bytes >= filterBytes() ? layout.filterBytes() : layout.shortFilterBytes();
+    int count = (int) Math.min(homes, bytes / each);
     cached = count == cached.length ? cached : Arrays.copyOf(cached, count);
+    for (int home = 0; each < cachedBytes && home < count; home++) {
+      long[] filter = cached[home];
+      cached[home] = filter == null ? null : Arrays.copyOf(filter, each / Long.BYTES);
+    }
+    cachedBytes = each;
   }
 
   byte[] page(int place) {
@@ -69,23 +82,35 @@ final class Run {
   /** {@code bits} is from {@link RunPage#bitsOf}. */
   boolean mayHold(long key, long bits) {
     int home = SortedKeys.home(key, homes);
-    int block = layout.blockOf(bits);
+    if (!passes(home, layout.blockOf(bits), bits)) {
+      return false;
+    }
+    long others = RunPage.bitsOf(bits);
+    return !layout.hasSecondBlocks() || passes(home, layout.secondBlockOf(others), others);
+  }
+
+  private boolean passes(int home, int block, long bits) {
     long stamp = level.stamp(first + home) + block;
-    if (home >= cached.length) {
+    int from = block * RunPage.BLOCK_WORDS;
+    long[] filter = home < cached.length ? filterAt(home) : null;
+    if (filter == null || from >= filter.length) {
       byte[] bytes =
           level.readUnchecked(first + home, RunPage.offsetOf(block), RunPage.BLOCK_BYTES);
       long[] words = RunPage.words(bytes, 0, RunPage.BLOCK_WORDS);
       // Reading the whole page will report one that is damaged.
       return !RunPage.isSound(words, 0, stamp) || RunPage.mayHold(words, 0, bits);
     }
-    long[] filter = cached[home];
-    if (filter == null) {
-      filter = layout.filter(page(home));
-      cached[home] = filter;
-    }
-    int from = block * RunPage.BLOCK_WORDS;
     Damage.check(RunPage.isSound(filter, from, stamp), "the index of outcomes");
     return RunPage.mayHold(filter, from, bits);
+  }
+
+  private long[] filterAt(int home) {
+    long[] filter = cached[home];
+    if (filter == null) {
+      filter = RunPage.filter(page(home), cachedBytes);
+      cached[home] = filter;
+    }
+    return filter;
   }
 
   long touch(long key, long bits) {

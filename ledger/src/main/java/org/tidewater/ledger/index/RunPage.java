@@ -13,7 +13,8 @@ import org.tidewater.ledger.tape.Page;
  * a filter of the page's keys, and then the entries in order: a key (6) and a tape's page (5).
  *
  * <p>The filter is in blocks of eight words. A key sets one bit in each of a block's first seven,
- * and the eighth is their checksum, so one block read by itself proves that a key is absent.
+ * and the eighth is their checksum, so one block read by itself proves that a key is absent. Each
+ * key is also in one of the second blocks, which only the few that pass their first have to ask.
  */
 final class RunPage {
   static final int BLOCK_WORDS = 8;
@@ -29,16 +30,20 @@ final class RunPage {
   private static final int ENTRY_BYTES = 11;
   private static final int TAPE_PAGE_BITS = (ENTRY_BYTES - KEY_BYTES) * Byte.SIZE;
 
-  /** About 24 keys then share a block, which lets one absent key in 1,400 through. */
-  private static final int PAGE_BYTES_PER_BLOCK = 364;
+  /** About 23 keys then share a block, which lets one absent key in 1,700 through. */
+  private static final int PAGE_BYTES_PER_BLOCK = 409;
 
-  /** In standard deviations of its keys. A page then overflows about once in 30,000. */
-  private static final int SPARE_ROOM = 4;
+  /** About 33 share a second block, which lets one in 300 of those through. */
+  private static final int PAGE_BYTES_PER_SECOND_BLOCK = 585;
+
+  /** In standard deviations of its keys. A page then overflows less than once in a million. */
+  private static final int SPARE_ROOM = 5;
 
   private static final long ODD = 0x9e3779b97f4a7c15L;
 
   private final int pageBytes;
   private final int blocks;
+  private final int secondBlocks;
   private final int entriesAt;
   private final int capacity;
   private final int usualKeys;
@@ -46,7 +51,8 @@ final class RunPage {
   RunPage(int pageBytes) {
     this.pageBytes = pageBytes;
     blocks = Math.max(1, pageBytes / PAGE_BYTES_PER_BLOCK);
-    entriesAt = FILTER_AT + blocks * BLOCK_BYTES;
+    secondBlocks = pageBytes / PAGE_BYTES_PER_SECOND_BLOCK;
+    entriesAt = FILTER_AT + filterBytes();
     capacity = (pageBytes - entriesAt - Integer.BYTES) / ENTRY_BYTES;
     int deviation = BigInteger.valueOf(capacity).sqrt().intValue();
     usualKeys = Math.max(capacity / 2, capacity - SPARE_ROOM * deviation);
@@ -58,6 +64,11 @@ final class RunPage {
   }
 
   int filterBytes() {
+    return (blocks + secondBlocks) * BLOCK_BYTES;
+  }
+
+  /** Without the second blocks. */
+  int shortFilterBytes() {
     return blocks * BLOCK_BYTES;
   }
 
@@ -68,7 +79,7 @@ final class RunPage {
    */
   byte[] build(long number, long stamp, SortedKeys keys, int place, int homes) {
     byte[] page = Page.blank(number, pageBytes);
-    long[] filter = new long[blocks * BLOCK_WORDS];
+    long[] filter = new long[filterBytes() / Long.BYTES];
     int count = 0;
     for (; count < capacity && isDue(keys.peek(), place, homes); count++) {
       long key = keys.peek();
@@ -76,15 +87,17 @@ final class RunPage {
       WORDS.set(page, at, key << (Long.SIZE - KEY_BYTES * Byte.SIZE));
       WORDS.set(page, at + ENTRY_BYTES - Long.BYTES, key << TAPE_PAGE_BITS | keys.take());
       long bits = bitsOf(key);
-      for (int word = 0; word < BIT_WORDS; word++) {
-        filter[blockOf(bits) * BLOCK_WORDS + word] |= 1L << (bits >>> (word * BITS_TO_PICK_A_BIT));
+      set(filter, blockOf(bits), bits);
+      if (hasSecondBlocks()) {
+        long others = bitsOf(bits);
+        set(filter, secondBlockOf(others), others);
       }
     }
     if (isDue(keys.peek(), place, homes)) {
       // Some of its keys go on a later page, so it can rule none out.
       Arrays.fill(filter, -1);
     }
-    for (int block = 0; block < blocks; block++) {
+    for (int block = 0; block < blocks + secondBlocks; block++) {
       filter[block * BLOCK_WORDS + BIT_WORDS] =
           checksum(filter, block * BLOCK_WORDS, stamp + block);
     }
@@ -92,6 +105,12 @@ final class RunPage {
     bytes.position(FILTER_AT).asLongBuffer().put(filter);
     Page.seal(page);
     return page;
+  }
+
+  private static void set(long[] filter, int block, long bits) {
+    for (int word = 0; word < BIT_WORDS; word++) {
+      filter[block * BLOCK_WORDS + word] |= 1L << (bits >>> (word * BITS_TO_PICK_A_BIT));
+    }
   }
 
   private static boolean isDue(long key, int place, int homes) {
@@ -130,8 +149,8 @@ final class RunPage {
     return count(page) == capacity && key(page, capacity - 1) <= key;
   }
 
-  long[] filter(byte[] page) {
-    return words(page, FILTER_AT, blocks * BLOCK_WORDS);
+  static long[] filter(byte[] page, int bytes) {
+    return words(page, FILTER_AT, bytes / Long.BYTES);
   }
 
   static long[] words(byte[] bytes, int from, int count) {
@@ -147,8 +166,19 @@ final class RunPage {
   }
 
   int blockOf(long bits) {
-    return (int)
-        (((bits >>> (Long.SIZE - BITS_TO_PICK_A_BLOCK)) * blocks) >>> BITS_TO_PICK_A_BLOCK);
+    return pick(bits, blocks);
+  }
+
+  boolean hasSecondBlocks() {
+    return secondBlocks > 0;
+  }
+
+  int secondBlockOf(long bits) {
+    return blocks + pick(bits, secondBlocks);
+  }
+
+  private static int pick(long bits, int count) {
+    return (int) (((bits >>> (Long.SIZE - BITS_TO_PICK_A_BLOCK)) * count) >>> BITS_TO_PICK_A_BLOCK);
   }
 
   static int offsetOf(int block) {

@@ -83,7 +83,23 @@ class PageIndexTest {
       assertThat(pagesOf(index, digest(key))).isEmpty();
     }
 
-    assertThat(shelf.reads).isLessThan(1_000);
+    assertThat(shelf.reads).isLessThan(100_000 / 10_000);
+  }
+
+  @Test
+  void norAnyReadOnceTheFiltersAreInMemory() {
+    int keys = 400_000;
+    PageIndex index = filled(USUAL_PAGE_BYTES, AMPLE, keys);
+    for (int key = 0; key < keys; key += 20) {
+      assertThat(pagesOf(index, digest(key))).containsExactly((long) key / KEYS_A_PAGE);
+    }
+    shelf.reads = 0;
+
+    for (int key = keys; key < 2 * keys; key++) {
+      assertThat(pagesOf(index, digest(key))).isEmpty();
+    }
+
+    assertThat(shelf.reads + shelf.partReads).isLessThan(keys / 10_000);
   }
 
   @Test
