@@ -6,32 +6,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.tidewater.ledger.config.Limits;
-import org.tidewater.ledger.tape.Extent;
-import org.tidewater.ledger.tape.PageLostException;
-import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.answer.Answer;
-import org.tidewater.replica.answer.KeeperStatus;
-import org.tidewater.replica.wire.PeerMessage;
 
 /** Each shows one of the known issues. Its name is that of its file in the journal. */
 class KnownIssuesTest {
-  private static final int POSTINGS = 600;
-  private static final long HOUR_MILLIS = 3_600_000;
-  private static final Limits SMALL_PAGES =
-      new Limits(
-          100,
-          100,
-          100_000,
-          HOUR_MILLIS,
-          100,
-          100,
-          100_000,
-          100,
-          HOUR_MILLIS,
-          256,
-          Limits.NO_MEMORY_LIMIT);
-
   @Test
   @ExpectedToFail(value = "restart-stops-ledger", withExceptions = AssertionError.class)
   void twoOfThreeServeAfterOneOfThemRestarts() {
@@ -107,50 +85,5 @@ class KnownIssuesTest {
 
     assertThat(rig.submit(rig.group(Rig.SELLER).getFirst(), Orders.open("later")))
         .isInstanceOf(Answer.Ok.class);
-  }
-
-  @Test
-  @ExpectedToFail(value = "history-left-at-keeper", withExceptions = PageLostException.class)
-  void oldPostingsComeFromTheKeeperWhenTheOnlyDiskLeftLacksThem() {
-    Rig rig = keptWithFirstDiskIncomplete();
-
-    assertWholeAfterEmptying(rig, rig.group(Rig.CSD).subList(1, 3));
-  }
-
-  @Test
-  void theyDoOnceThatDiskIsEmptiedToo() {
-    Rig rig = keptWithFirstDiskIncomplete();
-    empty(rig, rig.group(Rig.CSD).subList(1, 3));
-
-    assertWholeAfterEmptying(rig, rig.group(Rig.CSD));
-  }
-
-  private static Rig keptWithFirstDiskIncomplete() {
-    Rig rig = Rig.keptNetwork(1, SMALL_PAGES);
-    rig.runUntil(
-        () -> rig.leader(Rig.CSD).replica().keeper().state() == KeeperStatus.State.COVERED);
-    Orders.write(rig, rig.leader(Rig.CSD), "kept", POSTINGS);
-    rig.run(5_000);
-    rig.drop =
-        sent ->
-            sent.peerMessage() instanceof PeerMessage.PageRequest(Extent wanted)
-                && wanted.series() == Series.POSTINGS
-                && wanted.first() < 8;
-    Machine first = rig.group(Rig.CSD).getFirst();
-    first.restartWith(new MemoryDisk());
-    rig.runUntil(() -> first.status().isCaughtUp() && first.replica().lacksHistory());
-    rig.drop = _ -> false;
-    return rig;
-  }
-
-  private static void empty(Rig rig, List<Machine> machines) {
-    machines.forEach(machine -> machine.restartWith(new MemoryDisk()));
-    rig.run(15_000);
-  }
-
-  private static void assertWholeAfterEmptying(Rig rig, List<Machine> machines) {
-    empty(rig, machines);
-    rig.assertAgreed(Rig.CSD);
-    assertThat(HistoryOnDiskTest.audit(rig.leader(Rig.CSD)).postings()).isEqualTo(POSTINGS);
   }
 }

@@ -27,6 +27,10 @@ public record Extent(Series series, long first, long end) {
     return page >= first && page < end;
   }
 
+  public boolean overlaps(Extent other) {
+    return series == other.series && first < other.end && other.first < end;
+  }
+
   public void write(ByteWriter out) {
     out.writeEnum(series).writeLong(first).writeLong(end);
   }

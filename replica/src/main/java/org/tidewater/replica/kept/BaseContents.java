@@ -37,13 +37,7 @@ record BaseContents(Lineage lineage, KeptRun.Bundle state, long stateBytes, List
     }
 
     boolean overlaps(List<Extent> others) {
-      return extents.stream()
-          .anyMatch(own ->
-              others.stream()
-                  .anyMatch(other ->
-                      own.series() == other.series()
-                          && own.first() < other.end()
-                          && other.first() < own.end()));
+      return extents.stream().anyMatch(own -> others.stream().anyMatch(own::overlaps));
     }
 
     void write(ByteWriter out) {
@@ -54,6 +48,21 @@ record BaseContents(Lineage lineage, KeptRun.Bundle state, long stateBytes, List
     static Pages read(ByteReader in) {
       return new Pages(KeptRun.Bundle.read(in), in.readList(Extent::read));
     }
+  }
+
+  /** One part of such a bundle. */
+  record PagePart(long bundle, int part, Extent pages) {}
+
+  /** Each tape's are in order. */
+  List<PagePart> pageParts(int pageBytes) {
+    List<PagePart> all = new ArrayList<>();
+    for (Pages pages : history) {
+      List<Extent> parts = Pages.cut(pages.extents(), pageBytes);
+      for (int part = 0; part < parts.size(); part++) {
+        all.add(new PagePart(pages.bundle().id(), part, parts.get(part)));
+      }
+    }
+    return all;
   }
 
   List<KeptRun.Bundle> bundles() {

@@ -11,6 +11,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.kept.BaseContents.PagePart;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
@@ -40,8 +41,6 @@ final class Download {
   private long nonce;
   private long dueMillis;
   private KeeperFrame.@Nullable Lack lack;
-
-  private record PagePart(long bundle, int part, Extent pages) {}
 
   Download(KeeperLine line, Comeback.Replica replica, DiskShelf shelf, KeptRun run) {
     this.line = line;
@@ -123,12 +122,7 @@ final class Download {
       return;
     }
     base = contents;
-    for (BaseContents.Pages pages : contents.history()) {
-      List<Extent> parts = BaseContents.Pages.cut(pages.extents(), shelf.pageBytes());
-      for (int part = 0; part < parts.size(); part++) {
-        pageParts.add(new PagePart(pages.bundle().id(), part, parts.get(part)));
-      }
-    }
+    pageParts.addAll(contents.pageParts(shelf.pageBytes()));
   }
 
   private void take(BaseContents contents, byte[] sealed) {

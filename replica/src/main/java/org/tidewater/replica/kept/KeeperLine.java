@@ -108,6 +108,12 @@ public final class KeeperLine {
     return written == rules.stamp() || isPassed ? null : Obstacle.OTHER_RULES;
   }
 
+  /** Whether this release can apply the entries that follow that run's base. */
+  boolean isOfOwnRules(KeptRun run) {
+    Origin origin = originOf(run);
+    return origin != null && origin.rules() == rules.stamp();
+  }
+
   /** Lets it see the last Stop that the replica has applied. */
   public void follow(Supplier<Command.@Nullable Stop> applied) {
     lastStop = applied;

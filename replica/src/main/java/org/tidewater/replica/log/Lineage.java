@@ -25,7 +25,7 @@ public record Lineage(List<Position> termEnds) {
   }
 
   /** A term has one leader, which wrote each entry of it on top of all its earlier ones. */
-  boolean includes(Position applied, Position entry) {
+  public boolean includes(Position applied, Position entry) {
     return Stream.concat(Stream.of(applied), termEnds.reversed().stream())
         .anyMatch(end -> end.term() == entry.term() && end.index() >= entry.index());
   }

@@ -224,6 +224,10 @@ final class AppliedLog {
     return timerMillis;
   }
 
+  boolean hasApplied(Position entry) {
+    return lineage.includes(applied, entry);
+  }
+
   RaftGroup raft() {
     return raft;
   }

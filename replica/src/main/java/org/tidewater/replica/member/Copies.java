@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Observer;
@@ -13,6 +14,7 @@ import org.tidewater.replica.rejoin.CopyFetch;
 import org.tidewater.replica.rejoin.CopySource;
 import org.tidewater.replica.rejoin.PageExchange;
 import org.tidewater.replica.rejoin.Sessions;
+import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** A replica's trade in copies and pages of history: those that it gives, and those it fetches. */
@@ -40,6 +42,7 @@ final class Copies {
       AppliedLog log,
       CrossCheck crossCheck,
       Confirmation confirmation,
+      @Nullable KeeperLine keeper,
       Observer observer,
       Consumer<Copy> fetched) {
     this.context = context;
@@ -50,7 +53,11 @@ final class Copies {
     this.crossCheck = crossCheck;
     this.confirmation = confirmation;
     source = new CopySource(sessions, context.random(), context.store(), new Books());
-    pages = new PageExchange(sessions, context, log::ledger, observer);
+    pages = new PageExchange(sessions, context, log::ledger, log::hasApplied, keeper, observer);
+  }
+
+  void receive(KeeperFrame.Reply reply) {
+    pages.receive(reply);
   }
 
   void receive(int peer, PeerMessage.CopyRequest request) {

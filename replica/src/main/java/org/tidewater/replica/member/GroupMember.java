@@ -135,7 +135,9 @@ public final class GroupMember {
     Position mark = host.marks().getOrDefault(config.name(), Position.START);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
-    copies = new Copies(context, sessions, log, crossCheck, confirmation, observer, this::install);
+    copies =
+        new Copies(
+            context, sessions, log, crossCheck, confirmation, keeper, observer, this::install);
     gate = new Gate(context, log, confirmation, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
@@ -233,6 +235,7 @@ public final class GroupMember {
         Optional.ofNullable(holdings.named()).map(keeper::stopBefore).ifPresent(departure::hear);
       }
     }
+    copies.receive(reply);
     if (comeback != null && mayLoad()) {
       comeback.receive(reply, now());
     }

@@ -4,14 +4,19 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.kept.KeeperLine;
+import org.tidewater.replica.kept.Salvage;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
 
@@ -28,6 +33,7 @@ public final class PageExchange {
   private final DiskShelf shelf;
   private final Supplier<LedgerReader> ledger;
   private final PageRepair repair;
+  private final @Nullable Salvage salvage;
   private final RaftContext context;
 
   /** Null until the first step, when there is a ledger. */
@@ -37,11 +43,23 @@ public final class PageExchange {
   private final Map<Series, Extent> fetched = new EnumMap<>(Series.class);
 
   public PageExchange(
-      PeerSender peers, RaftContext context, Supplier<LedgerReader> ledger, Observer observer) {
+      PeerSender peers,
+      RaftContext context,
+      Supplier<LedgerReader> ledger,
+      Predicate<Position> applied,
+      @Nullable KeeperLine keeper,
+      Observer observer) {
     this.peers = peers;
     this.shelf = context.store().shelf();
     this.ledger = ledger;
-    this.repair = new PageRepair(peers, context, this::own, observer);
+    this.salvage =
+        keeper == null
+            ? null
+            : new Salvage(
+                keeper,
+                context.store(),
+                new Salvage.Owner(() -> ledger.get().extents(), applied, this::abandon));
+    this.repair = new PageRepair(peers, context, this::own, salvage, observer);
     this.context = context;
   }
 
@@ -54,6 +72,16 @@ public final class PageExchange {
       }
       case PeerMessage.PageRun run -> store(peer, run);
     };
+  }
+
+  public void receive(KeeperFrame.Reply reply) {
+    if (salvage != null) {
+      salvage.receive(reply);
+    }
+  }
+
+  private void abandon() {
+    repair.abandon();
   }
 
   private void serve(int peer, Extent wanted) {

@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.kept.Salvage;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.replica.wire.PeerSender;
 
 /**
  * Checks stretches of a replica's own history, a few pages a turn, and replaces damaged pages from
- * its peers. It looks at the newest postings and any short file after a start, and wherever a page
- * has been missed.
+ * its peers, or else its keeper. It looks at the newest postings and any short file after a start,
+ * and wherever a page has been missed.
  */
 final class PageRepair {
   private static final int STRETCH_PAGES = 1_024;
@@ -38,6 +39,9 @@ final class PageRepair {
   private final DiskShelf shelf;
   private final Function<Series, Extent> kept;
   private final Observer observer;
+
+  /** Null if there is no keeper. */
+  private final @Nullable Salvage salvage;
 
   /** What is left of each stretch. */
   private final Deque<Extent> stretches = new ArrayDeque<>();
@@ -72,7 +76,12 @@ final class PageRepair {
   private long quietUntilMillis;
 
   PageRepair(
-      PeerSender peers, RaftContext context, Function<Series, Extent> kept, Observer observer) {
+      PeerSender peers,
+      RaftContext context,
+      Function<Series, Extent> kept,
+      @Nullable Salvage salvage,
+      Observer observer) {
+    this.salvage = salvage;
     this.peers = peers;
     this.context = context;
     this.shelf = context.store().shelf();
@@ -120,7 +129,7 @@ final class PageRepair {
   }
 
   boolean lacksPages() {
-    return (hasMissed && !isIdle()) || isDeferredDue();
+    return (hasMissed && !isIdle()) || isDeferredDue() || (salvage != null && !salvage.isIdle());
   }
 
   private boolean isDeferredDue() {
@@ -135,6 +144,9 @@ final class PageRepair {
   }
 
   void step(long nowMillis) {
+    if (salvage != null) {
+      salvage.step(nowMillis);
+    }
     if (isIdle()) {
       idleMillis = nowMillis;
       starting = false;
@@ -191,6 +203,10 @@ final class PageRepair {
     Extent stretch = stretches.getFirst();
     boolean room = stretches.size() < MOST_STRETCHES;
     long end = room ? stretch.first() + 1 : stretch.end();
+    // A peer that is waiting for a copy says nothing, and may be waiting for this very page.
+    if (salvage != null && (stretch.series() != Series.POSTINGS || !lacking.isEmpty())) {
+      salvage.want(stretch);
+    }
     advanceTo(end);
     stretches.add(new Extent(stretch.series(), stretch.first(), end));
   }
@@ -204,7 +220,9 @@ final class PageRepair {
 
   /** When the next step is due. */
   long dueMillis() {
-    return stretches.isEmpty() ? Long.MAX_VALUE : askMillis;
+    return Math.min(
+        stretches.isEmpty() ? Long.MAX_VALUE : askMillis,
+        salvage == null ? Long.MAX_VALUE : salvage.dueMillis());
   }
 
   private boolean isIdle() {
@@ -251,11 +269,19 @@ final class PageRepair {
       advanceTo(number + 1);
       return true;
     } else if (lacking.add(peer) && lacking.size() == context.size() - 1) {
-      warn(++abandoned, "are damaged on every replica, so statements that need them will fail");
+      if (salvage == null) {
+        abandon();
+      } else {
+        salvage.want(new Extent(series, number, number + 1));
+      }
       quietUntilMillis = context.clock().monotonicMillis() + QUIET_MILLIS;
       advanceTo(number + 1);
     }
     return false;
+  }
+
+  void abandon() {
+    warn(++abandoned, "are damaged on every replica, so statements that need them will fail");
   }
 
   /** Ever less often, since one lost file is a thousand pages. */

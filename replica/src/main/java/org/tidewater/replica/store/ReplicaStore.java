@@ -2,6 +2,7 @@ package org.tidewater.replica.store;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.replica.log.EntryBody;
@@ -91,6 +93,11 @@ public final class ReplicaStore {
   private LogReplay thaw(LedgerImage image) {
     Ledger ledger = Ledger.restore(config, image.state().chunks(), shelf, salt);
     return new LogReplay(ledger, image.position(), image.lineage());
+  }
+
+  /** Earlier books, whose entries write only the pages that this disk lacks. It is slow. */
+  public StateMachine thawToMend(List<byte[]> chunks) {
+    return Ledger.restore(config, chunks, new MendingShelf(shelf), salt);
   }
 
   public DiskHealth health() {
