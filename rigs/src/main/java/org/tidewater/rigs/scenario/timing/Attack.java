@@ -23,10 +23,15 @@ enum Attack {
    */
   REFUND("buyer times its refund", Verdict.MUST_FAIL),
   /**
+   * By name, with every trade late: the firm itself holds the funded ones. So the notes have
+   * nothing to tell but whether a desk was short.
+   */
+  HELD("by name, all are late", Verdict.MUST_FAIL),
+  /**
    * Trades go by name, and the parent is shown the firm's notes. All are matched early, and the
    * funded ones go ahead when the counterparty releases them.
    */
-  NOTES("by name, parent sees notes", Verdict.MUST_FAIL),
+  NOTES("...funded wait for the other", Verdict.MUST_FAIL),
   /** The same trades. The parent asks which credits funded a desk, by how soon a note follows. */
   ECHO("...times notes after credits", Verdict.MUST_FAIL),
   /** A desk answers each credit that it waited for with a new instruction by name. */
@@ -35,6 +40,12 @@ enum Attack {
    * Funded trades go ahead as soon as they are matched, so a lock with no note before it is late.
    */
   PROMPT("...funded ones go at once", Verdict.MUST_FAIL),
+  /**
+   * The same trades. The parent picks out the late locks by the notes, and times those after each
+   * credit.
+   */
+  LATE("...times the late locks", Verdict.MUST_FAIL),
+  LATE_UNDEFENDED("...with no pause (control)", Verdict.MUST_SUCCEED),
   /** One credit in twenty is kept back for five minutes, which outlasts any pause. */
   DROUGHT("parent stops all for 5 min", Verdict.KNOWN_LIMIT),
   RARE("credits 5 min apart", Verdict.KNOWN_LIMIT),
@@ -60,7 +71,24 @@ enum Attack {
   }
 
   boolean tradesByName() {
-    return this == NOTES || this == PROMPT || timesEchoes();
+    return this == HELD || showsLateness() || timesEchoes() || timesLateLocks();
+  }
+
+  /** Whether only its short trades are late on the firm's side, which promise 6 does not hide. */
+  boolean showsLateness() {
+    return this == NOTES || this == PROMPT;
+  }
+
+  boolean timesLateLocks() {
+    return this == LATE || this == LATE_UNDEFENDED;
+  }
+
+  boolean hasPause() {
+    return this != UNDEFENDED && this != LATE_UNDEFENDED;
+  }
+
+  boolean fundedGoAtOnce() {
+    return this == PROMPT || timesLateLocks();
   }
 
   boolean timesEchoes() {

@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RecentCredits;
 import org.tidewater.ledger.liquidity.Pauses;
@@ -116,16 +117,27 @@ final class LinkObserver implements BareNetwork.Tap {
     return refunds;
   }
 
-  /** The credits that might fund a desk. Each has one lag, which runs to the next note. */
+  /**
+   * The credits that might fund a desk. Each has one lag, which runs to the next note or late lock.
+   */
   List<Sighting> echoes() {
+    NavigableSet<Long> echoMillis = attack.timesLateLocks() ? lateLockMillis() : noteMillis;
     return credits.stream()
         .filter(credit -> suspects.contains(credit.hash()))
         .map(credit -> {
-          Long next = noteMillis.ceiling(credit.atMillis());
+          Long next = echoMillis.ceiling(credit.atMillis());
           long millis = (next == null ? clock.getAsLong() : next) - credit.atMillis();
           return Sighting.of(millis, funders.containsValue(credit.hash()));
         })
         .toList();
+  }
+
+  /** The notes pick them out nearly always, so the attacker is simply told. */
+  private NavigableSet<Long> lateLockMillis() {
+    return payments.values().stream()
+        .filter(payment -> funders.get(payment.hash()) != null)
+        .map(Payment::atMillis)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private @Nullable HashLock creditIn(LedgerName from, LedgerName to, Message message) {

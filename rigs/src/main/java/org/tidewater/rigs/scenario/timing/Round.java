@@ -146,13 +146,13 @@ final class Round {
     }
     planNoise(lastMillis);
     network.runUntil(lastMillis + attack.termMillis());
-    return attack.timesEchoes()
+    return attack.timesEchoes() || attack.timesLateLocks()
         ? linkObserver.echoes().subList(MARGIN_CREDITS, MARGIN_CREDITS + DESKS)
         : linkObserver.sightings();
   }
 
   private void open() {
-    if (attack == Attack.UNDEFENDED) {
+    if (!attack.hasPause()) {
       network.apply(FIRM, new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.FIRST));
     }
     if (attack.tradesByName()) {
@@ -282,15 +282,16 @@ final class Round {
     ByName terms =
         new ByName(
             random.nextBoolean() ? new CommonId(reference.value()) : null, (int) references, 0, 0);
-    boolean held = attack != Attack.PROMPT && goMillis > nowMillis();
-    Order sale = sold.named(naming(buyer, terms)).deferred(0, held && !sells);
-    Order purchase = bought.named(naming(seller, terms)).deferred(0, held && sells);
+    LedgerName holder = attack == Attack.HELD ? FIRM : MARKET;
+    boolean held = !attack.fundedGoAtOnce() && goMillis > nowMillis();
+    Order sale = sold.named(naming(buyer, terms)).deferred(0, held && seller.equals(holder));
+    Order purchase = bought.named(naming(seller, terms)).deferred(0, held && buyer.equals(holder));
     Secret secret = drawSecret();
     HashLock first = requireNonNull(instruct(seller, reference, sale, secret).hash());
     network.at(held ? nowMillis() : goMillis, () -> instruct(buyer, reference, purchase));
     if (held) {
       Control release = new Control.Hold(CLIENT, reference, false, Revision.ANY);
-      network.at(goMillis, () -> network.apply(MARKET, release));
+      network.at(goMillis, () -> network.apply(holder, release));
     }
     return new Deal(List.of(first, secret.hash()), reference);
   }

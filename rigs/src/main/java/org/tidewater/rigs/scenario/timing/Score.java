@@ -53,9 +53,10 @@ record Score(
         lags[lags.length / 2]);
   }
 
-  /** Of the tests that look at credits. See journal/bugs/notes-show-lateness.md for the other. */
-  double best() {
-    return DoubleStream.of(lastCredit, everyLag, rule, delayed).max().orElseThrow();
+  /** Where the last note only says that a trade was late, it is a known limit and is left out. */
+  double best(Attack attack) {
+    double note = attack.showsLateness() ? 0 : lastNote;
+    return DoubleStream.of(lastCredit, everyLag, rule, delayed, note).max().orElseThrow();
   }
 
   /** Each start of a span is tried, and the threshold on the next credit's lag is its end. */

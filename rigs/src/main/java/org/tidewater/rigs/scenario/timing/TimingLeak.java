@@ -58,7 +58,8 @@ public final class TimingLeak extends Subcommand {
         if (!holds(attack, score, sightings.size())) {
           failures.add(attack.title + " (" + name(tree) + ")");
         }
-        worst = Math.max(worst, attack.verdict == Attack.Verdict.MUST_FAIL ? score.best() : 0);
+        worst =
+            Math.max(worst, attack.verdict == Attack.Verdict.MUST_FAIL ? score.best(attack) : 0);
       }
     }
     out()
@@ -66,7 +67,7 @@ public final class TimingLeak extends Subcommand {
             failures.isEmpty()
                 ? String.format(
                     Locale.ROOT,
-                    "PASSED: the best advantage, known limits and the last note aside, is %.2f, and may be %.2f",
+                    "PASSED: the best advantage, known limits aside, is %.2f, and may be %.2f",
                     worst,
                     MOST_ADVANTAGE)
                 : "FAILED: " + String.join("; ", failures));
@@ -87,7 +88,7 @@ public final class TimingLeak extends Subcommand {
     boolean whole = seen == rounds * Round.DESKS;
     return switch (attack.verdict) {
       case MUST_SUCCEED -> whole && score.lastCredit() >= LEAST_UNDEFENDED;
-      case MUST_FAIL -> whole && score.best() <= MOST_ADVANTAGE;
+      case MUST_FAIL -> whole && score.best(attack) <= MOST_ADVANTAGE;
       case KNOWN_LIMIT -> true;
     };
   }
@@ -106,13 +107,13 @@ public final class TimingLeak extends Subcommand {
             score.lastNote(),
             100 * score.named(),
             score.medianLagMillis() / 1e3,
-            remark(attack, score));
+            remark(attack));
     out().flush();
   }
 
-  private static String remark(Attack attack, Score score) {
-    if (score.lastNote() > MOST_ADVANTAGE) {
-      return "  known issue: the last note";
+  private static String remark(Attack attack) {
+    if (attack.showsLateness()) {
+      return "  known limit: the last note shows lateness";
     }
     return attack.verdict == Attack.Verdict.KNOWN_LIMIT ? "  known limit" : "";
   }

@@ -28,18 +28,22 @@ class TimingLeakTest {
     "TINY, SECURITIES",
     "DELAY, CASH",
     "FUNDS, SECURITIES",
+    "HELD, SECURITIES",
+    "HELD, CASH",
     "NOTES, CASH",
+    "LATE, SECURITIES",
+    "LATE, CASH",
     "ECHO, SECURITIES",
     "ECHO, CASH"
   })
   void withItNoTestTellsShortDesksFromFundedOnes(Attack attack, Tree tree) {
-    assertThat(play(attack, tree).best()).isLessThanOrEqualTo(0.25);
+    assertThat(play(attack, tree).best(attack)).isLessThanOrEqualTo(0.25);
   }
 
   @Test
   @ExpectedToFail(value = "pause-hides-little", withExceptions = AssertionError.class)
   void norWhenDeadlinesAreNear() {
-    assertThat(play(Attack.URGENT, Tree.SECURITIES).best()).isLessThanOrEqualTo(0.25);
+    assertThat(play(Attack.URGENT, Tree.SECURITIES).best(Attack.URGENT)).isLessThanOrEqualTo(0.25);
   }
 
   @Test
@@ -48,9 +52,13 @@ class TimingLeakTest {
   }
 
   @Test
-  @ExpectedToFail(value = "notes-show-lateness", withExceptions = AssertionError.class)
-  void theTimeSinceTheLastNoteDoesNotTellShortDesksEither() {
-    assertThat(play(Attack.PROMPT, Tree.CASH).lastNote()).isLessThanOrEqualTo(0.25);
+  void withoutThePauseALateLockPointsToItsCredit() {
+    assertThat(play(Attack.LATE_UNDEFENDED, Tree.CASH).lastCredit()).isGreaterThan(0.95);
+  }
+
+  @Test
+  void theLastNoteTellsALateTradeFromAPromptOne() {
+    assertThat(play(Attack.PROMPT, Tree.CASH).lastNote()).isGreaterThan(0.9);
   }
 
   private static Score play(Attack attack, Tree tree) {
