@@ -19,10 +19,9 @@ and 600 institutions that load one directory make 180,000 pairs. [The manual](..
 ## What was easy to get wrong
 
 - Doors opened in the directory's order would tell the depository whom each is for. They wait until no card has come for 250 ms, and go in order of address.
-- A hop can keep a call and send it again, since the door reopens. So a call gives only boxes, and epochs are believed only from a box that takes one note.
+- A hop can keep a call and send it again, since the door stays. So a call gives only boxes, and epochs are believed only from a box that takes one note.
 - Two calls can cross. If each side then shut the boxes that its own call gave, neither answer would arrive.
-- The simulator's forging custodian swallowed a call on its way down. The depository had forgotten the door and its owner never knew, so the caller called for ever. That is a stated limit, since renewing doors would wake every idle ledger.
-  That custodian now keeps the address of a note that goes down.
+- A door that a call used up could be [lost for good](bugs/swallowed-call-shuts-door.md). Doors now stay open.
 
 `model/mailbox.pml` has seven searches that hold, of up to 2.0 million states, and each of seven rules gives a fault when it is removed. Hops' tables and keys are not modelled.
 Its first bound on retries counted them across acknowledgements, and failed on a run that was making progress. It now counts from the last acknowledgement.
@@ -31,4 +30,4 @@ That run also showed that one repeated call can cost a pair its whole retry sche
 ## What notes show
 
 `scenario timing-leak` gives the parent the times of the firm's notes. They do not point to the credit that funded a desk, because no note depends on funds.
-They do [show lateness](bugs/notes-show-lateness.md), which the design was meant to keep within an advantage of 0.25.
+They do [show lateness](bugs/notes-show-lateness.md), as any match that does not wait for funds must.

@@ -5,6 +5,7 @@ import static org.tidewater.ledger.Correspondent.range;
 
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,38 @@ class ChannelTest {
     net.pass(60_000);
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 40));
     assertFallsSilent();
+  }
+
+  @Test
+  void aCallThatTheReceiversCustodianSwallowsIsMadeAgain() {
+    introduce();
+    net.tamper = hop -> hop.to().equals("beta") ? NOTHING : hop.message();
+    alpha.send("beta", 0);
+    net.run();
+    net.tamper = Hop::message;
+
+    net.pass(2_000);
+
+    assertThat(beta.heard).isEqualTo(range("alpha", 0, 1));
+    assertFallsSilent();
+  }
+
+  @Test
+  void aHopThatKnowsADoorCanNeitherTakeItNorQueueNotesBehindIt() {
+    introduce();
+    net.hold(hop -> hop.to().equals("cust2"));
+    alpha.send("beta", 0);
+    net.run();
+    Message.Note call = (Message.Note) notes("cust1", "M").getFirst();
+
+    net.forge("cust1", "M", new Message.Box(call.address()));
+    IntStream.range(0, 100).forEach(_ -> net.forge("cust1", "M", call));
+    net.run();
+    assertThat(notes("M", "cust1")).isEmpty();
+    net.release();
+
+    assertThat(notes("M", "cust2")).containsOnlyOnce(call);
+    assertThat(beta.heard).isEqualTo(range("alpha", 0, 1));
   }
 
   @Test

@@ -31,7 +31,7 @@ import org.tidewater.protocol.wire.ByteReader;
 public final class Mailbox {
   /** The part of this ledger that has boxes of its own. It hears of each by its label. */
   public interface Owner {
-    /** The box is used up. */
+    /** The box is used up, unless it is a door. */
     void received(int label, Message.Note note);
 
     /** There was no room for the box, here or above. */
@@ -54,6 +54,7 @@ public final class Mailbox {
 
   private static final int NOTES_SHARE_OF_LINK = 8;
   private static final int SHORTEST_BURST = 2_048;
+  private static final int CALL_PERIOD_MILLIS = 250;
 
   private final Context context;
   private final Owner owner;
@@ -174,12 +175,33 @@ public final class Mailbox {
     }
     Tenant tenant = tenantOf(box);
     int label = box.label();
-    boxes.remove(box, tenant);
+    if (!note.address().isDoor()) {
+      boxes.remove(box, tenant);
+    } else if (!admits(box, tenant)) {
+      return;
+    }
     if (tenant.link != null) {
       tenant.link.send(note);
     } else {
       context.later(() -> owner.received(label, note));
     }
+  }
+
+  /** A hop that has carried a call knows that door's address, and could flood its owner. */
+  private boolean admits(Box door, Tenant tenant) {
+    if (parent == null) {
+      // The root has no boxes of its own, so a label there is the period of the door's last note.
+      int period = (int) (context.nowMillis() / CALL_PERIOD_MILLIS) & Integer.MAX_VALUE;
+      if (door.label() == period) {
+        return false;
+      }
+      door.setLabel(period);
+    }
+    return tenant.link == null || tenant.link.backlog() < share(NOTES_SHARE_OF_LINK);
+  }
+
+  private int share(int ofLink) {
+    return Math.max(SHORTEST_BURST, context.limits().unacknowledged() / ofLink);
   }
 
   private void shutAbove(Address address) {
@@ -222,8 +244,8 @@ public final class Mailbox {
 
   /** This ledger's own mail is bounded by its counterparties' boxes. */
   private boolean mayPassUp(Tenant tenant, int shareOfLink) {
-    int longest = Math.max(SHORTEST_BURST, context.limits().unacknowledged() / shareOfLink);
-    if (parent == null || tenant.link == null || tenant.mayAddTo(parent, longest)) {
+
+    if (parent == null || tenant.link == null || tenant.mayAddTo(parent, share(shareOfLink))) {
       return true;
     }
     context.raise(Alarm.MAIL_FLOOD);

@@ -62,7 +62,7 @@ final class Ciphers {
   }
 
   Address door(Secret key) {
-    return new Address(secret(key, Purpose.DOOR, NOTHING).word0());
+    return Address.ofDoor(secret(key, Purpose.DOOR, NOTHING).word0());
   }
 
   Proof proof(Secret key, Attempt attempt) {

@@ -299,10 +299,8 @@ public final class Counterparties {
         return;
       }
       Counterparty from = get(label);
-      boolean isCall = from.keys.loseDoor(note.address());
-      if (isCall) {
-        doorsMillis = Math.min(doorsMillis, post.within(DOORS_MILLIS));
-      } else {
+      boolean isCall = note.address().isDoor();
+      if (!isCall) {
         from.channel.usedUp(note.address());
       }
       try {

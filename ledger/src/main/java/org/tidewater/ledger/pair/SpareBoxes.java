@@ -74,7 +74,7 @@ final class SpareBoxes {
   void refill() {
     dueMillis = Timers.NEVER;
     while (spare.size() < FULL) {
-      spare.add(new Address(draws.next()));
+      spare.add(Address.ofBox(draws.next()));
       mailbox.open(spare.getLast(), LABEL);
     }
   }

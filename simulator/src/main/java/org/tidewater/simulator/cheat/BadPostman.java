@@ -27,10 +27,9 @@ public final class BadPostman {
     simulation.oracle().trust().distrustMail();
     LedgerConfig config = simulation.cluster().layout().config(custodian);
     for (LedgerName neighbour : config.neighbours()) {
-      boolean upward = config.trusts(neighbour);
+
       Map<Long, Message> sent = new HashMap<>();
-      Interception.place(
-          simulation.cluster(), custodian, neighbour, frame -> alter(frame, upward, sent));
+      Interception.place(simulation.cluster(), custodian, neighbour, frame -> alter(frame, sent));
     }
   }
 
@@ -40,7 +39,7 @@ public final class BadPostman {
   }
 
   /** A position that is sent again must hold the same. */
-  private LinkFrame alter(LinkFrame frame, boolean upward, Map<Long, Message> sent) {
+  private LinkFrame alter(LinkFrame frame, Map<Long, Message> sent) {
     if (!(frame
         instanceof LinkFrame.Messages(long acknowledged, long first, List<Message> honest))) {
       return frame;
@@ -49,18 +48,15 @@ public final class BadPostman {
     for (Message message : honest) {
       altered.add(
           message instanceof Message.Mail mail
-              ? sent.computeIfAbsent(first + altered.size(), _ -> alter(mail, upward))
+              ? sent.computeIfAbsent(first + altered.size(), _ -> alter(mail))
               : message);
     }
     return new LinkFrame.Messages(acknowledged, first, altered);
   }
 
-  /** Going down, a note keeps its address: a door that was used up unseen is never reopened. */
-  private Message alter(Message.Mail honest, boolean upward) {
+  private Message alter(Message.Mail honest) {
     Message forged = isActive ? forger.inPlaceOf(honest) : honest;
-    if (!upward && honest instanceof Message.Note real && forged instanceof Message.Note fake) {
-      forged = new Message.Note(real.address(), fake.envelope());
-    }
+
     if (!forged.equals(honest)) {
       simulation.faults().count(FaultKind.FORGED_NOTE);
       simulation.world().trace().note(() -> "the postman ALTERS " + honest);
