@@ -13,7 +13,8 @@ Two desks that each had 2,000 executions from their venue could settle none, bec
 | Both derive the hash, and count equal trades | 0 | It cannot carry the seller's amount or say `matched` early, and the count loses step at a cancel |
 | The taker's answer binds both | 2 | This was the first model. A seller can then cancel or amend only with the buyer's leave. If that ledger is down, or never added the card, an unmatched sale is stuck until it expires |
 | The same, but the seller may withdraw anyway | 2 | A buyer sees `matched` and then `unmatched`. The model finds it without `SELLER_CONFIRMS` |
-| **The issuer confirms** | 3 | Chosen. A cancel waits for the other ledger only once both sides have instructed |
+| The issuer confirms | 3 | Built first. A seller that was down [bound every purchase that fitted](bugs/silent-seller-binds-purchase.md) |
+| **The issuer confirms, and the taker answers** | 4 | Chosen. A cancel waits only for a ledger that fell silent in the middle of this exchange |
 
 An amendment is then no protocol at all: one party ends with no outcome, and another starts under its reference.
 

@@ -55,7 +55,7 @@ The sizes are estimates, and no cost has been measured. A `tw2.` ticket bears th
 ## The model of matching
 
 `model/matching.pml` has two sales against two purchases, with a tolerance, guesses, cancels, slices and reissues, and a cheat on either side. It takes the settlement of one attempt as given.
-Thirteen searches of up to 0.9 million states hold, and each of fifteen rules gives a fault when it is removed. Boxes, a buyer's offer, restarts of a channel, dates, keys, transfers and privacy are not modelled.
+Thirteen searches of up to 0.9 million states hold, and each of sixteen rules gives a fault when it is removed. Boxes, a buyer's offer, restarts of a channel, dates, keys, transfers and privacy are not modelled.
 
 ## The model of the keeper
 

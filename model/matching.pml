@@ -17,7 +17,7 @@
 #define GUESS_ENDS_IDLE    5  /* a guess ends only with no lock open */
 #define OWN_HASH           6  /* a ticket never has the hash of a guess */
 #define SELLER_CONFIRMS    7  /* a purchase that took a ticket is matched only by the seller's word */
-#define TAKER_WAITS        8  /* and until that comes it cannot cancel alone */
+#define SELLER_WAITS       8  /* a seller that has given its word cannot cancel alone */
 #define TICKET_USED_ONCE   9
 #define SELLER_ASKS       10  /* a matched seller cancels only with the buyer */
 #define BUYER_ASKS        11  /* a matched buyer likewise */
@@ -25,6 +25,7 @@
 #define END_AFTER_BOTH    13  /* a settlement is open until both its legs are booked */
 #define ROUND_THE_TOTAL   14  /* a slice's cash is the difference of two rounded totals */
 #define SELLERS_AMOUNT    15  /* the seller's amount settles */
+#define BUYER_ANSWERS     16  /* that seller is matched only by the buyer's answer, since the purchase may have ended */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -74,8 +75,8 @@
                     (!id(i) || !id(j) || id(i) == id(j)))
 #define due(cash, shares) ((cash) * (shares) / SHARES)
 
-mtype = { GUESSING, UNMATCHED, TAKING, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED,
-          DECIDED, OFFER, WITHDRAW, TAKE, CONFIRM, REISSUE, CANCEL };
+mtype = { GUESSING, UNLISTED, UNMATCHED, TAKING, CONFIRMING, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED,
+          DECIDED, OFFER, WITHDRAW, TAKE, CONFIRM, AGREE, RETRACT, REISSUE, CANCEL };
 
 mtype phase[4];                      /* 0 until it is instructed */
 byte hash[4], slice[4], price[4];    /* the ticket that a side would lock for */
@@ -105,7 +106,7 @@ hidden byte k, n, h, q, note;
 #define halfBooked(l) (lock[l] == DECIDED && (gotShares[l] || gotCash[l]))
 
 /* The steps that a ledger is bound to take. When none is left, the two ledgers must agree. */
-#define mustEndGuess(k) (phase[k] == GUESSING && !myCancel[k] && shares[k] < SHARES && \
+#define mustList(k) ((phase[k] == GUESSING || phase[k] == UNLISTED) && !myCancel[k] && shares[k] < SHARES && \
                          (idle(k) || !with(GUESS_ENDS_IDLE)))
 #define mustTake(j, i) (!sells(j) && phase[j] == UNMATCHED && !myCancel[j] && inbox[i] == WAITING && fits(i, j))
 #define mustSwitch(j) (!sells(j) && phase[j] == MATCHED && latestSlice[sale[j]] && \
@@ -113,7 +114,7 @@ hidden byte k, n, h, q, note;
                        (shares[j] + latestSlice[sale[j]] <= SHARES || !with(SLICE_FITS)))
 #define mustEnd(k) (open(k) && myCancel[k] && theirCancel[k] && (idle(k) || !with(END_WHEN_IDLE) || \
                     !with(END_AFTER_BOTH) && halfBooked(2 * (k))))
-#define busy(k) (!idle(k) || mustEndGuess(k) || mustTake(k, 0) || mustTake(k, 1) || mustSwitch(k) || mustEnd(k))
+#define busy(k) (!idle(k) || mustList(k) || mustTake(k, 0) || mustTake(k, 1) || mustSwitch(k) || mustEnd(k))
 
 inline takeTicket(side, ticketHash, ticketSlice, whose) {
   hash[side] = ticketHash;
@@ -128,7 +129,8 @@ inline endLock(l) {
 }
 
 #define me _pid
-#define mayLock ((phase[me] == GUESSING || phase[me] == MATCHED) && slice[me] && !(myCancel[me] && theirCancel[me]) && \
+#define mayLock ((phase[me] == GUESSING || phase[me] == CONFIRMING || phase[me] == MATCHED) && \
+                 slice[me] && !(myCancel[me] && theirCancel[me]) && \
                  lockHash[2 * me] != hash[me] && lockHash[2 * me + 1] != hash[me])
 #define mayReissue(size) (sells(me) && reissues < REISSUES && shares[me] + size <= SHARES && \
                           phase[me] == MATCHED && (idle(me) || !with(REISSUE_WHEN_IDLE)))
@@ -168,7 +170,8 @@ inline cancel() {
        toSeller ! CANCEL, sale[me];
        theirCancel[me] = theirCancel[me] || !with(BUYER_ASKS)
   :: sells(me) && phase[me] == UNMATCHED -> toBuyer ! WITHDRAW, me, 0, 0; phase[me] = CANCELLED
-  :: phase[me] == TAKING && with(TAKER_WAITS)
+  :: phase[me] == TAKING -> phase[me] = CANCELLED; sale[me] = NOBODY
+  :: phase[me] == CONFIRMING && with(SELLER_WAITS)
   :: else -> theirCancel[me] = true
   fi
 }
@@ -206,7 +209,7 @@ active [4] proctype Side() {
   :: d_step { mayReissue(1) -> reissue(1) }
   :: d_step { mayReissue(2) -> reissue(2) }
   :: d_step { mayReissue(3) -> reissue(3) }
-  :: d_step { mustEndGuess(me) -> printf("> ends its guess\n"); list() }
+  :: d_step { mustList(me) -> printf("> is listed\n"); list() }
   :: d_step { mustTake(me, 0) -> take(0) }
   :: d_step { mustTake(me, 1) -> take(1) }
   :: d_step { mustSwitch(me) ->
@@ -224,10 +227,8 @@ active [4] proctype Side() {
 inline tellPurchase() {
   if
   :: sale[k] == n && phase[k] == TAKING && note == WITHDRAW ->
-       phase[k] = UNMATCHED; sale[k] = NOBODY; theirCancel[k] = myCancel[k]
-  :: sale[k] == n && phase[k] == TAKING && note == CONFIRM ->
-       phase[k] = MATCHED;
-       if :: myCancel[k] -> toSeller ! CANCEL, n :: else fi
+       phase[k] = UNMATCHED; sale[k] = NOBODY
+  :: sale[k] == n && phase[k] == TAKING && note == CONFIRM -> phase[k] = MATCHED
   :: sale[k] == n && phase[k] == MATCHED && note == CANCEL -> theirCancel[k] = true
   :: else
   fi
@@ -239,7 +240,13 @@ active proctype Mail() {
        toSeller ? note, n;
        printf("> gives sale %d its %e\n", n, note);
        if
-       :: note == TAKE && phase[n] == UNMATCHED -> phase[n] = MATCHED; toBuyer ! CONFIRM, n, 0, 0
+       :: note == TAKE && phase[n] == UNMATCHED ->
+            phase[n] = (with(BUYER_ANSWERS) -> CONFIRMING : MATCHED); toBuyer ! CONFIRM, n, 0, 0
+       :: note == AGREE && phase[n] == CONFIRMING ->
+            phase[n] = MATCHED;
+            if :: myCancel[n] -> toBuyer ! CANCEL, n, 0, 0 :: else fi
+       :: note == RETRACT && phase[n] == CONFIRMING && myCancel[n] -> theirCancel[n] = true
+       :: note == RETRACT && phase[n] == CONFIRMING -> phase[n] = UNLISTED
        :: note == CANCEL && phase[n] == MATCHED -> theirCancel[n] = true
        :: else
        fi }
@@ -253,7 +260,10 @@ active proctype Mail() {
        :: else
        fi;
        for (k : 2 .. 3) { tellPurchase() }
-       skip }
+       if
+       :: note == CONFIRM -> toSeller ! (sale[2] == n || sale[3] == n -> AGREE : RETRACT), n
+       :: else
+       fi }
   od
 }
 
@@ -293,7 +303,7 @@ active proctype CashRoot() {
 
 active proctype Cheater() {
   do
-  forgeToSeller(TAKE) forgeToSeller(CANCEL)
+  forgeToSeller(TAKE) forgeToSeller(AGREE) forgeToSeller(RETRACT) forgeToSeller(CANCEL)
   forgeToBuyer(CANCEL, 0, 0) forgeToBuyer(WITHDRAW, 0, 0) forgeToBuyer(CONFIRM, 0, 0)
   forgeToBuyer(OFFER, firstHash(0), SHARES)
   forgeReissues(firstHash(0)) forgeReissues(11) forgeReissues(12)

@@ -36,7 +36,7 @@ class CheatingCounterpartyTest extends NamedDesks {
   @MethodSource("seeds")
   void noNoteHaltsTheLedgerOrTouchesAnotherCounterpartysTrade(int seed) {
     random = new Random(seed);
-    Correspondent cheat = new Correspondent(net, "gamma");
+    new Correspondent(net, "gamma");
     Handle sale = sale().held().send();
     Handle purchase = purchase().send();
     for (int step = 1; step <= 400; step++) {
@@ -47,9 +47,10 @@ class CheatingCounterpartyTest extends NamedDesks {
                 withTheCheat.getLast().now().hash(), net.drawSecret().hash(), sale.now().hash()));
       }
       byte[] note = note();
-      net.apply(cheat.name, new Command.Tick());
-      net.withTwin(cheat.name)
-          .forEach(copy -> copy.counterparties().find(new PartyName("alpha")).send(note));
+      send(note);
+      if (note.length > 64 && note[32] == 3 && random.nextInt(4) > 0) {
+        send(agreementTo(note));
+      }
       switch (random.nextInt(16)) {
         case 0 -> recent(withTheCheat).cancel();
         case 1 -> draft().amend(recent(withTheCheat), step);
@@ -78,10 +79,7 @@ class CheatingCounterpartyTest extends NamedDesks {
       ByteWriter offer = new ByteWriter();
       new HashLock(1, 0, 0, sent).write(offer);
       terms.write(offer.writeByte(1).writeLong(0));
-      net.apply("gamma", new Command.Tick());
-      net.withTwin("gamma")
-          .forEach(
-              copy -> copy.counterparties().find(new PartyName("alpha")).send(offer.toArray()));
+      send(offer.toArray());
       if (sent % 500 == 0) {
         net.pass(500);
       }
@@ -104,19 +102,40 @@ class CheatingCounterpartyTest extends NamedDesks {
     return all.get(all.size() - 1 - random.nextInt(Math.min(4, all.size())));
   }
 
+  private void send(byte[] note) {
+    net.apply("gamma", new Command.Tick());
+    net.withTwin("gamma")
+        .forEach(copy -> copy.counterparties().find(new PartyName("alpha")).send(note));
+  }
+
+  /** What would complete a match, if the note is a TAKE. */
+  private static byte[] agreementTo(byte[] note) {
+    return new ByteWriter()
+        .writeRaw(note, 0, 32)
+        .writeByte(6)
+        .writeRaw(note, 33, 8)
+        .writeBoolean(true)
+        .toArray();
+  }
+
   private byte[] note() {
     ByteWriter out = new ByteWriter();
     (random.nextInt(3) == 0 ? recent(withTheCheat).now().hash() : recent(hashes)).write(out);
-    int type = 1 + random.nextInt(6);
+    int type = 1 + random.nextInt(7);
     out.writeByte(type);
-    if (type == 1) {
-      MatchTerms.of(draft().cents(9_900L + random.nextInt(200)).order())
-          .write(out.writeLong(recent(hashes).word0()));
-    } else if (type == 3) {
-      recent(hashes).write(out);
-      net.in(random.nextInt(-10_000, 90_000)).write(out);
-      SettlementDate.utc(random.nextBoolean() ? 0 : net.nowMillis + random.nextInt(90_000))
-          .write(out);
+    switch (type) {
+      case 1 ->
+          MatchTerms.of(draft().cents(9_900L + random.nextInt(200)).order())
+              .write(out.writeLong(recent(hashes).word0()));
+      case 3 -> {
+        recent(hashes).write(out);
+        net.in(random.nextInt(-10_000, 90_000)).write(out);
+        SettlementDate.utc(random.nextBoolean() ? 0 : net.nowMillis + random.nextInt(90_000))
+            .write(out);
+      }
+      case 4 -> recent(hashes).write(out.writeLong(recent(withTheCheat).first.hash().word0()));
+      case 6 -> out.writeLong(recent(hashes).word0()).writeBoolean(random.nextBoolean());
+      default -> {}
     }
     byte[] bytes = out.toArray();
     if (random.nextInt(4) == 0) {

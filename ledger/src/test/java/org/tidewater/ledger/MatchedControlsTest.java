@@ -89,7 +89,7 @@ class MatchedControlsTest extends NamedDesks {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aCancelThatCrossesTheSellersWordFollowsThatWord(boolean sellerCancels) {
+  void aPurchaseThatIsCancelledAsItTakesATicketLeavesTheSaleUnmatched(boolean sellerCancels) {
     Handle sale = sale().send();
     talk();
     Handle purchase = purchase().send();
@@ -99,8 +99,65 @@ class MatchedControlsTest extends NamedDesks {
     }
     talk();
 
-    assertThat(purchase.status()).isEqualTo(sellerCancels ? Status.CANCELLED : Status.HELD);
-    assertThat(sale.now().match().counterpartyCancels()).isEqualTo(!sellerCancels);
+    assertAll(Status.CANCELLED, purchase);
+    assertThat(isMatched(sale)).isFalse();
+    assertThat(allegements("beta")).hasSize(sellerCancels ? 0 : 1);
+  }
+
+  @Test
+  void aPurchaseIsAmendedAndCancelledAloneWhileItsSellerIsSilent() {
+    Handle sale = sale().send();
+    talk();
+    net.hold(hop -> hop.to().equals("alpha"));
+    Handle purchase = purchase().with(draft -> draft.until = net.in(20_000)).send();
+    talk();
+
+    assertThat(purchase().shares(9).amend(purchase, 1)).isInstanceOf(Result.Accepted.class);
+    purchase.cancel();
+    assertAll(Status.CANCELLED, purchase);
+
+    net.afterEach = _ -> assertThat(isMatched(sale)).isFalse();
+    net.release();
+    net.pass(25_000);
+    net.afterEach = _ -> {};
+    Handle next = purchase().send();
+    talk();
+    assertAll(Status.SETTLED, sale, next);
+  }
+
+  @Test
+  void aPurchaseThatExpiredWhileItsSellerWasSilentDoesNotEndTheSale() {
+    Handle sale = sale().send();
+    talk();
+    net.hold(hop -> hop.to().equals("alpha"));
+    Handle expired = purchase().with(draft -> draft.until = net.in(12_000)).send();
+    net.pass(12_000);
+    net.release();
+
+    Handle next = purchase().send();
+    net.pass(10_000);
+
+    assertAll(Status.EXPIRED, expired);
+    assertAll(Status.SETTLED, sale, next);
+  }
+
+  @Test
+  void aSaleWhoseBuyerMayBeMatchedAlreadyWaitsForThatBuyersAnswer() {
+    Handle sale = sale().send();
+    talk();
+    Handle purchase = purchase().held().send();
+    net.hold(hop -> hop.from().equals("beta") && isMatched(purchase));
+    talk();
+
+    assertThat(sale().shares(9).amend(sale, 1))
+        .isEqualTo(new Result.Refused(Refusal.ATTEMPT_UNDER_WAY, Field.AMENDMENT));
+    sale.cancel();
+    net.release();
+    talk();
+
+    assertAll(Status.HELD, sale);
+    assertThat(isMatched(sale)).isTrue();
+    assertThat(purchase.now().match().counterpartyCancels()).isTrue();
   }
 
   @ParameterizedTest
@@ -137,8 +194,8 @@ class MatchedControlsTest extends NamedDesks {
     talk();
     Handle purchase = purchase().send();
     Result tooLate = new Result.Refused(Refusal.ALREADY_MATCHED, Field.AMENDMENT);
-    assertThat(purchase().shares(9).amend(purchase, 1)).isEqualTo(tooLate);
     talk();
+    assertThat(purchase().shares(9).amend(purchase, 1)).isEqualTo(tooLate);
 
     assertAll(Status.HELD, sale);
     assertThat(sale().shares(9).amend(sale, 2)).isEqualTo(tooLate);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.Owed;
@@ -34,13 +35,16 @@ final class Incoming implements Counterparties.Listener {
   public void received(Counterparty from, ByteReader body) {
     Note note = Note.read(body);
     Listing known = listings.find(from.number(), note.hash());
-    if (known == null) {
+    if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
+      answerStray(from.number(), confirm.hash(), Owed.RETRACT, confirm.taker());
+    } else if (known == null) {
       onUnknown(from, note);
     } else {
       switch (known.state()) {
         case ALLEGED -> whileAlleged(known, note);
         case OPEN -> whileOpen(known, note);
         case TAKING -> whileTaking(known, note);
+        case CONFIRMING -> whileConfirming(known, note);
         case MATCHED -> whileMatched(known, note);
         case CLOSED -> {}
       }
@@ -51,22 +55,41 @@ final class Incoming implements Counterparties.Listener {
         listings.remove(ended);
       }
     }
+
     outgoing.send(from.number());
+  }
+
+  private static boolean isFor(@Nullable Listing known, Note.Confirm confirm) {
+    return known != null
+        && (known.state() == State.TAKING || known.state() == State.MATCHED)
+        && !known.isIssuer()
+        && known.taker() == confirm.taker();
   }
 
   /** A taker waits for an answer, and the first may have been lost in a restart. */
   private void onUnknown(Counterparty from, Note note) {
-    boolean hasRoom = listings.countOfTheirs(from.number()) < MOST_OF_THEIRS;
+
     if (note instanceof Note.Offer offer) {
-      if (hasRoom) {
+      if (hasRoomFor(from.number())) {
         allege(from, offer);
       } else {
         context.raise(Alarm.ALLEGEMENT_FLOOD);
       }
-    } else if (note instanceof Note.Take && hasRoom) {
-      Listing answer = listings.blank(from.number(), note.hash());
+    } else if (note instanceof Note.Take) {
+      answerStray(from.number(), note.hash(), Owed.WITHDRAW, 0);
+    }
+  }
+
+  private boolean hasRoomFor(int pair) {
+    return listings.countOfTheirs(pair) < MOST_OF_THEIRS;
+  }
+
+  private void answerStray(int pair, HashLock hash, Owed note, long taker) {
+    if (hasRoomFor(pair)) {
+      Listing answer = listings.blank(pair, hash);
+      answer.setTaker(taker);
       listings.add(answer, State.CLOSED);
-      outgoing.owe(answer, Owed.WITHDRAW);
+      outgoing.owe(answer, note);
     }
   }
 
@@ -102,23 +125,69 @@ final class Incoming implements Counterparties.Listener {
       }
       outgoing.drop(issuer, Owed.OFFER);
       outgoing.setOffered(issuer, false);
+      if (!matching.fit.leavesTime(agreed, context.nowMillis())) {
+        // The taker has expired since, and its deadline would end this one too.
+        answerStray(issuer.pair(), issuer.hash(), Owed.WITHDRAW, 0);
+        outgoing.owe(issuer, Owed.OFFER);
+        return;
+      }
       issuer.setAgreed(agreed);
-      listings.change(issuer, State.MATCHED, issuer.hash());
+      issuer.setTaker(take.ownOffer().word0());
+      listings.change(issuer, State.CONFIRMING, issuer.hash());
       HashLock settling = principals.bind(issuer.party(), take.mark());
       issuer.setSettling(settling);
       outgoing.owe(issuer, Owed.CONFIRM);
-      principals.matched(issuer.party(), settling, agreed);
+      principals.paired(issuer.party(), settling, agreed);
     }
   }
 
   private void whileTaking(Listing taker, Note note) {
     if (note instanceof Note.Confirm confirm && !principals.hasUsed(confirm.settling())) {
       listings.change(taker, State.MATCHED, taker.hash());
-      repeatCancel(taker);
-      principals.matched(taker.party(), confirm.settling(), taker.agreed());
+      outgoing.owe(taker, Owed.AGREE);
+      principals.matched(taker.party());
+      principals.paired(taker.party(), confirm.settling(), taker.agreed());
     } else if (note instanceof Note.Withdraw || note instanceof Note.Confirm) {
       matching.release(taker);
     }
+  }
+
+  private void whileConfirming(Listing issuer, Note note) {
+    switch (note) {
+      case Note.Answer answer when answer.taker() != issuer.taker() -> {}
+      case Note.Answer answer when answer.agrees() -> onAgreed(issuer);
+      case Note.Answer _ -> onRetracted(issuer);
+      case Note.Cancel _ -> {
+        onAgreed(issuer);
+        counterpartyCancels(issuer);
+      }
+      case Note.Take take -> onTakenAgain(issuer, take);
+      default -> {}
+    }
+  }
+
+  private void onAgreed(Listing issuer) {
+    listings.change(issuer, State.MATCHED, issuer.hash());
+    repeatCancel(issuer);
+    principals.matched(issuer.party());
+  }
+
+  private void onRetracted(Listing issuer) {
+    long party = issuer.party();
+    if (issuer.cancels()) {
+      principals.cancelled(party);
+    } else {
+      matching.close(party);
+      principals.unpaired(party);
+    }
+  }
+
+  private void onTakenAgain(Listing issuer, Note.Take take) {
+    boolean isSame = take.deadline().equals(issuer.agreed().deadline());
+    if (isSame) {
+      issuer.setTaker(take.ownOffer().word0());
+    }
+    repeat(issuer, isSame ? Owed.CONFIRM : Owed.WITHDRAW);
   }
 
   /** All but a cancel come from a ledger that has restarted, and may have forgotten the match. */
@@ -127,9 +196,8 @@ final class Incoming implements Counterparties.Listener {
       case Note.Cancel _ -> counterpartyCancels(own);
       case Note.Withdraw _ when own.cancels() -> counterpartyCancels(own);
       case Note.Offer _ when !own.isIssuer() -> repeat(own, Owed.TAKE);
-      case Note.Take take when own.isIssuer() ->
-          repeat(
-              own, take.deadline().equals(own.agreed().deadline()) ? Owed.CONFIRM : Owed.WITHDRAW);
+      case Note.Take take when own.isIssuer() -> onTakenAgain(own, take);
+      case Note.Confirm _ -> repeat(own, Owed.AGREE);
       default -> {}
     }
   }
@@ -148,7 +216,7 @@ final class Incoming implements Counterparties.Listener {
   }
 
   private void repeatCancel(Listing own) {
-    if (own.cancels()) {
+    if (own.cancels() && own.state() == State.MATCHED) {
       outgoing.owe(own, Owed.CANCEL);
     }
   }
@@ -166,6 +234,7 @@ final class Incoming implements Counterparties.Listener {
         case ALLEGED -> listings.remove(listing);
         case OPEN -> outgoing.owe(listing, Owed.OFFER);
         case TAKING -> outgoing.owe(listing, Owed.TAKE);
+        case CONFIRMING -> outgoing.owe(listing, Owed.CONFIRM);
         case MATCHED -> repeat(listing, listing.isIssuer() ? Owed.OFFER : Owed.TAKE);
         case CLOSED -> {}
       }

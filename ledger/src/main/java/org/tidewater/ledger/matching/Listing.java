@@ -28,6 +28,8 @@ final class Listing extends Row {
     OPEN,
     /** It has taken a ticket, and waits for the issuer's word. */
     TAKING,
+    /** It has given that word, and waits for the taker's answer. */
+    CONFIRMING,
     MATCHED,
     /** It is over, and stays only until its last note has gone. */
     CLOSED
@@ -38,6 +40,8 @@ final class Listing extends Row {
     OFFER,
     TAKE,
     CONFIRM,
+    AGREE,
+    RETRACT,
     CANCEL,
     WITHDRAW;
 
@@ -65,6 +69,7 @@ final class Listing extends Row {
   private static final Field LEAST_AMOUNT = LAYOUT.word();
   private static final Field COMMON_ID = LAYOUT.word();
   private static final Field ANSWERS = LAYOUT.word();
+  private static final Field TAKER = LAYOUT.word();
   private static final Field NOT_BEFORE = LAYOUT.word();
   private static final Field DEADLINE = LAYOUT.moment();
   private static final Field OFFSET = LAYOUT.bits(16);
@@ -210,6 +215,15 @@ final class Listing extends Row {
     set(ANSWERS, party);
   }
 
+  /** As {@link Note.Confirm#taker}. */
+  long taker() {
+    return get(TAKER);
+  }
+
+  void setTaker(long firstWord) {
+    set(TAKER, firstWord);
+  }
+
   /** From {@link State#TAKING} on. */
   Match.Agreed agreed() {
     return new Match.Agreed(
@@ -288,7 +302,8 @@ final class Listing extends Row {
           new Note.Offer(
               offer(), state() == State.MATCHED ? terms().at(agreed()) : terms(), get(ANSWERS));
       case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date(), mark());
-      case CONFIRM -> new Note.Confirm(hash(), getHash(SETTLING));
+      case CONFIRM -> new Note.Confirm(hash(), taker(), getHash(SETTLING));
+      case AGREE, RETRACT -> new Note.Answer(hash(), taker(), owed == Owed.AGREE);
       case CANCEL -> new Note.Cancel(hash());
       case WITHDRAW -> new Note.Withdraw(offer());
     };
@@ -303,6 +318,7 @@ final class Listing extends Row {
     mark().write(out);
     getHash(SETTLING).write(out);
     out.writeVarint(get(ANSWERS)).writeVarint(get(OWED)).writeVarint(secondLookMillis());
+    out.writeVarint(taker());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }
 
@@ -319,6 +335,7 @@ final class Listing extends Row {
     set(ANSWERS, in.readVarint());
     set(OWED, in.readVarint());
     setSecondLook(in.readVarint());
+    setTaker(in.readVarint());
     set(OFFERED, in.readBoolean());
     set(CANCELS, in.readBoolean());
     set(COUNTERPARTY_CANCELS, in.readBoolean());

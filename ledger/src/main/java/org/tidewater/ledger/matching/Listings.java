@@ -140,7 +140,11 @@ final class Listings {
     return youngest(
         byHash,
         context.salt().of(hash, pair),
-        one -> one.pair() == pair && one.has(hash) && !isOpenTaker(one));
+        one ->
+            one.pair() == pair
+                && one.has(hash)
+                && one.state() != State.CLOSED
+                && !isOpenTaker(one));
   }
 
   @Nullable Listing findOpenTaker(int pair, long firstWord) {

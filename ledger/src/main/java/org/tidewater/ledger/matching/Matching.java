@@ -21,8 +21,9 @@ import org.tidewater.protocol.value.HashLock;
 
 /**
  * Matching, as this ledger's own instructions use it. Each side offers its terms. Only the taker's
- * ledger chooses a ticket, and the issuer's has the last word. So either can end an unmatched
- * instruction at once, even if the other is down. {@link Incoming} has the counterparty's half.
+ * ledger chooses a ticket. The issuer binds itself first, and only to a taker that has just
+ * written. So a counterparty that is down keeps no unmatched instruction from ending. {@link
+ * Incoming} has the counterparty's half.
  */
 public final class Matching {
   /**
@@ -119,6 +120,7 @@ public final class Matching {
     MatchTerms own = taker.terms();
     taker.setAgreed(ticket.terms().agreedWith(own.deadline(), own.date()));
     taker.setMark(principals.markOf(taker.party(), ticket.hash()));
+    taker.setTaker(taker.offer().word0());
     outgoing.drop(taker, Owed.OFFER);
     listings.change(taker, State.TAKING, ticket.hash());
     listings.remove(ticket);
@@ -129,19 +131,16 @@ public final class Matching {
   void release(Listing taker) {
     outgoing.drop(taker, Owed.TAKE);
     listings.change(taker, State.OPEN, taker.offer());
-    if (taker.cancels()) {
-      principals.cancelled(taker.party());
-    } else {
-      takeOrOffer(taker);
-    }
+    takeOrOffer(taker);
   }
 
   /** Whether a listed instruction is matched, or its counterparty may already think so. */
   public boolean isBound(long party) {
-    return listings.ofParty(party).state() != State.OPEN;
+    State state = listings.ofParty(party).state();
+    return state == State.CONFIRMING || state == State.MATCHED;
   }
 
-  /** One that has taken a ticket first hears whether it is matched. */
+  /** One that has confirmed a taker first hears whether it is matched. */
   public void cancel(long party) {
     Listing own = listings.ofParty(party);
     if (own.state() == State.MATCHED && !own.cancels()) {
@@ -149,7 +148,7 @@ public final class Matching {
       outgoing.send(own.pair());
     }
     own.noteCancel();
-    if (own.state() == State.OPEN || own.counterpartyCancels()) {
+    if (!isBound(party) || own.counterpartyCancels()) {
       principals.cancelled(party);
     }
   }

@@ -29,12 +29,19 @@ sealed interface Note {
   /** The offer has ended unmatched. */
   record Withdraw(HashLock hash) implements Note {}
 
-  /** The taker binds itself to a ticket, for these times, and ends its own offer. */
+  /** The taker asks for a ticket, for these times, and ends its own offer. It is not yet bound. */
   record Take(HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark)
       implements Note {}
 
-  /** The issuer is bound too, so the trade is matched. It settles under the second hash. */
-  record Confirm(HashLock hash, HashLock settling) implements Note {}
+  /**
+   * The issuer binds itself, until that taker answers.
+   *
+   * @param taker the first word of the hash of its offer
+   */
+  record Confirm(HashLock hash, long taker, HashLock settling) implements Note {}
+
+  /** If the taker agrees, the trade is matched. If not, it had ended, and the issuer is free. */
+  record Answer(HashLock hash, long taker, boolean agrees) implements Note {}
 
   /** Its sender wants the matched trade ended, and cannot take that back. */
   record Cancel(HashLock hash) implements Note {}
@@ -51,8 +58,10 @@ sealed interface Note {
         take.date().write(out);
         take.mark().write(out);
       }
-      case Confirm confirm -> confirm.settling().write(out.writeByte(4));
+      case Confirm confirm -> confirm.settling().write(out.writeByte(4).writeLong(confirm.taker()));
       case Cancel _ -> out.writeByte(5);
+      case Answer answer ->
+          out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees());
     }
     return out.toArray();
   }
@@ -76,8 +85,9 @@ sealed interface Note {
       case 3 ->
           new Take(
               hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in), Mark.read(in));
-      case 4 -> new Confirm(hash, HashLock.read(in));
+      case 4 -> new Confirm(hash, in.readLong(), HashLock.read(in));
       case 5 -> new Cancel(hash);
+      case 6 -> new Answer(hash, in.readLong(), in.readBoolean());
       default -> throw new MalformedException("no such note");
     };
   }

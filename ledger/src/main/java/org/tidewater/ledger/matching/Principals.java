@@ -15,8 +15,14 @@ public interface Principals {
   /** An issuer puts both marks in its secret. Returns the hash of that. */
   HashLock bind(long party, Mark taker);
 
-  /** It is to settle under this hash. */
-  void matched(long party, HashLock hash, Match.Agreed agreed);
+  /** It may now try to settle under this hash. */
+  void paired(long party, HashLock hash, Match.Agreed agreed);
+
+  /** Both sides are bound. */
+  void matched(long party);
+
+  /** Its taker had ended. It has no listing any more, and needs a new one. */
+  void unpaired(long party);
 
   void counterpartyCancels(long party);
 

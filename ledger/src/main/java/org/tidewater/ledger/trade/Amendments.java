@@ -36,12 +36,12 @@ record Amendments(Parties parties) {
       return PastRefusals.contentOf(order) == match.original() || match.original() == 0
           ? new Result.Accepted(current, false)
           : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
-    } else if (match.isMatched() || (open != null && isBound(open))) {
+    } else if (match.isMatched()) {
       return refuse(Refusal.ALREADY_MATCHED);
     } else if (open == null) {
       return refuse(Refusal.NOTHING_TO_AMEND);
     }
-    return open.hasLock() ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
+    return open.hasLock() || isBound(open) ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
   }
 
   private boolean isBound(PartyRow row) {

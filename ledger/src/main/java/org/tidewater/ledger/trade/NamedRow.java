@@ -31,7 +31,9 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
     LISTED,
     MATCHED,
     /** A rebuild has shown that it settled. */
-    FOUND
+    FOUND,
+    /** It has confirmed a taker and may settle, but that taker may have ended first. */
+    PAIRED
   }
 
   private static final Pairing[] PAIRINGS = Pairing.values();
@@ -86,7 +88,9 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
   }
 
   boolean hasListing() {
-    return is(PAIRING, Pairing.LISTED) || is(PAIRING, Pairing.MATCHED);
+    return is(PAIRING, Pairing.LISTED)
+        || is(PAIRING, Pairing.PAIRED)
+        || is(PAIRING, Pairing.MATCHED);
   }
 
   /** Its {@link Counterparty#number}, or 0 if it goes by ticket. */

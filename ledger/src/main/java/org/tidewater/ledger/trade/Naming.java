@@ -173,10 +173,13 @@ public final class Naming implements Principals {
 
   /** For one that has no EXPECT or lock. */
   void list(PartyRow row) {
+    Order.Settle order = row.order();
+    parties.setTimer(row, Timers.NEVER);
+    row.agreeOn(order.deadline(), order.date());
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
-    matching.list(table.enrol(row), row.pair(), row.hash(), row.order());
+    matching.list(table.enrol(row), row.pair(), row.hash(), order);
   }
 
   /** By ticket it is noise, so that no ledger on the way can tell the two apart. */
@@ -196,7 +199,19 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void matched(long party, HashLock hash, Match.Agreed agreed) {
+  public void matched(long party) {
+    table.get(party).become(Pairing.MATCHED);
+  }
+
+  @Override
+  public void unpaired(long party) {
+    PartyRow row = table.get(party);
+    row.become(Pairing.UNLISTED);
+    parties.party(row).advance();
+  }
+
+  @Override
+  public void paired(long party, HashLock hash, Match.Agreed agreed) {
     PartyRow row = table.get(party);
     parties.setTimer(row, Timers.NEVER);
     table.rehash(row, hash);
@@ -204,7 +219,9 @@ public final class Naming implements Principals {
     agreeOn(row, agreed.cashUnits());
     row.setBackoff(0, 0);
     row.setAnswered(false);
-    row.become(Pairing.MATCHED);
+    if (!row.isMatched()) {
+      row.become(Pairing.PAIRED);
+    }
     parties.party(row).advance();
   }
 

@@ -310,7 +310,7 @@ final class Party implements Holder.Owner {
     if (row.hasListing()) {
       row.askToCancel();
       parties.naming().matching().cancel(row.number());
-      if (row.awaitsMatch() && row.isOpen() && !row.isHeld()) {
+      if (!row.isMatched() && row.isOpen() && !row.isHeld()) {
         setHold(row.hold().heldBy(sender));
       }
     } else {

@@ -117,11 +117,11 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   }
 
   private Phase unmatched() {
-    standBy(Timers.NEVER);
     if (!row.hasListing() && row.getting() == Getting.OPEN) {
+      parties.allocator().leave(row);
       parties.naming().list(row);
     }
-    return Phase.UNMATCHED;
+    return standBy(Timers.NEVER);
   }
 
   private Phase becomeShort() {
