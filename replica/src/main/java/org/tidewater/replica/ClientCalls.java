@@ -239,6 +239,10 @@ final class ClientCalls {
         retractions.dueMillis(), lookInMillis > nowMillis ? lookInMillis : Long.MAX_VALUE);
   }
 
+  int backlog() {
+    return submissions.backlog();
+  }
+
   void keepUp() {
     member.noteClient();
     if (member.hasUnapplied()) {

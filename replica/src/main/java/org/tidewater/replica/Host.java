@@ -54,6 +54,7 @@ public final class Host implements AutoCloseable {
   private final HostContext loop;
   private final Switchover switchover;
   private final List<HostedReplica> replicas = new ArrayList<>();
+  private final List<Replica> served = new ArrayList<>();
   private final Map<LedgerName, HostedReplica> byName = new HashMap<>();
   private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
   private final SequencedSet<HostedReplica> unapplied = new LinkedHashSet<>();
@@ -95,6 +96,7 @@ public final class Host implements AutoCloseable {
     for (int number = 0; number < config.replicas().size(); number++) {
       HostedReplica replica = new HostedReplica(loop, number);
       replicas.add(replica);
+      served.add(new ServedReplica(loop, replica));
       gathering.add(config.replicas().get(number).members(), replica);
       byName.put(replica.name(), replica);
     }
@@ -128,11 +130,12 @@ public final class Host implements AutoCloseable {
 
   /** In the order of the configuration. */
   public List<Replica> replicas() {
-    return Collections.unmodifiableList(replicas);
+    return Collections.unmodifiableList(served);
   }
 
   public @Nullable Replica replica(LedgerName ledger) {
-    return byName.get(ledger);
+    HostedReplica replica = byName.get(ledger);
+    return replica == null ? null : served.get(replica.number());
   }
 
   /**

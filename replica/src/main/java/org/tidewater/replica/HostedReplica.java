@@ -1,36 +1,19 @@
 package org.tidewater.replica;
 
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.LedgerReader;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.replica.answer.Answer;
-import org.tidewater.replica.answer.ClockAlarm;
-import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.LeaderFigures;
-import org.tidewater.replica.answer.ReplicaStatus;
-import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.config.KeeperConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.cover.CoverStatus;
 import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.member.Fitness;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.read.FreshReads;
@@ -43,8 +26,8 @@ import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.wire.Route;
 import org.tidewater.replica.write.Submissions;
 
-/** Joins one replica's parts: routes its frames and calls to them, and steps them in order. */
-final class HostedReplica implements Replica {
+/** Joins one replica's parts: routes its frames to them, and steps them in order. */
+final class HostedReplica {
   /** Reads and a copy's parts come one after another, so after one a leader stays awake. */
   private static final int AWAKE_MILLIS = 250;
 
@@ -256,7 +239,7 @@ final class HostedReplica implements Replica {
     }
   }
 
-  private @Nullable Leadership leadership() {
+  @Nullable Leadership leadership() {
     if (leadership != null && leadership.isOver()) {
       leadership = null;
       loop.ports().observer().notice(name() + ": no longer leads");
@@ -365,95 +348,8 @@ final class HostedReplica implements Replica {
     }
   }
 
-  private void wake() {
+  void wake() {
     loop.agenda().wake(number);
-  }
-
-  @Override
-  public LedgerName name() {
-    return config.name();
-  }
-
-  @Override
-  public void submit(
-      List<? extends Command.Request> requests,
-      BooleanSupplier awaited,
-      Consumer<Answer<List<Result>>> done) {
-    clients.submit(requests, awaited, done);
-  }
-
-  @Override
-  public <T> void readFresh(
-      Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
-    clients.readFresh(trees, scope, query, done);
-  }
-
-  @Override
-  public <T> Answer<T> readAsItStands(Function<LedgerReader, T> query) {
-    return clients.readAsItStands(query);
-  }
-
-  @Override
-  public void whenConfirmed(Consumer<Boolean> done) {
-    clients.whenConfirmed(loop.nowMillis() + TIMEOUT_MILLIS, done);
-  }
-
-  @Override
-  public long agreedMillis() {
-    return clients.agreedMillis();
-  }
-
-  @Override
-  public Set<ClockAlarm> clockAlarms() {
-    Set<ClockAlarm> alarms = clients.clockAlarms();
-    if (leadership != null && leadership.differsFromNeighbours()) {
-      alarms.add(ClockAlarm.NEIGHBOUR_TIME_DIFFERS);
-    }
-    return alarms;
-  }
-
-  @Override
-  public void tick(Consumer<Answer<List<Result>>> done) {
-    clients.tick(done);
-  }
-
-  @Override
-  public void keepUp() {
-    clients.keepUp();
-  }
-
-  @Override
-  public void onEvents(Runnable listener) {
-    clients.onEvents(listener);
-  }
-
-  @Override
-  public ReplicaStatus status() {
-    RaftGroup raft = member.raft();
-    return new ReplicaStatus(
-        name(),
-        member.self(),
-        phase(),
-        raft.shownLeader() == Vote.NOBODY ? OptionalInt.empty() : OptionalInt.of(raft.leader()),
-        raft.term(),
-        raft.last().index(),
-        member.appliedIndex(),
-        submissions.backlog());
-  }
-
-  @Override
-  public boolean isOpen() {
-    return member.raft().isOpen();
-  }
-
-  @Override
-  public boolean lacksHistory() {
-    return member.lacksHistory();
-  }
-
-  @Override
-  public boolean isCopying() {
-    return member.isCopying();
   }
 
   LeaderFigures vitals() {
@@ -461,114 +357,20 @@ final class HostedReplica implements Replica {
     return new LeaderFigures(config.members().size(), delay, member.raft().followerVitals());
   }
 
-  private ReplicaStatus.Phase phase() {
-    Fitness fitness = member.fitness();
-    if (fitness == Fitness.DIVERGED) {
-      return ReplicaStatus.Phase.DIVERGED;
-    } else if (fitness == Fitness.PROBING || fitness == Fitness.WITH_KEEPER) {
-      return ReplicaStatus.Phase.PROBING;
-    } else if (!fitness.isCaughtUp() || !member.raft().isCurrent()) {
-      return ReplicaStatus.Phase.CATCHING_UP;
-    }
-    return member.readyLeader() == member.self() && member.raft().shownLeader() == member.self()
-        ? ReplicaStatus.Phase.LEADER
-        : ReplicaStatus.Phase.FOLLOWER;
+  LedgerName name() {
+    return config.name();
   }
 
-  @Override
-  public Position mark() {
-    return member.mark();
+  ClientCalls clients() {
+    return clients;
   }
 
-  @Override
-  public LedgerReader inspect() {
-    return member.ledger();
+  /** It may be over, and none is begun for the asking. */
+  @Nullable Leadership lastLeadership() {
+    return leadership;
   }
 
-  @Override
-  public boolean vouchForDisk() {
-    wake();
-    if (isHalted() || !member.vouch()) {
-      return false;
-    }
-    Leadership leading = leadership();
-    if (leading != null && leading.awaitsParent()) {
-      loop.ports().observer().warn(name() + ": an operator has vouched for these books");
-      leading.vouch();
-    }
-    return true;
-  }
-
-  private boolean isHalted() {
-    return member.fitness() == Fitness.HALTED;
-  }
-
-  @Override
-  public boolean acceptLoss() {
-    wake();
-    Leadership leading = leadership();
-    if (leading == null) {
-      return member.giveUpMarkedWork();
-    } else if (!isHalted()) {
-      return leading.giveUpMissingFunds();
-    } else if (!leading.mayAcceptLoss()) {
-      return false;
-    }
-    loop.ports().observer().warn(name() + ": an operator has given up whatever these books lack");
-    leading.acceptLoss();
-    return true;
-  }
-
-  @Override
-  public boolean rebuild() {
-    wake();
-    Leadership leading = leadership();
-    if (leading == null || !leading.mayRebuild()) {
-      return false;
-    }
-    loop.ports().observer().warn(name() + ": an operator has asked for these books to be rebuilt");
-    leading.hearing().begin();
-    return true;
-  }
-
-  @Override
-  public List<LedgerName> tooLateFor() {
-    return leadership == null ? List.of() : leadership.hearing().tooLateFor();
-  }
-
-  @Override
-  public KeeperStatus keeper() {
-    KeeperStatus starting = member.comebackStatus();
-    if (starting != null) {
-      return starting;
-    }
-    return leadership == null || leadership.isOver()
-        ? CoverStatus.of(member)
-        : leadership.keeper(loop.nowMillis());
-  }
-
-  @Override
-  public boolean vouchForClocks() {
-    wake();
-    Leadership leading = leadership();
-    return leading != null && leading.vouchForClocks();
-  }
-
-  @Override
-  public boolean excuse(LedgerName child) {
-    wake();
-    Leadership leading = leadership();
-    if (leading != null) {
-      loop.ports()
-          .observer()
-          .warn(name() + ": an operator has excused " + child + " from confirming its link");
-      leading.excuse(child);
-    }
-    return leading != null;
-  }
-
-  @Override
-  public boolean handOver(int successor) {
+  boolean handOver(int successor) {
     if (successor < 0 || successor >= config.members().size()) {
       return false;
     }
@@ -578,10 +380,5 @@ final class HostedReplica implements Replica {
       leading.handOver(successor, loop.nowMillis());
     }
     return true;
-  }
-
-  @Override
-  public void backUp(Consumer<Answer<Backup>> done) {
-    readFresh(Set.of(), ledger -> Backup.of(ledger, member.applied()), done);
   }
 }

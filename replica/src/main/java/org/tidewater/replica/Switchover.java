@@ -76,7 +76,7 @@ public final class Switchover {
   public Map<LedgerName, Command.Stop> newsFor(HostId peer) {
     Map<LedgerName, Command.Stop> news = new TreeMap<>();
     replicas.forEach((name, replica) -> {
-      LedgerReader books = replica.inspect();
+      LedgerReader books = replica.member().ledger();
       Command.Stop last = books.lastStop();
       if (replica.hasPeerAt(peer) && last != null && last.to() == books.config().rules().stamp()) {
         news.put(name, last);

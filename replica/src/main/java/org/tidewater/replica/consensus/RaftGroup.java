@@ -35,12 +35,11 @@ public final class RaftGroup {
   private final Election election;
   private final LogClock logClock;
   private final SlowDiskHandover slowDiskHandover;
-  private final CommitMark commitMark;
+  private final HeldLog held;
   private final FollowerCommit followerCommit;
   private final Currency currency = new Currency();
   private @Nullable Replication leading;
-  private long committed;
-  private long polled;
+
   private long leaderCommitted;
   private long clientUntilMillis;
   private boolean leaderIsOpen;
@@ -54,10 +53,8 @@ public final class RaftGroup {
     election = new Election(context, log, leaderWatch);
     logClock = new LogClock(context.clock(), context.store(), context.size());
     slowDiskHandover = new SlowDiskHandover(context);
-    commitMark = new CommitMark(context.store(), applied, log.lastIndex());
+    held = new HeldLog(context, log, retention, applied);
     followerCommit = new FollowerCommit(context);
-    committed = applied;
-    polled = applied;
   }
 
   /** Starts at this term or a later one, with its vote spent: a lost disk may have cast it. */
@@ -80,14 +77,14 @@ public final class RaftGroup {
           logClock.report(from, reply.wallMillis(), reply.echo().sentMillis());
           slowDiskHandover.report(from, reply.quickDisk(), reply.stolenPercent());
           leading.receive(from, reply, now);
-          committed = leading.committed();
+          held.commitThrough(leading.committed());
         }
       }
       case PeerMessage.Mismatch reply -> {
         if (current && leading != null) {
           logClock.report(from, reply.wallMillis(), reply.echo().sentMillis());
           leading.receive(from, reply, now);
-          committed = leading.committed();
+          held.commitThrough(leading.committed());
         }
       }
       case PeerMessage.Doubt _ -> doubted(from, now);
@@ -123,12 +120,12 @@ public final class RaftGroup {
     retention.leaderDropped(append.droppedThrough());
     logClock.follow(append.briefing());
     leaderIsOpen = append.briefing().open();
-    if (!take(run)) {
+    if (!held.take(run)) {
       refuse(leader, run, append.echo());
       return;
     }
-    committed = Math.max(committed, Math.min(append.committed(), run.last().index()));
-    currency.heard(append, committed, nowMillis);
+    held.commitThrough(Math.min(append.committed(), run.last().index()));
+    currency.heard(append, held.committed(), nowMillis);
     if (append.wantsReply()) {
       long wallMillis = context.clock().wallMillis();
       boolean quick = context.store().health().isQuick();
@@ -150,33 +147,9 @@ public final class RaftGroup {
     }
   }
 
-  /** Makes the log agree with a run, and returns false if the run does not join on to it. */
-  private boolean take(EntryRun run) {
-    if (run.previous().index() > log.lastIndex() || log.contradicts(run.previous())) {
-      return false;
-    }
-    List<Entry> entries = run.entries();
-    for (int i = 0; i < entries.size(); i++) {
-      Entry entry = entries.get(i);
-      if (entry.index() > log.lastIndex() || log.contradicts(entry.position())) {
-        if (entry.index() <= committed) {
-          return false;
-        }
-        append(new EntryRun(log.position(entry.index() - 1), entries.subList(i, entries.size())));
-        break;
-      }
-    }
-    return true;
-  }
-
-  private void append(EntryRun run) {
-    run.entries().forEach(log::add);
-    commitMark.save(run, committed);
-  }
-
   private void refuse(int leader, EntryRun run, PeerMessage.Echo echo) {
     long previous = run.previous().index();
-    long hint = previous > log.lastIndex() ? log.lastIndex() : committed;
+    long hint = previous > log.lastIndex() ? log.lastIndex() : held.committed();
     context
         .peers()
         .send(
@@ -215,7 +188,7 @@ public final class RaftGroup {
     if (!election.isWon()) {
       return;
     }
-    leading = new Replication(context, log, term(), committed, logClock, nowMillis);
+    leading = new Replication(context, log, term(), held.committed(), logClock, nowMillis);
     for (Progress follower : leading.followers()) {
       follower.next = election.firstLacked(follower.peer);
       follower.roundTrip.expect(election.allowanceMillis());
@@ -258,16 +231,16 @@ public final class RaftGroup {
     if (leading == null || position.term() != term()) {
       return false;
     }
-    long before = committed;
+    long before = held.committed();
     leading.synced(position.index());
-    committed = leading.committed();
-    return committed > before;
+    held.commitThrough(leading.committed());
+    return held.committed() > before;
   }
 
   /** Only for a leader. */
   public void propose(byte[] body) {
     Objects.requireNonNull(leading);
-    append(new EntryRun(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
+    held.append(new EntryRun(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
   }
 
   SlowDiskHandover slowDiskHandover() {
@@ -350,8 +323,7 @@ public final class RaftGroup {
 
   /** Ends a turn, and returns when {@link #runTimers} is next due. */
   public long flush(long nowMillis) {
-    retention.trim(leading, polled, nowMillis);
-    long due = commitMark.step(log.last(), committed, nowMillis);
+    long due = held.flush(leading, nowMillis);
     if (leading != null) {
       currency.led(leading.answeredMillis());
       return Math.min(due, leading.flush(nowMillis));
@@ -374,50 +346,17 @@ public final class RaftGroup {
     retention.holdAfter(index);
   }
 
-  /** Whether it still has all that follows this index. */
-  public boolean reachesBackTo(long index) {
-    return index >= log.start().index();
-  }
-
-  /** Whether its log has this very entry, and all that follows it. */
-  public boolean continuesFrom(Position entry) {
-    return reachesBackTo(entry.index()) && holds(entry);
-  }
-
-  /** From an index that it reaches back to, up to the entry that fills {@code mostBytes}. */
-  public EntryRun entriesAfter(long index, long mostBytes) {
-    return log.after(index, mostBytes);
-  }
-
-  public long bytesBetween(long after, long through) {
-    return log.bytesBetween(after, through);
-  }
-
-  /** Takes a keeper's entries, before it follows anybody. Returns whether they joined on. */
-  public boolean absorb(EntryRun run, long committedThere) {
-    retention.trim(null, polled, now());
-    if (!take(run)) {
-      return false;
-    }
-    committed = Math.max(committed, Math.min(committedThere, run.last().index()));
-    return true;
-  }
-
-  private boolean holds(Position entry) {
-    return entry.index() <= log.lastIndex() && !log.contradicts(entry);
-  }
-
   /** Hears that this entry is committed, and so all before it. */
   public void learnCommitted(Position entry) {
-    if (leading == null && holds(entry)) {
-      committed = Math.max(committed, entry.index());
+    if (leading == null && held.holds(entry)) {
+      held.commitThrough(entry.index());
     }
   }
 
   /** Counts a peer's disk, and then this one. {@code committedMore} runs if that is a majority. */
   public void receive(int from, PeerMessage.OnDisk note, Runnable committedMore) {
     Position entry = note.entry();
-    if (leading != null || entry.term() != term() || !holds(entry)) {
+    if (leading != null || entry.term() != term() || !held.holds(entry)) {
       return;
     }
     followerCommit.note(from, entry);
@@ -449,11 +388,6 @@ public final class RaftGroup {
         : leading.awaited(entry.index());
   }
 
-  /** Has the next sync record all that is known to be committed. */
-  public void saveCommitted() {
-    commitMark.saveNow(log.last(), committed);
-  }
-
   /** Only for a leader: the followers whose disks hold this entry. */
   public IntStream holders(long index) {
     return Objects.requireNonNull(leading).holders(index);
@@ -464,32 +398,8 @@ public final class RaftGroup {
     return leading != null && now() < leading.follower(peer).attendedUntilMillis;
   }
 
-  public boolean hasCommitted() {
-    return polled < committed;
-  }
-
-  /** How many committed entries have yet to be applied. */
-  public long unpolled() {
-    return committed - polled;
-  }
-
-  public long unpolledBytes() {
-    return log.bytesBetween(polled, committed);
-  }
-
-  /** The next entry to apply. */
-  public @Nullable Entry pollCommitted() {
-    return hasCommitted() ? log.entry(++polled) : null;
-  }
-
-  /** The log after a position that it holds, or null if that part has been trimmed. */
-  public @Nullable EntryRun after(Position position) {
-    if (position.index() < log.start().index()) {
-      return null;
-    }
-    return position.index() >= log.lastIndex()
-        ? EntryRun.emptyAfter(position)
-        : new EntryRun(position, log.after(position.index(), Long.MAX_VALUE).entries());
+  public HeldLog log() {
+    return held;
   }
 
   public Position last() {

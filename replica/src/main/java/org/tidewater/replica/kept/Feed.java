@@ -170,7 +170,7 @@ public final class Feed {
       startFrom(books.applied());
       beginBase();
     }
-    Position start = raft.entriesAfter(sent, 0).previous();
+    Position start = raft.log().entriesAfter(sent, 0).previous();
     open = new KeeperFrame.Open(run, term, after, line.label(run), start, continues);
     stage = Stage.OPENING;
     sentMillis = Long.MIN_VALUE;
@@ -181,13 +181,13 @@ public final class Feed {
     KeptRun.Base itsBase = from.base();
     // After a switch the log begins at a Stop, which the keeper may hold and not know is committed.
     Position known =
-        opens || raft.continuesFrom(from.committed()) || from.last().isAfter(books.applied())
+        opens || raft.log().continuesFrom(from.committed()) || from.last().isAfter(books.applied())
             ? from.committed()
             : from.last();
     if (itsBase == null
         || from.status() == KeptRun.Status.BROKEN
         || line.obstacleTo(from) != null
-        || !raft.continuesFrom(known)) {
+        || !raft.log().continuesFrom(known)) {
       return false;
     }
     try {
@@ -305,17 +305,17 @@ public final class Feed {
   }
 
   private void append(long nowMillis) {
-    if (!raft.reachesBackTo(sent)) {
+    if (!raft.log().reachesBackTo(sent)) {
       stage = Stage.SHUT;
       return;
     }
     long last = raft.last().index();
-    while (sent < last && raft.bytesBetween(Math.max(held, committed), sent) < WINDOW_BYTES) {
-      append(raft.entriesAfter(sent, APPEND_BYTES), nowMillis);
+    while (sent < last && raft.log().bytesBetween(Math.max(held, committed), sent) < WINDOW_BYTES) {
+      append(raft.log().entriesAfter(sent, APPEND_BYTES), nowMillis);
     }
     boolean baseWaits = upload != null && toldCommitted < books.applied().index() && sent == last;
     if (round < wantedRound || nowMillis >= nextSendMillis() || baseWaits) {
-      append(raft.entriesAfter(sent, 0), nowMillis);
+      append(raft.log().entriesAfter(sent, 0), nowMillis);
     }
     if (answeredRound < round) {
       owedMillis = Math.min(owedMillis, nowMillis);

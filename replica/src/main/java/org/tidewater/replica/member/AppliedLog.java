@@ -82,7 +82,7 @@ final class AppliedLog {
   /** Whether committed entries should wait no longer. With blocks, their size is no guide. */
   boolean isDue() {
     return deferral.isDue(raft, context.clock().monotonicMillis())
-        || (raft.hasCommitted() && ledger.scales().hasOpenBlock());
+        || (raft.log().hasCommitted() && ledger.scales().hasOpenBlock());
   }
 
   long dueMillis(long nowMillis) {
@@ -95,13 +95,13 @@ final class AppliedLog {
 
   long applyCommitted(long enoughBytes) {
     long bytes = 0;
-    while (raft.unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
-      Entry entry = requireNonNull(raft.pollCommitted());
+    while (raft.log().unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
+      Entry entry = requireNonNull(raft.log().pollCommitted());
       long workBefore = ledger.work();
       apply(entry);
       bytes += entry.body().length + (ledger.work() - workBefore) / LOOKS_A_BYTE;
     }
-    if (bytes > 0 && !raft.hasCommitted()) {
+    if (bytes > 0 && !raft.log().hasCommitted()) {
       deferral.drained(context.clock().monotonicMillis());
     }
     return bytes;
@@ -153,13 +153,13 @@ final class AppliedLog {
   /** A copy may lack pages of history, and the last way to make them may be from this log. */
   void applyIncludedIn(LedgerImage image) {
     applyCommitted();
-    requireNonNull(raft.after(applied)).entries().stream()
+    requireNonNull(raft.log().after(applied)).entries().stream()
         .takeWhile(entry -> image.includes(entry.position()))
         .forEach(this::apply);
   }
 
   LedgerImage freeze() {
-    return new LedgerImage(ledger.freeze(), lineage, requireNonNull(raft.after(applied)));
+    return new LedgerImage(ledger.freeze(), lineage, requireNonNull(raft.log().after(applied)));
   }
 
   Copy copyAfter(int peer, Position itsApplied) {
@@ -180,13 +180,13 @@ final class AppliedLog {
   private @Nullable EntryRun entriesAfter(Position itsApplied) {
     boolean forked =
         Fork.isShownBy(applied, lineage, itsApplied)
-            || Fork.isShownBy(requireNonNull(raft.after(applied)), itsApplied);
-    return forked ? null : raft.after(itsApplied);
+            || Fork.isShownBy(requireNonNull(raft.log().after(applied)), itsApplied);
+    return forked ? null : raft.log().after(itsApplied);
   }
 
   /** The run that covers the ledger at the end of this log, or none. */
   CoverTag runAtEnd() {
-    for (Entry entry : requireNonNull(raft.after(applied)).entries().reversed()) {
+    for (Entry entry : requireNonNull(raft.log().after(applied)).entries().reversed()) {
       if (EntryBody.protectingIn(entry.body(), ledger) instanceof Protecting.Turn turn) {
         return turn.covers() ? turn.tag() : CoverTag.NONE;
       }
@@ -197,7 +197,7 @@ final class AppliedLog {
 
   /** Whether a referee that holds this tag knows of no turn beyond this log. */
   boolean knows(CoverTag held) {
-    for (Entry entry : requireNonNull(raft.after(applied)).entries()) {
+    for (Entry entry : requireNonNull(raft.log().after(applied)).entries()) {
       Protecting change = EntryBody.protectingIn(entry.body(), ledger);
       if ((change instanceof Protecting.Turn turn && turn.tag().equals(held))
           || new Protecting.Renewal(held).equals(change)) {

@@ -200,7 +200,7 @@ public final class Confirmation {
     if (saving < log.lastBatchIndex()) {
       saving = applied;
       RaftGroup raft = log.raft();
-      raft.saveCommitted();
+      raft.log().saveCommitted();
       context
           .store()
           .afterSync(() -> {

@@ -20,16 +20,16 @@ final class Deferral {
   private long nextMillis = Long.MIN_VALUE;
 
   boolean isDue(RaftGroup raft, long nowMillis) {
-    return raft.hasCommitted()
+    return raft.log().hasCommitted()
         && (nowMillis >= nextMillis
             || raft.hasClient()
-            || raft.unpolled() >= MOST_ENTRIES
-            || raft.unpolledBytes() >= MOST_BYTES);
+            || raft.log().unpolled() >= MOST_ENTRIES
+            || raft.log().unpolledBytes() >= MOST_BYTES);
   }
 
   /** When to look again, if nothing else brings a turn. */
   long dueMillis(RaftGroup raft, long nowMillis) {
-    return raft.hasCommitted() && !isDue(raft, nowMillis)
+    return raft.log().hasCommitted() && !isDue(raft, nowMillis)
         ? nextMillis + SLACK_MILLIS
         : Long.MAX_VALUE;
   }

@@ -95,7 +95,7 @@ public final class Departure {
 
   /** It must then take no entry, since it could not keep one. */
   boolean isLeftBehind() {
-    return heard != null && !isStopped() && !log.raft().continuesFrom(Position.of(heard));
+    return heard != null && !isStopped() && !log.raft().log().continuesFrom(Position.of(heard));
   }
 
   /** Hears that a peer, or a base at the keeper, is under the rules that followed this Stop. */
@@ -120,7 +120,7 @@ public final class Departure {
       observer.switching();
     }
     if (!context.store().isWritingSnapshot()) {
-      requireNonNull(log.raft().after(log.applied())).entries().stream()
+      requireNonNull(log.raft().log().after(log.applied())).entries().stream()
           .filter(entry -> stop.covers(entry.term(), entry.index()))
           .forEach(entry -> log.raft().learnCommitted(entry.position()));
       log.applyCommitted();

@@ -120,7 +120,7 @@ final class FromKeeper implements Comeback.Replica {
   public boolean absorb(EntryRun entries, long committed) {
     // The rest follow a Stop, and are for the next rules to load.
     EntryRun own = EntryBody.beforeOtherRules(entries, log.ledger().config().rules());
-    boolean joined = log.raft().absorb(own, committed);
+    boolean joined = log.raft().log().absorb(own, committed);
     log.applyCommitted();
     return joined;
   }
