@@ -199,14 +199,15 @@ final class HostedReplica {
       stayAwake();
     }
     switch (message) {
-      case PeerMessage.Raft raft -> member.receive(peer, raft);
-      case PeerMessage.CopyRequest request -> member.receive(peer, request);
-      case PeerMessage.CopyPart part -> member.receive(part);
-      case PeerMessage.Pages pages -> member.receive(peer, pages);
-      case PeerMessage.Digest digest -> member.receive(peer, digest);
-      case PeerMessage.Check check -> member.receive(peer, check);
-      case PeerMessage.OnDisk note -> member.receive(peer, note);
-      case PeerMessage.Cleared news -> member.receive(peer, news);
+      case PeerMessage.Raft _,
+          PeerMessage.Check _,
+          PeerMessage.OnDisk _,
+          PeerMessage.Cleared _,
+          PeerMessage.Digest _,
+          PeerMessage.CopyRequest _,
+          PeerMessage.CopyPart _,
+          PeerMessage.Pages _ ->
+          member.receive(peer, message);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
       case PeerMessage.StopWanted(long next) -> stop(next);
       case PeerMessage.Gap gap -> submissions.receive(gap);

@@ -153,7 +153,7 @@ final class ServedReplica implements Replica {
   @Override
   public boolean vouchForDisk() {
     hosted.wake();
-    if (isHalted() || !member.vouch()) {
+    if (isHalted() || !member.vouching().vouch()) {
       return false;
     }
     Leadership leading = hosted.leadership();
@@ -173,7 +173,7 @@ final class ServedReplica implements Replica {
     hosted.wake();
     Leadership leading = hosted.leadership();
     if (leading == null) {
-      return member.giveUpMarkedWork();
+      return member.vouching().giveUpMarkedWork();
     } else if (!isHalted()) {
       return leading.giveUpMissingFunds();
     } else if (!leading.mayAcceptLoss()) {

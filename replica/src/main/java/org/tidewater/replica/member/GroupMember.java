@@ -84,6 +84,7 @@ public final class GroupMember {
   private final Books books;
   private final @Nullable KeeperLine keeper;
   private final @Nullable Comeback comeback;
+  private final Vouching vouching;
 
   private Stage stage = Stage.PROBING;
   private Fitness fitness = Fitness.PROBING;
@@ -159,6 +160,15 @@ public final class GroupMember {
         keeper == null
             ? null
             : new Comeback(config.name(), keeper, loader, store.shelf(), observer);
+    vouching =
+        new Vouching(
+            context,
+            log,
+            rejoin,
+            comeback,
+            observer,
+            () -> stage == Stage.PROBING,
+            this::goOnByOperatorsWord);
   }
 
   private LedgerImage freeze() {
@@ -176,7 +186,27 @@ public final class GroupMember {
     return !isDiverged() && !departure.isLeftBehind() && sessions.admits(peer, frame);
   }
 
-  public void receive(int peer, PeerMessage.Raft message) {
+  /** Takes any message but a call on the leader, its answer, or a detoured frame. */
+  public void receive(int peer, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Raft raft -> handle(peer, raft);
+      case PeerMessage.Check check when stage == Stage.RUNNING -> confirmation.receive(peer, check);
+      case PeerMessage.OnDisk note when stage == Stage.RUNNING -> confirmation.receive(peer, note);
+      case PeerMessage.Cleared news -> gate.receive(peer, news);
+      case PeerMessage.Digest report -> {
+        crossCheck.receive(peer, report);
+        if (report.disputed()) {
+          noteClient();
+        }
+      }
+      case PeerMessage.CopyRequest request -> copies.receive(peer, request);
+      case PeerMessage.CopyPart part -> copies.receive(part);
+      case PeerMessage.Pages pages -> copies.receive(peer, pages);
+      default -> {}
+    }
+  }
+
+  private void handle(int peer, PeerMessage.Raft message) {
     if (stage != Stage.RUNNING
         || (message instanceof PeerMessage.VoteRequest && !rejoin.isVoting())) {
       return;
@@ -203,29 +233,6 @@ public final class GroupMember {
     } else if (!isFollowing()) {
       log.applyCommitted();
     }
-  }
-
-  public void receive(int peer, PeerMessage.Digest report) {
-    crossCheck.receive(peer, report);
-    if (report.disputed()) {
-      noteClient();
-    }
-  }
-
-  public void receive(int peer, PeerMessage.Check check) {
-    if (stage == Stage.RUNNING) {
-      confirmation.receive(peer, check);
-    }
-  }
-
-  public void receive(int peer, PeerMessage.OnDisk note) {
-    if (stage == Stage.RUNNING) {
-      confirmation.receive(peer, note);
-    }
-  }
-
-  public void receive(int peer, PeerMessage.Cleared news) {
-    gate.receive(peer, news);
   }
 
   public void receive(KeeperFrame.Reply reply) {
@@ -263,18 +270,6 @@ public final class GroupMember {
       log.applyCommitted();
     }
     return committed;
-  }
-
-  public void receive(int peer, PeerMessage.CopyRequest request) {
-    copies.receive(peer, request);
-  }
-
-  public void receive(PeerMessage.CopyPart part) {
-    copies.receive(part);
-  }
-
-  public void receive(int peer, PeerMessage.Pages message) {
-    copies.receive(peer, message);
   }
 
   public void send(int peer, PeerMessage message) {
@@ -477,57 +472,6 @@ public final class GroupMember {
     }
   }
 
-  /**
-   * Returns false if the disk is known to be damaged or old: nobody's word brings back what it
-   * lost.
-   */
-  public boolean vouch() {
-    if (rejoin.isVoting()) {
-      return true;
-    }
-    if (isBehindKeeper()) {
-      observer.warn(
-          config.name()
-              + ": refused an operator's word, since the keeper has entries that these disks lack");
-      return false;
-    } else if (rejoin.waiveKeeper()) {
-      observer.warn(
-          config.name() + ": an operator has vouched for these disks in the keeper's place");
-    } else if (isGroupOld()) {
-      observer.warn(config.name() + ": refused an operator's word, since all its disks are old");
-      return false;
-    } else if (context.store().isDoubted()) {
-      observer.warn(config.name() + ": refused an operator's word, since this disk is damaged");
-      return false;
-    } else if (log.mark().isAfter(raft().last())) {
-      observer.warn(
-          "%s: refused an operator's word, since this disk lacks entry %d, which this replica once applied"
-              .formatted(config.name(), log.mark().index()));
-      return false;
-    } else {
-      Position lacked = rejoin.vouch();
-      String loss = lacked == null ? "" : ", though it lacks entry " + lacked.index();
-      observer.warn(config.name() + ": an operator has vouched for this disk" + loss);
-    }
-    goOnByOperatorsWord();
-    return true;
-  }
-
-  private boolean isBehindKeeper() {
-    return comeback != null && stage == Stage.PROBING && comeback.provesOld(rejoin.bestLast());
-  }
-
-  /** Returns false unless the group stands still for work that neither disk nor keeper has. */
-  public boolean giveUpMarkedWork() {
-    if (!isGroupOld() || isBehindKeeper()) {
-      return false;
-    }
-    observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
-    rejoin.waive();
-    goOnByOperatorsWord();
-    return true;
-  }
-
   private void goOnByOperatorsWord() {
     reviewRejoin(); // No peer may hear that it votes before it is in its new term.
     if (stage == Stage.RUNNING) {
@@ -571,6 +515,10 @@ public final class GroupMember {
       return Fitness.CATCHING_UP;
     }
     return comebackStatus() == null ? Fitness.PROBING : Fitness.WITH_KEEPER;
+  }
+
+  public Vouching vouching() {
+    return vouching;
   }
 
   public CrossCheck crossCheck() {
