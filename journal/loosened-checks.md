@@ -241,7 +241,7 @@ The same checker read the changes to tests, oracles, planted bugs and searches f
 | `Trust.explains` | One revoked card excused `note_unreadable` at every ledger | Mended: only at those two |
 | `TestNetwork.step` | In every test it skipped a shut link, a ledger that did not serve, and an impossible position | Mended: only after a ledger has gone back |
 | `MatchJudge` | An expired offer could stay alleged until its deadline | Mended: until 100 ms after its expiry |
-| `SeedsTest`, a leg that is handed down | Its new search failed at `LostBooks` seed 329, and passed once it was made to stop sooner | **The bug is [open](bugs/rebuilt-together.md#also-open).** That seed is an expected failure |
+| `SeedsTest`, a leg that is handed down | Its new search failed at `LostBooks` seed 329, and passed once it was made to stop sooner | The bug is [fixed](bugs/rebuilt-together.md), and the search is as it was |
 | `LateCopies` | It waits up to 6 s for parents to be heard, in all three rounds | Right after the first, since the old check demanded an answer as soon as a parent had a leader. **The other two follow no fault, and should not wait** |
 
 These are accepted. Any that is not named follows a new signature or format, or demands more.

@@ -42,10 +42,28 @@ A root's log holds only what it receives, so it grows by 32 bytes a trade. The c
 | One seal for a run of a link | It proves what a child was sent, but not who paid. A payer could cut its story short |
 | A memo of 8 bytes, with the leg taken from the children | A root that is lost with one child could not book a trade between two of that child's clients |
 | A 32-byte seal, as first agreed | The child has the fields already, so a seal need only vouch for them. `a + b * code` hides the other side in the tag itself |
-| A via from institutions | Two splits would give different bytes outside. The price is [a known issue](bugs/rebuilt-together.md) |
+| A via from institutions | Two splits would give different bytes outside. A fund that is lost with it must [seek its legs](#seeking-a-leg) |
 | The cash root settles on the claim alone after READY, and the seal on LOCKED covers the race | It was built, and [left a trade half done](bugs/forgotten-lock.md) when the buyer's branch was lost too |
 | A suspense account that goes below zero | It breaks a promise that audits check. A debit waits off the books, and reads of that asset fail |
 | A key derived from the ledger's | Replicas with a wrong key file would diverge. The first leader draws one, and logs it |
+
+## Seeking a leg
+
+A ledger and its child that are lost together both forget whose a leg is. The parent's testimony says in one bit whether anything is unplaced, there or above. Only then does the child send `SEEK` for each leg of each instruction.
+Whoever has the leg in suspense hands it down, and otherwise the answer is `UNSEEN`. The deciding ledger holds that back while the attempt is held, or while a ledger that may have seen it is missing.
+That last wait is only for instructions from before `clear-alarms`, so that a gone child keeps no new one from expiring. A later one seeks when it starts or would end, which shows its parents no hash early.
+
+| Option | Why not |
+|---|---|
+| The operator hands each leg down | Built first, and still there. It needs the client's hashes, and a deadline can pass first |
+| The parent lists what it could not place | A fund would learn how much its institution trades |
+| No instruction ends until the parent's suspense is empty | A fund would wait for its institution's desks, for hours |
+| An institution always passes its funds' word up | Its custodian would learn which trades were a fund's whenever the two were lost. It is needed only if the root was lost too |
+| A hub waits for every child if its root is lost | One gone client would freeze it for good |
+
+An instruction by name that has lost its match has no hash to seek. It is neither matched nor ended while a leg of the same size is unplaced above, which an operator must then hand down.
+
+Searches are tested in the simulator, and are not in the model. A child that knows another's hash can claim its unplaced leg, as it could by its testimony.
 
 ## What the simulator found
 

@@ -15,13 +15,17 @@ What the old books of either had open is still placed.
 
 ## Fix
 
-None. No value is lost: the alarm `suspense` stands at the parent, and `suspense allocate --to @CHILD` passes the leg down. An instruction that is still on hold then claims it.
+The instruction still knows its hash, so its ledger [seeks the leg](../rebuilding.md#seeking-a-leg) from its parents, and the instruction cannot end before the answer.
+
+| Seed | What had happened | Now |
+|---|---|---|
+| `LostBooks` 329, and 338 | The instruction expired before a late child or an operator placed its leg | It waits |
+| 260 | Only a fund remembered a transfer, and its institution kept that from the lost root | It passes that up, if the whole route was lost |
+| `LostBooks` 622 | A bank answered the lost root without a child, which later showed a settlement | The root knows that somebody is missing, and takes a late word |
+| `LostBooks` 106 | An institution dropped a rebuilt fund's postings, which had no seals | It holds them for its operator, as a root does |
+| `LostBooks` 1186 | Old disks expired an instruction while their parent was unheard | Nothing ends unsettled until the parent has answered |
+| `LostBooks` 162 and 532 | The cash root knew that a trade had settled, but nobody in its tree knew the amount | It waits for the payer to seek its leg |
 
 ## Test
 
-`RebuildTest.aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided`, which is expected to fail. `LostBooks` draws no three ledgers in a row, and no fund with funds together with its institution.
-
-## Also open
-
-- `SeedsTest.theCashRootAndABankThatAreRebuiltTogetherLeaveNoDebitInSuspense` (seed 329) is expected to fail. The cash root and a bank are lost, the bank answers late, and a transfer's debit stays in its suspense. The cause is not known.
-- `simulate` seeds 260 and 338 also leave something unclaimed in suspense. The cause is not known.
+`RebuildTest.aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided`, and the next three. `LostBooks` now draws any set of ledgers.

@@ -72,7 +72,11 @@ final class Applier {
       case Command.LinkState state -> changeLink(state);
       case Rebuilding step -> parts.rebuild.apply(step);
       case Command.Recovering finding -> {
+        boolean awaited = parts.recovery.awaitsParent();
         parts.recovery.apply(finding);
+        if (awaited && !parts.recovery.awaitsParent()) {
+          parts.reception.lostWork().endWhatWaited();
+        }
         parts.rebuild.concludeIfDue();
       }
       case Command.Widen widen -> parts.parties.widen(widen);

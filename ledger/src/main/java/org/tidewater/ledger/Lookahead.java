@@ -136,6 +136,8 @@ final class Lookahead {
           Message.Hold _,
           Message.Resumed _,
           Message.Restated _,
+          Message.Seek _,
+          Message.Unseen _,
           Message.Release _ -> {} // They name no record.
       case Message.Decided _, Message.Matched _ -> {} // Only a root is sent them.
       case Message.Mail _ -> {}

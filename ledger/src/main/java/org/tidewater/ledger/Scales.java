@@ -69,6 +69,8 @@ public final class Scales {
           Message.Allowance _,
           Message.Resumed _,
           Message.Restated _,
+          Message.Seek _,
+          Message.Unseen _,
           Message.Speaks _,
           Message.Probe _,
           Message.Mail _ ->

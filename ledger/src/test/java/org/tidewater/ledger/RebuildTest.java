@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
@@ -348,6 +347,12 @@ class RebuildTest {
     List.of("beta", "cust2", "M").forEach(this::begin);
     net.hold(_ -> false);
     net.pass(11_000);
+    // Or cust2 would ask beta again, on learning that M is lost too.
+    net.apply(
+        "cust2",
+        new Rebuilding.Cut(
+            new LedgerName("M"),
+            net.ledgers.get("M").rebuild().requestTo(new LedgerName("cust2"))));
     for (String pair : List.of("cust2 beta", "M cust1", "M cust2", "M C", "cust2 M")) {
       hear(pair.split(" ", -1)[0], pair.split(" ", -1)[1]);
     }
@@ -482,17 +487,58 @@ class RebuildTest {
   }
 
   @Test
-  @ExpectedToFail(value = "rebuilt-together", withExceptions = AssertionError.class)
   void aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided() {
-    assertThat(sendAgain(loseAPurchaseWithAFundAndItsInstitution()))
-        .extracting("instruction.status")
-        .isEqualTo(Status.SETTLED);
+    Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
+    sendAgain(purchase);
+    net.run();
+
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+    assertThat(net.balance("fund1", SHARE)).isEqualTo(5);
+    goOn("alpha");
+    goOn("fund1");
+    net.assertEverythingEnds();
+  }
+
+  @Test
+  void anInstructionThatMayHaveSettledIsNeitherTooLateNorCancelledNorExpired() {
+    Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
+    net.pass(70_000);
+    net.hold(hop -> hop.message() instanceof Message.Seek);
+    sendAgain(purchase);
+    net.apply("fund1", new Command.Cancel(CLIENT, purchase.first.reference()));
+    net.pass(10_000);
+
+    assertThat(purchase.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    net.restoreTwin("fund1");
+    net.hold(_ -> false);
+    net.run();
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void oneThatNobodyHasSeenExpires() {
+    loseAPurchaseWithAFundAndItsInstitution();
+    Handle sale = net.sell("fund1", 1, 1);
+    net.pass(70_000);
+
+    assertThat(sale.status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void anInstitutionThatIsLostAloneShowsItsParentsNoInstruction() {
+    rebuild("beta");
+    Handle sale = net.sell("beta", 1, 1);
+    net.pass(70_000);
+
+    assertThat(sale.status()).isEqualTo(Status.EXPIRED);
+    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Seek);
   }
 
   @Test
   void theInstitutionsOperatorCanPassThemDown() {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
     sendAgain(purchase);
+    net.hold(hop -> hop.message() instanceof Message.Seek);
 
     net.apply(
         "alpha",
@@ -501,6 +547,7 @@ class RebuildTest {
     net.run();
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+    net.hold(_ -> false);
     goOn("alpha");
     goOn("fund1");
     net.assertEverythingEnds();

@@ -53,7 +53,7 @@ class OldDiskTest {
 
     assertThat(sim.cluster().leader(sim.ledger(ROOT))).isEmpty();
     for (SimulatedMachine machine : forgetful) {
-      assertThat(machine.isCaughtUp()).isFalse();
+      assertThat(machine.isServing()).isFalse();
       assertThat(sim.read(ROOT, machine).page()).isEmpty();
       BalanceReading asItStands = sim.clients().readAsItStands(sim.ledger(ROOT), machine);
       sim.runFor(10);
@@ -121,7 +121,7 @@ class OldDiskTest {
     sim.runUntil(
         "it says so",
         () -> said.stream().anyMatch(line -> line.contains("that its group has lost")));
-    assertThat(witness.isCaughtUp()).isFalse();
+    assertThat(witness.isServing()).isFalse();
   }
 
   @Test

@@ -10,14 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Campaign;
 import org.tidewater.simulator.seed.LostBooks;
 import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
@@ -48,6 +46,7 @@ class SeedsTest {
   void someSeedHasAnOperatorHandALegDown() {
     assertThat(
             IntStream.rangeClosed(1, 500)
+                .parallel()
                 .anyMatch(seed -> {
                   LostBooks run = new LostBooks(new Dice(seed));
                   run.run();
@@ -57,15 +56,14 @@ class SeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "rebuilt-together", withExceptions = Violation.class)
   void theCashRootAndABankThatAreRebuiltTogetherLeaveNoDebitInSuspense() {
     new LostBooks(new Dice(329)).run();
   }
 
-  @Test
-  @ExpectedToFail(value = "rebuilt-together", withExceptions = Violation.class)
-  void anotherSeedLeavesNothingInSuspense() {
-    var _ = new SeedRun(260).run();
+  @ParameterizedTest
+  @ValueSource(longs = {260, 338})
+  void aFundsWordLeavesNothingInItsInstitutionsSuspense(long seed) {
+    assertThat(new SeedRun(seed).run().faults()).containsKey(FaultKind.REBUILD);
   }
 
   @Test

@@ -48,6 +48,7 @@ final class Call<T> implements Exchange {
 
   private int replica;
   private int failedAttempts;
+  private int frozenAnswers;
   private int proxyRefusals;
   private boolean inFlight;
   private boolean inDoubt;
@@ -284,7 +285,7 @@ final class Call<T> implements Exchange {
       }
       retry(error, retryAfterMillis);
     } else if (error.retry()
-        && error.code() != ErrorCode.FROZEN
+        && (error.code() != ErrorCode.FROZEN || session.hasMoreReplicasThan(++frozenAnswers))
         && error.code() != ErrorCode.DRAINING
         && error.code() != ErrorCode.TOO_MANY_ACCOUNTS) {
       failOver(error);

@@ -45,6 +45,7 @@ final class Download extends InputStream {
   private @Nullable Connection connection;
 
   private int failedAttempts;
+  private int frozenAnswers;
 
   /** Of the thread that reads. */
   private ByteBuffer piece = ByteBuffer.allocate(0);
@@ -206,7 +207,7 @@ final class Download extends InputStream {
     void onRefused(ApiError error) {
       hangUp();
       if (error.retry()
-          && error.code() != ErrorCode.FROZEN
+          && (error.code() != ErrorCode.FROZEN || session.hasMoreReplicasThan(++frozenAnswers))
           && session.options().retries()
           && !session.isClosed()
           && session.nanoTime() - giveUpNanos < 0) {

@@ -285,6 +285,11 @@ final class Session {
     }
   }
 
+  /** One that lags still says "frozen" after its ledger has thawed, so a call hears them all. */
+  boolean hasMoreReplicasThan(int frozenAnswers) {
+    return frozenAnswers < replicas;
+  }
+
   /** Nothing until each replica has been tried once, and then more with each round. */
   long backoffMillis(int failedAttempts) {
     int rounds = options.pinned().isPresent() ? failedAttempts : failedAttempts / replicas;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lostFrom with the next, the span in which changes that no neighbour saw are lost. Both are
  *     absent if the ledger was never rebuilt
- * @param unheard the children that it was rebuilt without
+ * @param unheard the children that have not answered, or have a ledger below that has not
  * @param legCount on all pages
  * @param held on the first page only, and a thousand at most
  * @param next the cursor of the next page, if there is one
@@ -42,13 +42,15 @@ public record Suspense(
    *
    * @param child absent if only the depository has shown the attempt, as are the next two
    * @param saidSettled whether a ledger below that child has booked it, with no seal to show
+   * @param sought whether an instruction there waits to hear if this leg had settled
    */
   public record HeldRecord(
       String hash,
       @Nullable String child,
       @Nullable String asset,
       @Nullable String amount,
-      boolean saidSettled) {}
+      boolean saidSettled,
+      boolean sought) {}
 
   /** A request to book the legs with this hash, or only the one in this asset, to an account. */
   public record Assignment(

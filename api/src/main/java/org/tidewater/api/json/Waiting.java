@@ -48,6 +48,8 @@ public record Waiting(
      * An attempt is under way, or it is paused, or it waits its turn, or a parent is taking no new
      * work.
      */
-    NETWORK
+    NETWORK,
+    /** It may have settled in books that were lost, and will end once that is known. */
+    REBUILD
   }
 }

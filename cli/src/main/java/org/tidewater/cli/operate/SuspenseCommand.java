@@ -84,7 +84,9 @@ public final class SuspenseCommand {
 
     private static List<String> row(Suspense.HeldRecord held) {
       String state =
-          (held.saidSettled() ? "held, though booked below " : "held for ")
+          (held.saidSettled()
+                  ? "held, though booked below "
+                  : held.sought() ? "sought by " : "held for ")
               + Objects.toString(held.child(), "the depository");
       return List.of(
           held.hash(),

@@ -162,7 +162,7 @@ public final class Sese024 {
             case OWN_CASH -> "MONY";
             case HOLD, APPROVAL -> "PREA";
             case SETTLEMENT_DATE -> "FUTU";
-            case OTHER_SIDE, NETWORK -> details.isBeforeItsDate(now) ? "FUTU" : OTHER;
+            case OTHER_SIDE, NETWORK, REBUILD -> details.isBeforeItsDate(now) ? "FUTU" : OTHER;
           };
       String mark = state.consistency() == Consistency.AS_IT_STANDS ? "As it stands: " : "";
       boolean failing =

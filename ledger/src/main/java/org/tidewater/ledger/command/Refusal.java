@@ -106,7 +106,7 @@ public enum Refusal {
   NOT_IN_SUSPENSE("nothing with this hash is in suspense or held"),
   SETTLED_OTHERWISE(
       "an instruction with this reference and other terms settled before the ledger was rebuilt; send that one again, as it was last amended"),
-  DECIDED_ELSEWHERE("only the cash root can end a trade that is held"),
+  DECIDED_ELSEWHERE("only the ledger that decides it can end it: for a trade, the cash root"),
   NOBODY_SAW_IT_SETTLE("no ledger has shown its secret and its payer, so it can only be refunded"),
   UNCLEAR_REFERENCE(
       "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves"),

@@ -49,6 +49,8 @@ public record Standing(
     OTHER_SIDE,
     /** It was short and is now funded, and must not show by which credit. */
     PAUSE,
-    NETWORK
+    NETWORK,
+    /** It may have settled in books that were lost, and will end once that is known. */
+    REBUILD
   }
 }

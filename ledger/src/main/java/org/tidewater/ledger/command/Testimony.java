@@ -35,9 +35,17 @@ public record Testimony(List<Item> items, @Nullable End end) {
    * @param id the time at which its rebuild began, so a later one has a greater
    * @param since the last position of which its books know the settlement
    * @param booksMillis the time of those books
+   * @param rootIsLost whether every ledger from the asker up to its root is being rebuilt, so that
+   *     only those below may know of a settlement
    */
   public record Request(
-      long id, long since, long booksMillis, long sent, long acknowledged, long received) {
+      long id,
+      long since,
+      long booksMillis,
+      long sent,
+      long acknowledged,
+      long received,
+      boolean rootIsLost) {
     public Request {
       var _ = new Deadline(id);
       LongStream.of(since, sent, acknowledged, received).forEach(Testimony::checkPosition);
@@ -45,16 +53,27 @@ public record Testimony(List<Item> items, @Nullable End end) {
 
     /** For a link that must be cut once more, past this position. */
     public Request again(long sentNow) {
-      return new Request(id + 1, since, booksMillis, sentNow, acknowledged, received);
+      return new Request(id + 1, since, booksMillis, sentNow, acknowledged, received, rootIsLost);
+    }
+
+    public Request withRootLost() {
+      return new Request(id + 1, since, booksMillis, sent, acknowledged, received, true);
     }
 
     public void write(ByteWriter out) {
       LongStream.of(id, since, booksMillis, sent, acknowledged, received).forEach(out::writeLong);
+      out.writeBoolean(rootIsLost);
     }
 
     public static Request read(ByteReader in) {
       return new Request(
-          in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
+          in.readLong(),
+          in.readLong(),
+          in.readLong(),
+          in.readLong(),
+          in.readLong(),
+          in.readLong(),
+          in.readBoolean());
     }
   }
 
@@ -87,17 +106,24 @@ public record Testimony(List<Item> items, @Nullable End end) {
    * Where the sender's end of the link now stands.
    *
    * @param reached how many messages it had applied before the link was cut
-   * @param sure whether no outcome can have reached the sender's branch but those that it has shown
+   * @param sure whether no outcome can have reached the sender's branch but those that it has
+   *     shown. From a parent: whether no leg of the asker's can be left in a suspense above it
    * @param rebuilding whether it is being rebuilt too, and so will ask in its turn
+   * @param lacksSome whether a ledger below it has yet to answer. A second RESUMED ends that
    */
-  public record End(long sent, long received, long reached, boolean sure, boolean rebuilding) {
+  public record End(
+      long sent, long received, long reached, boolean sure, boolean rebuilding, boolean lacksSome) {
     public End {
       checkPosition(sent);
       checkPosition(received);
     }
 
     public End ofOneThatIsRebuilt() {
-      return new End(sent, received, reached, sure, true);
+      return new End(sent, received, reached, sure, true, lacksSome);
+    }
+
+    public End lackingNone() {
+      return new End(sent, received, reached, sure, rebuilding, false);
     }
 
     public void write(ByteWriter out) {
@@ -105,12 +131,18 @@ public record Testimony(List<Item> items, @Nullable End end) {
           .writeLong(received)
           .writeLong(reached)
           .writeBoolean(sure)
-          .writeBoolean(rebuilding);
+          .writeBoolean(rebuilding)
+          .writeBoolean(lacksSome);
     }
 
     public static End read(ByteReader in) {
       return new End(
-          in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+          in.readLong(),
+          in.readLong(),
+          in.readLong(),
+          in.readBoolean(),
+          in.readBoolean(),
+          in.readBoolean());
     }
   }
 

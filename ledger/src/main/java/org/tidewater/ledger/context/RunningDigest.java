@@ -84,6 +84,8 @@ public final class RunningDigest {
               case Message.Shut m -> 31 + m.address().bits();
               case Message.Note m -> 32 + m.address().bits() + m.envelope().hashCode();
               case Message.Reopen _ -> 33;
+              case Message.Seek m -> 64 + m.leg().amount().units();
+              case Message.Unseen m -> 65 + m.sought().leg().amount().units();
               case Message.Restated m -> 63 + of(m.attempt()) + m.leg().amount().units();
               case Message.Resumed _ -> 62;
               case Message.Hold m -> 60 + of(m.attempt());

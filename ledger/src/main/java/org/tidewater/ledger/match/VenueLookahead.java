@@ -44,6 +44,8 @@ public final class VenueLookahead {
           Message.Hold _,
           Message.Resumed _,
           Message.Restated _,
+          Message.Seek _,
+          Message.Unseen _,
           Message.Release _,
           Message.Wanted _,
           Message.Unwanted _,

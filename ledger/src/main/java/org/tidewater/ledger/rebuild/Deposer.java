@@ -65,7 +65,8 @@ final class Deposer {
     this.toChild = !config.trusts(link.neighbour());
   }
 
-  Deposition whileServing(Postings postings, Collection<Relay> relays, Set<Attempt> held) {
+  Deposition whileServing(
+      Postings postings, Collection<Relay> relays, Set<Attempt> held, boolean sure) {
     List<Testimony.Item> open = new ArrayList<>();
     if (toOtherRoot) {
       held.forEach(attempt -> open.add(new Testimony.Undecided(attempt)));
@@ -86,7 +87,7 @@ final class Deposer {
     return depose(
         postings,
         open,
-        new Testimony.End(sent, link.received(), link.settledThrough(), true, false));
+        new Testimony.End(sent, link.received(), link.settledThrough(), sure, false, false));
   }
 
   private List<OpenRecord> recordsOnLink(Relay relay) {
@@ -107,19 +108,27 @@ final class Deposer {
 
   /** Books that have gone back answer for their children too, whose outcomes came through them. */
   Deposition whileRebuilding(
-      Postings postings, Workings workings, Evidence evidence, boolean sure) {
+      Postings postings, Workings workings, Evidence evidence, boolean sure, boolean lacksSome) {
     Set<Testimony.Item> below = new LinkedHashSet<>();
     below.addAll(awaited(workings, evidence));
-    if (config.role() != Role.INSTITUTION || config.isFund()) {
+    if (config.role() != Role.INSTITUTION || config.isFund() || request.rootIsLost()) {
       addFromChildren(evidence, below);
     }
     return depose(
         postings,
         new ArrayList<>(below),
-        new Testimony.End(0, 0, link.settledThrough(), sure, true));
+        new Testimony.End(
+            0,
+            0,
+            link.settledThrough(),
+            sure,
+            true,
+            config.isFund()
+                ? lacksSome || !evidence.dues.isEmpty()
+                : lacksSome && request.rootIsLost()));
   }
 
-  /** An institution must not, or its parents would learn which trades were its funds'. */
+  /** It shows an institution's parent which trades were its funds', so that is the last resort. */
   private void addFromChildren(Evidence evidence, Set<Testimony.Item> below) {
     for (Assertion one : evidence.asserted()) {
       if (toOtherRoot && one.kind() == Kind.TRADE && !one.isExpect()) {

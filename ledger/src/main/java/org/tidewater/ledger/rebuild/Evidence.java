@@ -14,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.Role;
@@ -63,6 +64,9 @@ final class Evidence {
   /** Trades whose shares are locked, and whose outcome the cash root has yet to give. */
   final NavigableSet<Attempt> undecided =
       new TreeSet<>(Comparator.comparing(Attempt::hash).thenComparing(Comparator.naturalOrder()));
+
+  /** Settled trades whose leg no child has shown either. It waits for its payer to seek it. */
+  final Map<HashLock, Testimony.Decided> legless = new TreeMap<>();
 
   /** The attempts that the old books had ended ahead of their cut-offs. */
   final NavigableSet<Attempt> ended = new TreeSet<>();
@@ -247,6 +251,15 @@ final class Evidence {
     return assertions.values().stream().flatMap(Set::stream).filter(this::counts).toList();
   }
 
+  /** What this child says, and no due bears out. */
+  Stream<Assertion> unmatched(Witness child) {
+    return assertions.values().stream()
+        .flatMap(Set::stream)
+        .filter(one ->
+            one.child().equals(child.name())
+                && duesOf(one.key().hash()).stream().noneMatch(one::fits));
+  }
+
   List<Assertion> assertedOf(HashLock hash) {
     return assertions.getOrDefault(hash, Collections.emptyNavigableSet()).stream()
         .filter(this::counts)
@@ -270,17 +283,29 @@ final class Evidence {
     return next != null && next.hash().equals(assertion.key().hash()) && assertion.isOf(next);
   }
 
+  /** Whether an attempt under this hash has no outcome yet. */
+  boolean holds(HashLock hash) {
+    Attempt next = undecided.ceiling(new Attempt(hash, new Cutoff(0)));
+    return !assertedOf(hash).isEmpty() || (next != null && next.hash().equals(hash));
+  }
+
   /** What is left once a {@link Restatement} has run. */
   List<Rebuild.Held> held() {
     List<Rebuild.Held> held = new ArrayList<>();
     for (Assertion one : asserted()) {
       held.add(
           new Rebuild.Held(
-              one.key().hash(), one.child(), one.key().direction(), one.leg(), !one.isOpen()));
+              one.key().hash(),
+              one.child(),
+              one.key().direction(),
+              one.leg(),
+              !one.isOpen() || legless.containsKey(one.key().hash()),
+              false));
     }
     undecided.stream()
         .filter(attempt -> assertedOf(attempt.hash()).isEmpty())
-        .forEach(attempt -> held.add(new Rebuild.Held(attempt.hash(), null, null, null, false)));
+        .forEach(
+            attempt -> held.add(new Rebuild.Held(attempt.hash(), null, null, null, false, false)));
     return held;
   }
 
@@ -293,6 +318,7 @@ final class Evidence {
         });
     out.writeList(dues.values(), Due::write);
     out.writeList(ended, Attempt::write);
+    out.writeList(legless.values(), Testimony::writeItem);
     out.writeList(
         assertions.values().stream().flatMap(Set::stream).toList(),
         (one, _) -> {
@@ -320,6 +346,8 @@ final class Evidence {
     }
     in.readList(Due::read).forEach(due -> dues.put(Due.Key.of(due.settlement, due.local), due));
     ended.addAll(in.readList(Attempt::read));
+    in.readList(_ -> (Testimony.Decided) Testimony.readItem(in))
+        .forEach(one -> legless.put(one.decision().attempt().hash(), one));
     for (int left = in.readCount(); left > 0; left--) {
       take(requireNonNull(witnesses.find(LedgerName.read(in))), Testimony.readItem(in));
     }

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +14,16 @@ import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rebuild.Witnesses.Witness;
 import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 
@@ -31,6 +37,7 @@ final class Inference {
   private final Evidence evidence;
   private final boolean childrenAreSure;
   private final boolean otherRootIsSure;
+  private final long booksMillis;
 
   /** What the new dues will add to each omnibus. */
   private final Map<Holding, Long> gains = new LinkedHashMap<>();
@@ -43,10 +50,11 @@ final class Inference {
     this.childrenAreSure = witnesses.children().allMatch(Witness::isSure);
     Witness otherRoot = witnesses.find(config.otherRoot());
     this.otherRootIsSure = otherRoot == null || otherRoot.isSure();
+    this.booksMillis = otherRoot == null ? 0 : otherRoot.request.booksMillis();
   }
 
   /** Afterwards the new dues that no parent has stated add up to nothing. */
-  void run() {
+  void run(Searches searches) {
     for (Due due : List.copyOf(evidence.dues.values())) {
       if (due.local && due.stage == Due.Stage.NEW) {
         balance(due);
@@ -59,7 +67,55 @@ final class Inference {
         var _ = settle(lock, secret);
       }
     }
+    evidence.legless.values().forEach(trade -> findLeg(trade, searches));
     evidence.dues.values().forEach(this::attribute);
+    for (Testimony.Decided trade : evidence.decided.values()) {
+      Attempt attempt = trade.decision().attempt();
+      if (hasLeg(trade)) {
+        evidence.ended.add(attempt);
+      } else if (!evidence.ended.contains(attempt)
+          && (trade.position() != 0 || attempt.cutoff().epochMillis() > booksMillis)) {
+        evidence.legless.put(attempt.hash(), trade);
+      }
+    }
+  }
+
+  /** A payer's word is enough, and a receiver's once an operator has taken it. */
+  private void findLeg(Testimony.Decided trade, Searches searches) {
+    HashLock hash = trade.decision().attempt().hash();
+    searches.forEachSeeker(
+        hash,
+        Direction.OUT,
+        (leg, payer) -> {
+          if (!hasLeg(trade)
+              && (payer == HolderCode.OWN || canPay(witnesses.childWith(payer), leg))) {
+            count(pay(trade, leg, payer, HolderCode.UNKNOWN));
+          }
+        });
+    searches.forEachSeeker(
+        hash,
+        Direction.IN,
+        (leg, receiver) -> {
+          if (!hasLeg(trade) && evidence.rulings.getOrDefault(hash, false)) {
+            var _ = pay(trade, leg, HolderCode.UNKNOWN, receiver);
+          }
+        });
+  }
+
+  boolean hasLeg(Testimony.Decided trade) {
+    Attempt attempt = trade.decision().attempt();
+    return evidence.duesOf(attempt.hash()).stream().anyMatch(due -> due.attempt().equals(attempt));
+  }
+
+  private Due pay(Testimony.Decided trade, Leg leg, int payer, int receiver) {
+    Message.Decided decision = trade.decision();
+    Due debit =
+        evidence.pair(
+            new Settlement(decision.attempt(), decision.secret(), Kind.TRADE, Direction.OUT, leg),
+            payer,
+            receiver);
+    debit.abovePosition = trade.position();
+    return debit;
   }
 
   private void balance(Due due) {
@@ -76,6 +132,10 @@ final class Inference {
   /** Null unless something shows that this attempt settled, other than its leg in this tree. */
   private @Nullable Secret secretIfSettled(Assertion lock) {
     if (lock.kind() == Kind.TRADE) {
+      Testimony.Decided legless = evidence.legless.get(lock.key().hash());
+      if (legless != null && lock.isOf(legless.decision().attempt())) {
+        return legless.decision().secret();
+      }
       Testimony.Decided decided = evidence.decided.get(lock.attempt());
       if (decided != null) {
         return decided.position() != 0 || isUnbooked(lock) ? decided.decision().secret() : null;
@@ -147,7 +207,10 @@ final class Inference {
     Assertion source =
         sealed != null
             ? sealed
-            : sameAttempt(lock).filter(one -> one.pays() && canPay(one)).findFirst().orElse(null);
+            : sameAttempt(lock)
+                .filter(one -> one.pays() && canPay(witnesses.of(one), one.leg()))
+                .findFirst()
+                .orElse(null);
     if (source == null) {
       return false;
     }
@@ -160,11 +223,11 @@ final class Inference {
   }
 
   /** Otherwise a child could make value, by owning up to a payment that it cannot meet. */
-  private boolean canPay(Assertion payer) {
-    Asset asset = payer.leg().asset();
-    return book.omnibusOf(payer.child()).available(asset)
-            + gains.getOrDefault(new Holding(payer.code(), asset), 0L)
-        >= payer.leg().amount().units();
+  private boolean canPay(@Nullable Witness payer, Leg leg) {
+    return payer != null
+        && book.omnibusOf(payer.name()).available(leg.asset())
+                + gains.getOrDefault(new Holding(HolderCode.of(payer.name()), leg.asset()), 0L)
+            >= leg.amount().units();
   }
 
   /**
@@ -200,6 +263,9 @@ final class Inference {
   boolean isInDoubt(Assertion open) {
     if (!open.key().local()) {
       return false;
+    }
+    if (isLegless(open)) {
+      return true;
     }
     if (open.kind() == Kind.TRADE && role == Role.DEPOSITORY) {
       return evidence.isUndecided(open);
@@ -238,22 +304,48 @@ final class Inference {
   }
 
   /** No child has owned up to paying, so one of this ledger's own accounts may have. */
-  private boolean settleFromSuspense(Assertion receiver, Testimony.Posted posted) {
-    if (!receiver.pays()) {
-      var _ = evidence.pair(posted.settlement().opposite(), HolderCode.UNKNOWN, receiver.code());
+  private boolean settleOnTrust(Assertion one) {
+    if (one.item() instanceof Testimony.Posted posted
+        && settle(one, posted.settlement().secret())) {
+      return true;
     }
-    return !receiver.pays();
+    if (one.pays()) {
+      return false;
+    }
+    if (isLegless(one)) {
+      var _ =
+          pay(
+              requireNonNull(evidence.legless.get(one.key().hash())),
+              one.leg(),
+              HolderCode.UNKNOWN,
+              one.code());
+    } else if (one.item() instanceof Testimony.Posted posted) {
+      var _ = evidence.pair(posted.settlement().opposite(), HolderCode.UNKNOWN, one.code());
+    }
+    return isLegless(one) || !one.isOpen();
+  }
+
+  /** Its trade has settled, and no payer in this tree has owned up. */
+  private boolean isLegless(Assertion one) {
+    Testimony.Decided trade = evidence.legless.get(one.key().hash());
+    return trade != null && one.isOf(trade.decision().attempt());
   }
 
   /** Of a posting that nothing bears out: whether its child could have lost the seal. */
   boolean awaitsRuling(Assertion posted) {
     boolean isForCashRoot = role == Role.DEPOSITORY && posted.kind() == Kind.TRADE;
     return isForCashRoot
-        ? evidence.isUndecided(posted)
+        ? evidence.isUndecided(posted) || isLegless(posted)
         : !witnesses.of(posted).listens()
-            && role.isRoot()
+            && (role.isRoot() || (!role.isHub() && isNews(posted)))
             && isUnbooked(posted)
             && !evidence.rulings.containsKey(posted.key().hash());
+  }
+
+  /** An institution cannot tell which legs its old books passed down, so its fund must compare. */
+  private boolean isNews(Assertion posted) {
+    return witnesses.of(posted).link.state() == Link.State.OPEN
+        || evidence.assertedOf(posted.key().hash()).stream().anyMatch(Assertion::isOpen);
   }
 
   /** Takes an operator's word on an attempt that is held, or says why not. */
@@ -261,19 +353,15 @@ final class Inference {
     List<Assertion> said = evidence.assertedOf(word.hash());
     boolean isTrade =
         evidence.undecided.stream().anyMatch(attempt -> attempt.hash().equals(word.hash()));
-    if (said.isEmpty() && !isTrade) {
-      return Refusal.NOT_IN_SUSPENSE;
-    }
+
     if (isTrade && role == Role.DEPOSITORY) {
       return Refusal.DECIDED_ELSEWHERE;
     }
-    if (word.settled()
-        && said.stream()
-            .noneMatch(one ->
-                one.item() instanceof Testimony.Posted posted
-                    && (settle(one, posted.settlement().secret())
-                        || settleFromSuspense(one, posted)))) {
+    if (word.settled() && said.stream().filter(this::settleOnTrust).toList().isEmpty()) {
       return Refusal.NOBODY_SAW_IT_SETTLE;
+    }
+    if (!word.settled()) {
+      evidence.legless.remove(word.hash());
     }
     evidence.rulings.put(word.hash(), word.settled());
     return null;

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
@@ -17,7 +20,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Testimony;
-import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
@@ -37,6 +39,9 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -57,13 +62,16 @@ public final class Rebuild {
    *
    * @param child null if only the depository has shown it, as are the next two
    * @param saidSettled whether a ledger further down has booked it, with no seal to show
+   * @param isSought whether it is no record, but a leg that an instruction seeks. The child may
+   *     then be this ledger
    */
   public record Held(
       HashLock hash,
       @Nullable LedgerName child,
       @Nullable Direction direction,
       @Nullable Leg leg,
-      boolean saidSettled) {}
+      boolean saidSettled,
+      boolean isSought) {}
 
   private final Context context;
   private final Links links;
@@ -73,11 +81,18 @@ public final class Rebuild {
   private final Workings workings;
   private final Witnesses witnesses;
   private final Evidence evidence;
+  private final Searches searches;
   private final Renumbering renumbering = new Renumbering();
 
   // The span in which changes that no neighbour saw are lost.
   private long lostFromMillis;
   private long lostUntilMillis;
+
+  /**
+   * The parents that were lost along with whoever decides, until they hear that all below have
+   * answered.
+   */
+  private final Set<LedgerName> toldOfLack = new TreeSet<>();
 
   private boolean waitsForChildren;
   private long restarts;
@@ -97,6 +112,15 @@ public final class Rebuild {
     this.workings = workings;
     this.witnesses = new Witnesses(context.config(), links);
     this.evidence = new Evidence(context, witnesses);
+    this.searches =
+        new Searches(
+            context,
+            links,
+            suspense,
+            witnesses,
+            evidence,
+            workings,
+            () -> restate(List.of(), false));
   }
 
   /** Why an operator cannot begin one, or null. */
@@ -140,6 +164,11 @@ public final class Rebuild {
     workings.awaitedLegs().forEach(leg -> evidence.await(leg, HolderCode.OWN));
   }
 
+  /** Whether the parents have yet to say what these books lack. */
+  public boolean mayLackWork() {
+    return isRebuilding() || recovery.awaitsParent();
+  }
+
   private boolean isRebuilding() {
     return recovery.stage() == Recovery.Stage.REBUILDING;
   }
@@ -154,7 +183,10 @@ public final class Rebuild {
         evidence.dues.size()
             + 2L * context.limits().locksPerChild()
             + context.memory().mostExpects();
-    return witness != null && witness.isAbsent() && witness.assertions <= room
+    return witness != null
+            && witness.isAbsent()
+            && witness.assertions <= room
+            && witness.unsettledEnd == null
         ? witness.request
         : null;
   }
@@ -176,9 +208,55 @@ public final class Rebuild {
       witness.request = request.again(witness.link.sent());
       return;
     }
-    witness.end = end;
+    // A parent that was lost too may have been answered without this child.
+    boolean isLate =
+        witness.isChild
+            && !toldOfLack.isEmpty()
+            && (!waitsForChildren || recovery.isExcused(witness.name()));
+    if (isRebuilding() && !isLate) {
+      witness.end = end;
+      return;
+    }
+    witness.unsettledEnd = end;
     if (!isRebuilding()) {
-      restate(List.of(witness), false);
+      passUpWordOf(witness);
+      tellIfWhole();
+      hearOutLateChildren();
+    }
+  }
+
+  private void passUpWordOf(Witness late) {
+    int code = HolderCode.of(late.name());
+    evidence.dues.values().stream()
+        .filter(due -> due.holder == code && !due.local && due.abovePosition == 0)
+        .forEach(due -> report(due.settlement));
+    evidence.unmatched(late).forEach(this::seekAbove);
+  }
+
+  private void seekAbove(Assertion one) {
+    if (!one.key().local() && one.item() instanceof Testimony.Posted posted) {
+      report(posted.settlement());
+    }
+    if (!one.key().local() || !one.isOpen()) {
+      searches.seekForChild(one.key().hash(), one.key().direction(), one.leg());
+    }
+  }
+
+  private void report(Settlement leg) {
+    LedgerName parent = searches.parentIn(leg.leg().tree());
+    if (parent != null && toldOfLack.contains(parent)) {
+      searches.report(leg);
+    }
+  }
+
+  private void hearOutLateChildren() {
+    for (Witness late : witnesses.all()) {
+      if (late.unsettledEnd != null
+          && evidence.unmatched(late).noneMatch(one -> searches.awaitsParent(one.key().hash()))) {
+        late.end = late.unsettledEnd;
+        late.unsettledEnd = null;
+        restate(List.of(late), false);
+      }
     }
   }
 
@@ -205,7 +283,9 @@ public final class Rebuild {
     workings.startAfresh(lostUntilMillis);
     spendCutoffs();
     recovery.endRebuild();
+    searches.startAfresh();
     restate(witnesses.all(), true);
+    hearOutLateChildren();
   }
 
   private void spendCutoffs() {
@@ -230,7 +310,7 @@ public final class Rebuild {
     }
     restarts++;
     disownWhatIsClaimed();
-    new Restatement(context, book, suspense, witnesses, evidence, renumbering).run();
+    new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches).run();
     for (Witness witness : resumed) {
       if (witness.listens()) {
         witness.link.send(new Message.Resumed());
@@ -246,7 +326,29 @@ public final class Rebuild {
           .toList()
           .forEach(workings::offer);
     }
+    for (SuspenseEntry offset : suspense.after(null).filter(SuspenseEntry::isOffset).toList()) {
+      // A child has booked it, and the parent did not state it.
+      Settlement leg = offset.settlement().opposite();
+
+      if (isFirst && context.config().isFund()) {
+        report(leg);
+      }
+      searches.seekForChild(leg.attempt().hash(), leg.direction(), leg.leg());
+    }
+    evidence.asserted().forEach(this::seekAbove);
+    if (isFirst) {
+      witnesses.children().filter(child -> child.unsettledEnd != null).forEach(this::passUpWordOf);
+    }
+    searches.reviewAll();
     suspense.park();
+    tellIfWhole();
+  }
+
+  private void tellIfWhole() {
+    if (witnesses.children().allMatch(Witness::hasSpoken)) {
+      toldOfLack.forEach(parent -> links.get(parent).send(new Message.Resumed()));
+      toldOfLack.clear();
+    }
   }
 
   /** No child's bare word takes a leg from an instruction that has claimed it. */
@@ -264,6 +366,7 @@ public final class Rebuild {
   private void reopen(Link link) {
     link.become(Link.State.OPEN);
     workings.reopened(link);
+    searches.askAgain(link);
   }
 
   /** Whether this request is new, and is to be logged. */
@@ -298,6 +401,14 @@ public final class Rebuild {
     Witness witness = witnesses.find(link.neighbour());
     if (isRebuilding() && witness != null) {
       link.noteCutBy(request.id());
+      if (!context.config().role().isRoot()
+          && (request.rootIsLost() || context.config().isFund())) {
+        waitsForChildren |=
+            request.rootIsLost()
+                && context.config().role().isHub()
+                && witnesses.noteThatRootIsLost();
+        toldOfLack.add(link.neighbour());
+      }
       if (witness.listens()) {
         // It has since lost the cut that it answered from.
         witness.end = null;
@@ -331,7 +442,7 @@ public final class Rebuild {
       // An institution has lost what its own clients were told.
       boolean sure = role != Role.INSTITUTION && witnesses.children().allMatch(Witness::isSure);
       return context.config().trusts(asker) && role != Role.CENTRAL_BANK && hasHeardChildren()
-          ? deposer.whileRebuilding(postings.get(), workings, evidence, sure)
+          ? deposer.whileRebuilding(postings.get(), workings, evidence, sure, witnesses.lacksSome())
           : null;
     }
     boolean outcomesToCome =
@@ -339,8 +450,10 @@ public final class Rebuild {
             ? role == Role.CENTRAL_BANK && workings.awaitsDecision()
             : holdsRecordOf(asker)
                 || workings.relays().stream().anyMatch(relay -> relay.recordsOf(asker) > 0);
+    boolean isAll =
+        context.config().trusts(asker) || Stream.of(Tree.values()).noneMatch(searches::mayFindMore);
     return recovery.isServing() && link.state() == Link.State.CUT && !outcomesToCome
-        ? deposer.whileServing(postings.get(), workings.relays(), evidence.undecided)
+        ? deposer.whileServing(postings.get(), workings.relays(), evidence.undecided, isAll)
         : null;
   }
 
@@ -354,8 +467,18 @@ public final class Rebuild {
     if (message instanceof Message.Resumed && sender.state() == Link.State.CUT) {
       reopen(sender);
       return true;
-    } else if (message instanceof Message.Restated leg) {
-      return takeFromParent(sender, leg);
+    } else if (message instanceof Message.Resumed) {
+      return noteWhole(sender);
+    } else if (message
+        instanceof Message.Restated(var attempt, var secret, var kind, var direction, var leg)) {
+      Settlement settlement = new Settlement(attempt, secret, kind, direction, leg);
+      return takeFromParent(sender, settlement) || takeFromChild(sender, settlement);
+    } else if (message instanceof Message.Seek seek) {
+      return searches.fromChild(sender, seek);
+    } else if (message instanceof Message.Unseen answer) {
+      boolean isFromParent = searches.fromParent(sender, answer);
+      hearOutLateChildren();
+      return isFromParent;
     } else if (evidence.undecided.isEmpty()
         || !sender.neighbour().equals(context.config().otherRoot())) {
       return false;
@@ -374,20 +497,54 @@ public final class Rebuild {
     return true;
   }
 
-  private boolean takeFromParent(Link sender, Message.Restated leg) {
-    Branch branch = context.config().branch(leg.leg().tree());
-    if (branch == null || !sender.neighbour().equals(branch.parent())) {
+  /** Every ledger below this child has now answered. */
+  private boolean noteWhole(Link sender) {
+    Witness child = witnesses.find(sender.neighbour());
+    if (child != null && child.unsettledEnd != null) {
+      child.unsettledEnd = child.unsettledEnd.lackingNone();
+      tellIfWhole();
+    } else if (child != null && child.end != null && child.end.lacksSome()) {
+      child.end = child.end.lackingNone();
+      restate(List.of(), false);
+    }
+    return child != null;
+  }
+
+  private boolean takeFromParent(Link sender, Settlement leg) {
+    if (!sender.neighbour().equals(searches.parentIn(leg.leg().tree()))) {
       return false;
     }
-    Due due =
-        new Due(
-            new Settlement(leg.attempt(), leg.secret(), leg.kind(), leg.direction(), leg.leg()),
-            false);
-    due.abovePosition = context.messagePosition();
-    suspense.add(new SuspenseEntry(due.settlement, due.placing(), false, null));
-    workings.offer(leg.attempt().hash());
-    suspense.park();
-    suspense.net(due.settlement);
+    if (evidence.assertions.containsKey(leg.attempt().hash())) {
+      evidence.due(leg, false).abovePosition = context.messagePosition();
+      restate(List.of(), false);
+    } else {
+      Due due = new Due(leg, false);
+      due.abovePosition = context.messagePosition();
+      suspense.add(new SuspenseEntry(leg, due.placing(), false, null));
+      workings.offer(leg.attempt().hash());
+      suspense.park();
+    }
+    suspense.net(leg);
+    searches.found(leg);
+    hearOutLateChildren();
+    return true;
+  }
+
+  /** From a ledger that answered this child late. It counts for no more than it would have then. */
+  private boolean takeFromChild(Link sender, Settlement leg) {
+    Witness child = witnesses.find(sender.neighbour());
+    if (child == null || !child.isChild || !child.lacksSome()) {
+      return false;
+    }
+    if (suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()) != null) {
+      return true;
+    }
+    if (context.config().role().isHub()) {
+      report(leg);
+    } else {
+      evidence.take(child, new Testimony.Posted(0, leg, Via.NONE, Seal.NONE));
+      restate(List.of(), false);
+    }
     return true;
   }
 
@@ -399,7 +556,11 @@ public final class Rebuild {
 
   public Result clear(Clearing request) {
     return switch (request) {
-      case Clearing.Allocate allocate -> suspense.allocate(allocate, linkBelow(allocate.account()));
+      case Clearing.Allocate allocate -> {
+        Result result = suspense.allocate(allocate, linkBelow(allocate.account()));
+        searches.review(allocate.hash());
+        yield result;
+      }
       case Clearing.Decide decide -> decide(decide);
     };
   }
@@ -409,12 +570,24 @@ public final class Rebuild {
     if (earlier != null && earlier == word.settled()) {
       return Result.DONE;
     }
-    Refusal refusal = new Inference(context.config(), book, witnesses, evidence).rule(word);
+    Refusal refusal =
+        evidence.holds(word.hash()) && !searches.awaitsParent(word.hash())
+            ? new Inference(context.config(), book, witnesses, evidence).rule(word)
+            : ruleOut(word);
     if (refusal != null) {
       return new Result.Refused(refusal, Field.HASH);
     }
     restate(List.of(), false);
     return Result.DONE;
+  }
+
+  private @Nullable Refusal ruleOut(Clearing.Decide word) {
+    Refusal refusal = searches.whyNotRuleOut(word.hash());
+    if (refusal != null || (word.settled() && !evidence.legless.containsKey(word.hash()))) {
+      return refusal != null ? refusal : Refusal.NOBODY_SAW_IT_SETTLE;
+    }
+    evidence.rulings.put(word.hash(), word.settled());
+    return null;
   }
 
   /** Whether it has been asked, and has not said all. */
@@ -426,16 +599,30 @@ public final class Rebuild {
   public List<LedgerName> absent() {
     return lostUntilMillis == 0
         ? List.of()
-        : witnesses.all().stream().filter(Witness::isAbsent).map(Witness::name).toList();
+        : witnesses.all().stream()
+            .filter(one -> one.isAbsent() && one.unsettledEnd == null)
+            .map(Witness::name)
+            .toList();
+  }
+
+  /** Those, and the children that lack an answer from further down. */
+  public List<LedgerName> incomplete() {
+    return witnesses.all().stream().filter(Witness::lacksSome).map(Witness::name).toList();
   }
 
   public List<Held> held() {
-    return isRebuilding() ? List.of() : evidence.held();
+    return isRebuilding()
+        ? List.of()
+        : Stream.concat(evidence.held().stream(), searches.held()).toList();
   }
 
   /** Changes whenever a link's positions may have jumped. It is no part of the state. */
   public long restarts() {
     return restarts;
+  }
+
+  public Searches searches() {
+    return searches;
   }
 
   public Suspense suspense() {
@@ -447,6 +634,7 @@ public final class Rebuild {
     long open =
         (long) suspense.size()
             + absent().size()
+            + searches.waiting()
             + Math.max(evidence.assertions.size(), evidence.undecided.size());
     return open == 0 || isRebuilding() ? Map.of() : Map.of(Alarm.SUSPENSE, open);
   }
@@ -480,6 +668,8 @@ public final class Rebuild {
         out.writeLong(lostFromMillis).writeLong(lostUntilMillis).writeBoolean(waitsForChildren));
     evidence.write(out);
     renumbering.write(out);
+    searches.write(out);
+    out.writeList(toldOfLack, LedgerName::write);
   }
 
   private void restore(ByteReader in) {
@@ -489,6 +679,8 @@ public final class Rebuild {
     witnesses.restore(in);
     evidence.restore(in);
     renumbering.restore(in);
+    searches.restore(in);
+    toldOfLack.addAll(in.readList(LedgerName::read));
     spendCutoffs();
   }
 }

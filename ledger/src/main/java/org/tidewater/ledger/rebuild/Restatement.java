@@ -40,6 +40,7 @@ final class Restatement {
   private final Witnesses witnesses;
   private final Evidence evidence;
   private final Renumbering renumbering;
+  private final Searches searches;
   private final Inference inference;
 
   /** The dues that each child is about to be sent, with the records that they end. */
@@ -51,19 +52,21 @@ final class Restatement {
       Suspense suspense,
       Witnesses witnesses,
       Evidence evidence,
-      Renumbering renumbering) {
+      Renumbering renumbering,
+      Searches searches) {
     this.context = context;
     this.book = book;
     this.suspense = suspense;
     this.witnesses = witnesses;
     this.evidence = evidence;
     this.renumbering = renumbering;
+    this.searches = searches;
     this.inference = new Inference(context.config(), book, witnesses, evidence);
   }
 
   void run() {
     List<Witness> waiting = witnesses.children().filter(Witness::mayYetBeShownMore).toList();
-    inference.run();
+    inference.run(searches);
     List<Assertion> unsettled = new ArrayList<>(evidence.asserted());
     unsettled.removeIf(one -> !one.isOpen() || findOutcome(one));
     evidence.dues.values().forEach(due -> spareThoseWhoHaveGoneOn(due, waiting));
@@ -151,6 +154,7 @@ final class Restatement {
         && child != null
         && !waiting.contains(child)
         && !lacking.getOrDefault(child, Map.of()).containsKey(due)) {
+      searches.noteStray(due.settlement, due.holder);
       due.holder = HolderCode.OWN;
     }
   }
@@ -162,6 +166,7 @@ final class Restatement {
       if (due.stage == Due.Stage.NEW
           && due.settlement.kind() == Kind.TRADE
           && due.settlement.isDebit()
+          && !evidence.legless.containsKey(due.attempt().hash())
           && due.abovePosition == 0) {
         roots.send(
             new Message.Decided(
@@ -255,6 +260,7 @@ final class Restatement {
       Witness child = witnesses.childWith(due.holder);
       if (child == null && due.stage == Due.Stage.NEW) {
         suspense.add(new SuspenseEntry(due.settlement, due.placing(), false, null));
+        searches.noteStray(due.settlement, due.holder);
         due.stage = Due.Stage.SUSPENDED;
       } else if (child != null && due.stage != Due.Stage.BOOKED) {
         place(due, child);
@@ -323,7 +329,8 @@ final class Restatement {
   }
 
   private void forgetWhatIsDone() {
-    boolean awaitsSome = witnesses.children().anyMatch(Witness::isAbsent);
+    boolean awaitsSome = witnesses.lacksSome();
+    evidence.legless.values().removeIf(inference::hasLeg);
     evidence
         .dues
         .values()
@@ -333,7 +340,7 @@ final class Restatement {
         });
     if (!awaitsSome) {
       evidence.unsent.clear();
-      evidence.awaited.clear();
+
       evidence.decided.clear();
     }
     for (Assertion posted : evidence.asserted()) {
@@ -346,6 +353,9 @@ final class Restatement {
     }
     if (!awaitsSome) {
       evidence.ended.clear();
+    }
+    if (!awaitsSome && evidence.assertions.isEmpty()) {
+      evidence.awaited.clear();
     }
   }
 }

@@ -3,6 +3,7 @@ package org.tidewater.ledger.rebuild;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -29,6 +30,9 @@ final class Witnesses {
     /** Null until it has said all. */
     Testimony.@Nullable End end;
 
+    /** It has said all, late, and what the parent did not bear out is being sought above. */
+    Testimony.@Nullable End unsettledEnd;
+
     int assertions;
 
     Witness(Link link, boolean isChild, Testimony.Request request) {
@@ -43,6 +47,15 @@ final class Witnesses {
 
     boolean isAbsent() {
       return end == null;
+    }
+
+    boolean lacksSome() {
+      return end == null || end.lacksSome();
+    }
+
+    /** Whether it, and all below it, have said all. */
+    boolean hasSpoken() {
+      return unsettledEnd != null ? !unsettledEnd.lacksSome() : !lacksSome();
     }
 
     long reached() {
@@ -92,15 +105,30 @@ final class Witnesses {
                   old.request.booksMillis(),
                   link.sent(),
                   old.request.acknowledged(),
-                  old.request.received())
+                  old.request.received(),
+                  config.role().isRoot())
               : new Testimony.Request(
                   id,
                   sendsOutcomes ? link.settledThrough() : link.sent(),
                   booksMillis,
                   link.sent(),
                   link.acknowledged(),
-                  link.received()));
+                  link.received(),
+                  config.role().isRoot()));
     }
+  }
+
+  /**
+   * Asks again each child that went back too, since it can now say more. False if there is none.
+   */
+  boolean noteThatRootIsLost() {
+    List<Witness> untold =
+        children().filter(child -> !child.listens() && !child.request.rootIsLost()).toList();
+    for (Witness child : untold) {
+      child.end = null;
+      child.request = child.request.withRootLost();
+    }
+    return !untold.isEmpty();
   }
 
   private Witness add(Link link, Testimony.Request request) {
@@ -138,6 +166,11 @@ final class Witnesses {
     return all().stream().filter(witness -> witness.isChild);
   }
 
+  /** Whether a child, or a ledger further down, may yet show a settlement. */
+  boolean lacksSome() {
+    return !byName.isEmpty() && children().anyMatch(Witness::lacksSome);
+  }
+
   void write(ByteWriter out) {
     out.writeList(
         all(),
@@ -145,6 +178,7 @@ final class Witnesses {
           witness.name().write(out);
           witness.request.write(out);
           out.writeNullable(witness.end, Testimony.End::write);
+          out.writeNullable(witness.unsettledEnd, Testimony.End::write);
         });
   }
 
@@ -152,6 +186,7 @@ final class Witnesses {
     for (int left = in.readCount(); left > 0; left--) {
       Witness witness = add(links.get(LedgerName.read(in)), Testimony.Request.read(in));
       witness.end = in.readNullable(Testimony.End::read);
+      witness.unsettledEnd = in.readNullable(Testimony.End::read);
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +66,17 @@ public final class Suspense {
 
   private @Nullable AccountPath account;
   private int size;
+  private Consumer<Settlement> onRemoval = _ -> {};
 
   public Suspense(Context context, Book book) {
     this.context = context;
     this.book = book;
     this.marks = new MarkIndex(context);
+  }
+
+  /** It hears of each entry that goes, or is about to be replaced. */
+  public void whenOneGoes(Consumer<Settlement> listener) {
+    onRemoval = listener;
   }
 
   public int size() {
@@ -115,6 +122,7 @@ public final class Suspense {
       entries.remove(entry.hash());
     }
     count(entry, -1);
+    onRemoval.accept(entry.settlement());
     marks.remove(entry.settlement());
     legsUnder(entry.hash()).forEach(marks::add);
     for (Pocket pocket : pocketsOf(entry)) {
@@ -328,6 +336,13 @@ public final class Suspense {
     said.removeIf(earlier -> earlier.leg().equals(word.leg()));
     said.add(word);
     marks.add(word.leg());
+  }
+
+  /** Books a leg to the omnibus of a child that has sought it, and tells that child. */
+  public void handTo(Link child, SuspenseEntry entry) {
+    Leg leg = entry.settlement().leg();
+    Split omnibus = Split.of(leg.asset(), leg.amount(), AccountPath.omnibusOf(child.neighbour()));
+    give(handDown(entry, child), new SuspenseEntry.Owner(omnibus, null));
   }
 
   private SuspenseEntry handDown(SuspenseEntry entry, Link child) {

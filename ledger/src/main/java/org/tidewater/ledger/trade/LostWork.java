@@ -10,13 +10,19 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rebuild.Searches;
 import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.ledger.suspense.SuspenseEntry;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
@@ -29,13 +35,17 @@ public final class LostWork {
   private final Traces traces;
   private final Parties parties;
   private final Suspense suspense;
+  private final Searches searches;
+  private final Rebuild rebuild;
 
-  LostWork(Context context, Parties parties, Suspense suspense) {
+  LostWork(Context context, Parties parties, Rebuild rebuild) {
     this.context = context;
     this.parties = parties;
-    this.suspense = suspense;
+    this.suspense = rebuild.suspense();
+    this.searches = rebuild.searches();
+    this.rebuild = rebuild;
     this.traces = new Traces(context, parties.naming(), suspense);
-    parties.whenOneStarts(this::claim);
+    parties.consult(this);
   }
 
   Traces traces() {
@@ -50,6 +60,7 @@ public final class LostWork {
     rows.forEach(row -> {
       findHashOf(row);
       restate(row);
+      var _ = seekLegs(row, true);
     });
     for (PartyRow row : rows) {
       parties.party(row).advance();
@@ -78,39 +89,128 @@ public final class LostWork {
     return suspense.find(row.hash(), direction, row.terms(direction).leg());
   }
 
-  /** For legs that come after their instruction, which is on hold and so has no record. */
+  /** There is news of this hash. An instruction whose legs have come first lets its records end. */
   public void offer(HashLock hash) {
-    List<PartyRow> rows =
+    List<PartyRow> players =
         Stream.of(true, false)
-            .map(holdsSecret -> parties.table().firstPlayer(hash, holdsSecret, LostWork::standsBy))
+            .map(holdsSecret -> parties.table().firstPlayer(hash, holdsSecret, LostWork::lacksALeg))
             .filter(Objects::nonNull)
             .toList();
-    // One by name does not know its hash yet.
-    for (PartyRow row : rows.isEmpty() ? parties.oldestFirst() : rows) {
-      if (standsBy(row)) {
-        claim(row);
+    for (PartyRow row : players) {
+      if (isWhole(row)) {
+        parties.party(row).setHold(row.hold().heldBy(Subtree.WHOLE));
+      } else if (row.phase() == Phase.ENDING || row.phase() == Phase.UNMATCHED) {
         parties.party(row).advance();
+      }
+    }
+    if (players.isEmpty() && suspense.holds(hash)) {
+      // One by name does not know its hash yet.
+      for (PartyRow row : parties.oldestFirst()) {
+        if (row.isByName() && !row.isFinished() && !hasRecord(row)) {
+          findHashOf(row);
+          if (row.hash().equals(hash)) {
+            claim(row);
+            parties.party(row).advance();
+          }
+        }
       }
     }
   }
 
-  private static boolean standsBy(PartyRow row) {
-    return row.isHeld()
-        && !row.isFinished()
-        && !row.hasLock()
-        && row.getting() != PartyRow.Getting.EXPECTING;
+  private static boolean lacksALeg(PartyRow row) {
+    return lackingLegs(row).findAny().isPresent();
   }
 
-  /** Vets an order. One that has settled is judged as of then, and needs no room or allegement. */
+  private static boolean hasRecord(PartyRow row) {
+    return row.hasLock() || row.getting() == PartyRow.Getting.EXPECTING;
+  }
+
+  /** The parents have shown that these books are not old. */
+  public void endWhatWaited() {
+    parties.oldestFirst().stream()
+        .filter(row -> row.phase() == Phase.ENDING && !row.isFinished())
+        .forEach(row -> parties.setTimer(row, context.nowMillis()));
+  }
+
+  /** Books its legs, if all are in suspense and it has no record that could settle again. */
+  void takeLegs(PartyRow row) {
+    if (isHalfFound(row) && !hasRecord(row) && isWhole(row)) {
+      restate(row);
+    }
+  }
+
+  /** Whether the legs that it lacks are known not to have settled. If not, they are sought. */
+  boolean mayEnd(PartyRow row) {
+    if (rebuild.mayLackWork() && lacksALeg(row)) {
+      return false;
+    }
+    if (suspense.size() == 0 && !searches.areNeeded()) {
+      return true;
+    }
+    if (!seekLegs(row, false)
+        || lackingLegs(row).anyMatch(direction -> entryOf(row, direction) != null)) {
+      return false;
+    }
+    seeksOf(row, false).forEach(searches::forget);
+    return true;
+  }
+
+  /** Its parents are about to see its hash, so to seek its legs now tells them nothing more. */
+  void begins(PartyRow row) {
+    var _ = seekLegs(row, false);
+  }
+
+  /** One by name that has settled could be matched with another. */
+  boolean mayMatch(PartyRow row) {
+    return seekLegs(row, false);
+  }
+
+  /** True once each has an answer. */
+  private boolean seekLegs(PartyRow row, boolean isPatient) {
+    boolean answered = true;
+    if (searches.areNeeded()) {
+      for (Message.Seek seek : seeksOf(row, isPatient)) {
+        answered &= searches.seek(seek);
+      }
+    }
+    return answered;
+  }
+
+  private static List<Message.Seek> seeksOf(PartyRow row, boolean isPatient) {
+    return lackingLegs(row)
+        .map(direction ->
+            new Message.Seek(
+                row.hash(),
+                direction,
+                row.terms(direction).leg(),
+                row.scope(),
+                isPatient,
+                !row.awaitsMatch()))
+        .toList();
+  }
+
+  /** Vets an order. One that has settled is judged as of then, and needs no room. */
   Optional<Result.Refused> check(
       Vetting vetting, Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
     Traces.Found settled = traces.of(request);
     if (settled == null) {
-      return vetting.check(request.client(), request.order(), drawn, nowMillis);
+      // One that is too late may have settled, so it is let in to seek its legs, or else expire.
+      long asOfMillis =
+          request.order() instanceof Order.Settle order && searches.areNeeded()
+              ? Math.clamp(
+                  context.headroom().expiryMillis(order.scope(), order.deadline()) - 1,
+                  0,
+                  nowMillis)
+              : nowMillis;
+      return vetting.check(request.client(), request.order(), drawn, asOfMillis);
     }
     long thenMillis = settled.cutoff().epochMillis() - context.ladder().furthestCutoffMillis();
     return vetting
-        .check(request.client(), request.order(), drawn, settled.isWhole() ? thenMillis : nowMillis)
+        .check(
+            request.client(),
+            request.order(),
+            drawn,
+            settled.isWhole() || searches.areNeeded() ? thenMillis : nowMillis)
         .map(refused ->
             switch (refused.reason()) {
               case OVERLOADED, UNKNOWN_ALLEGEMENT, ALLEGEMENT_DIFFERS, ALLEGEMENT_DISPUTED -> null;
@@ -122,16 +222,18 @@ public final class LostWork {
   /** Whether it has settled, and waits for its other leg. No control may start or end it then. */
   boolean isHalfFound(PartyRow row) {
     return suspense.wasEverUsed()
+        && !suspense.legsUnder(row.hash()).isEmpty()
         && lackingLegs(row).anyMatch(direction -> hasSettled(row, direction));
   }
 
   /** For an instruction that has just come. */
-  private void claim(PartyRow row) {
+  void claim(PartyRow row) {
     if (suspense.wasEverUsed()) {
       findHashOf(row);
-      if (isWhole(row)) {
-        restate(row);
-      }
+      takeLegs(row);
+    }
+    if (context.isRaised(Alarm.REBUILT) || isHalfFound(row)) {
+      var _ = seekLegs(row, true);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -73,7 +74,7 @@ public final class Parties {
   private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
 
   private final ByteWriter scratch = new ByteWriter();
-  private Consumer<PartyRow> onStart = _ -> {};
+  private @Nullable LostWork lostWork;
   private long lastNumber;
   private long weight;
   private long heapBytes;
@@ -127,7 +128,7 @@ public final class Parties {
     add(row, reference);
     row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
-    onStart.accept(row);
+    lostWork().claim(row);
     party(row).setHold(hold);
     if (!row.isFinished()) {
       pacer.accepted(row);
@@ -281,9 +282,13 @@ public final class Parties {
     }
   }
 
-  /** It sees each new party before that does anything. */
-  void whenOneStarts(Consumer<PartyRow> listener) {
-    onStart = listener;
+  /** It is made after this, since a rebuild needs the parties. */
+  void consult(LostWork afterRebuilds) {
+    lostWork = afterRebuilds;
+  }
+
+  LostWork lostWork() {
+    return requireNonNull(lostWork);
   }
 
   List<PartyRow> oldestFirst() {

@@ -61,6 +61,7 @@ final class Party implements Holder.Owner {
 
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
   Phase begin() {
+    parties.lostWork().begins(row);
     readiness().begins(row);
     if (!row.has(IN)) {
       // Near the deadline every retry would get the same T, and a root takes each T once.
@@ -294,6 +295,9 @@ final class Party implements Holder.Owner {
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!row.isFinished() && !(paid && expecting)) {
+      if (!parties.lostWork().mayEnd(row)) {
+        return;
+      }
       Ending ending = row.ending(expiryMillis());
       if (ending.status() == Status.IRREGULAR) {
         context.raise(Alarm.LEGS_DIFFER);

@@ -35,6 +35,7 @@ final class PartyViews {
   private static final Wait NO_CASH = new Wait(Status.SHORT, Standing.Cause.OWN_CASH);
   private static final Wait NO_SHARES = new Wait(Status.SHORT, Standing.Cause.OWN_SECURITIES);
   private static final Wait STRANDED = new Wait(Status.PENDING, Standing.Cause.NETWORK);
+  private static final Wait SOUGHT = new Wait(Status.PENDING, Standing.Cause.REBUILD);
   private static final Wait READY = new Wait(Status.PENDING, Standing.Cause.OTHER_SIDE);
 
   private final Parties parties;
@@ -75,7 +76,8 @@ final class PartyViews {
       case RESTING -> isKeptOut(row) ? shortOf(row) : READY;
       case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis());
       case STALLED, NO_ROOM, IN_CROWD, IN_PAYER_LINE -> STRANDED;
-      case DUE, SHADOWED, ASKING, ENDING -> READY;
+      case ENDING -> row.getting() == PartyRow.Getting.EXPECTING ? READY : SOUGHT;
+      case DUE, SHADOWED, ASKING -> READY;
     };
   }
 

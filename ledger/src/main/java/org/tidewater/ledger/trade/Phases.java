@@ -12,6 +12,7 @@ import org.tidewater.ledger.trade.PartyRow.Getting;
 record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
+    parties.lostWork().takeLegs(row);
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING || row.phase() == Phase.SHADOWED);
     if (row.isGuessing() && row.isOpen() && !row.hasLock()) {
       parties.naming().reviewGuess(row);
@@ -117,7 +118,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   }
 
   private Phase unmatched() {
-    if (!row.hasListing() && row.getting() == Getting.OPEN) {
+    if (!row.hasListing() && row.getting() == Getting.OPEN && parties.lostWork().mayMatch(row)) {
       parties.allocator().leave(row);
       parties.naming().list(row);
     }

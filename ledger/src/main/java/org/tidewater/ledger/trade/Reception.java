@@ -93,7 +93,7 @@ public final class Reception implements Clerk {
     this.counterparties = counterparties;
     this.roster = roster;
     this.rebuild = rebuild;
-    this.lostWork = new LostWork(context, parties, rebuild.suspense());
+    this.lostWork = new LostWork(context, parties, rebuild);
     this.context = context;
     this.restrictions = restrictions;
     this.book = book;

@@ -12,6 +12,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
@@ -197,6 +198,29 @@ public sealed interface Message {
   /** A leg that was in suspense at a rebuilt parent, and is now in this child's omnibus. */
   record Restated(Attempt attempt, Secret secret, Kind kind, Direction direction, Leg leg)
       implements Message {}
+
+  /**
+   * From a rebuilt child, whose parent has legs that it could not place: is this one of them?
+   *
+   * @param isPatient whether the answer must wait for absent ledgers that may have seen it settle
+   * @param knowsHash false for an instruction by name that has lost its match. The answer then
+   *     waits until no leg like this one is unplaced
+   */
+  record Seek(
+      HashLock hash,
+      Direction direction,
+      Leg leg,
+      Scope scope,
+      boolean isPatient,
+      boolean knowsHash)
+      implements Message {}
+
+  /**
+   * The leg that was sought has not settled.
+   *
+   * @param isLast whether every leg in that tree has been placed, so that no more need be sought
+   */
+  record Unseen(Seek sought, boolean isLast) implements Message {}
 
   /** Measures the queues on one link. It ends no record. */
   sealed interface Probe extends Message {}

@@ -26,6 +26,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
@@ -44,7 +45,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59
+    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
@@ -148,10 +149,29 @@ public final class MessageCodec {
         m.secret().write(out);
         m.leg().write(out.writeEnum(m.kind()).writeEnum(m.direction()));
       }
+      case Message.Seek m -> writeSeek(m, out.writeByte(39));
+      case Message.Unseen m -> writeSeek(m.sought(), out.writeByte(40).writeBoolean(m.isLast()));
       case Message.Resumed _ -> out.writeByte(37);
       case Message.Hold m -> m.attempt().write(out.writeByte(35));
       case Message.Release m -> m.attempt().write(out.writeByte(36));
     }
+  }
+
+  private static void writeSeek(Message.Seek seek, ByteWriter out) {
+    seek.hash().write(out);
+    seek.leg().write(out.writeEnum(seek.direction()));
+    seek.scope().write(out);
+    out.writeBoolean(seek.isPatient()).writeBoolean(seek.knowsHash());
+  }
+
+  private static Message.Seek readSeek(ByteReader in) {
+    return new Message.Seek(
+        HashLock.read(in),
+        Direction.read(in),
+        Leg.read(in),
+        Scope.read(in),
+        in.readBoolean(),
+        in.readBoolean());
   }
 
   private static void writeIfPresent(Tag tag, ByteWriter out) {
@@ -263,6 +283,11 @@ public final class MessageCodec {
             Kind.read(in),
             Direction.read(in),
             Leg.read(in));
+      }
+      case 39 -> readSeek(in);
+      case 40 -> {
+        boolean isLast = in.readBoolean();
+        yield new Message.Unseen(readSeek(in), isLast);
       }
       case 37 -> new Message.Resumed();
       case 36 -> new Message.Release(Attempt.read(in));

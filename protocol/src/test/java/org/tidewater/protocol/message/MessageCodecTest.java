@@ -112,6 +112,9 @@ class MessageCodecTest {
     Via via = new Via(random.nextInt() | 1);
     Seal seal = new Seal(random.nextLong() | 1);
     Memo memo = new Memo(1, random.nextLong(), random.nextLong());
+    var seek =
+        new Message.Seek(
+            attempt.hash(), Direction.IN, expect.terms().leg(), Scope.NETWORK, true, false);
     List<Message> messages =
         List.of(
             expect.atParent(via),
@@ -121,10 +124,12 @@ class MessageCodecTest {
             new Message.Matched(attempt, Tag.NONE, memo),
             new Message.Decided(attempt, secret, memo),
             new Message.Hold(attempt),
-            new Message.Release(attempt));
+            new Message.Release(attempt),
+            seek,
+            new Message.Unseen(seek, false));
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(71, 87, 58, 59, 73, 65, 41, 41);
+        .containsExactly(71, 87, 58, 59, 73, 65, 41, 41, 53, 54);
   }
 
   private static Terms terms(Kind kind, Scope scope, String asset) {

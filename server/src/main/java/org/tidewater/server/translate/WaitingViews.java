@@ -94,6 +94,7 @@ final class WaitingViews {
       case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
       case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
       case APPROVAL -> "a second person to approve it";
+      case REBUILD -> "word of whether it settled before this ledger was rebuilt";
       case HOLD -> "you to release it from hold";
       case LOST_WORK ->
           "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent";
@@ -166,6 +167,7 @@ final class WaitingViews {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL -> Waiting.Cause.APPROVAL;
+      case REBUILD -> Waiting.Cause.REBUILD;
       case HOLD, LOST_WORK -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;

@@ -17,6 +17,7 @@ const CAUSES = {
   approval: 'A second person',
   settlement_date: 'Its date',
   other_side: 'The other side',
+  rebuild: 'A rebuild',
   network: 'The network',
 };
 

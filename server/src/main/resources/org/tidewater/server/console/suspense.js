@@ -31,7 +31,7 @@ const span = ({ lost_from: from, lost_until: until, unheard }) => [
 
 const legRow = (leg) => row(leg, leg.waits_for ? `Waits for funds in ${leg.waits_for.join(', ')}` : `A ${leg.kind} before ${leg.cut_off}`);
 
-const heldRow = (held) => row(held, `Held, ${held.said_settled ? 'though booked below' : 'for'} ${held.child ?? 'the depository'}`);
+const heldRow = (held) => row(held, `${held.said_settled ? 'Held, though booked below' : held.sought ? 'Sought by' : 'Held for'} ${held.child ?? 'the depository'}`);
 
 const row = ({ hash, asset, amount }, state) => el('tr', {},
   el('td', { class: 'wrapped' }, hash), el('td', { class: 'wrapped' }, state), el('td', {}, asset), el('td', { class: 'number' }, amount));

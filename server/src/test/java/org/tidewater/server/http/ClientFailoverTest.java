@@ -59,6 +59,15 @@ class ClientFailoverTest extends WithClient {
   }
 
   @Test
+  void believesThatALedgerIsFrozenOnlyOnceEveryReplicaSaysSo() {
+    rig.replicas.subList(0, 2).forEach(lagging -> lagging.failures.add(Failure.WITHHELD));
+    assertThat(client.issue(issue(1)).join().created()).isTrue();
+
+    rig.replicas.forEach(replica -> replica.failures.add(Failure.WITHHELD));
+    assertThat(code(client.issue(issue(2)))).isEqualTo(ErrorCode.FROZEN);
+  }
+
+  @Test
   void waitsOutOverloadOnTheSameReplica() throws Exception {
     rig.replicas.getFirst().failures.addAll(List.of(Failure.OVERLOADED, Failure.OVERLOADED));
 

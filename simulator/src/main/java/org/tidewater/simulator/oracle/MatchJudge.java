@@ -262,7 +262,7 @@ final class MatchJudge {
 
   /** Whether its group is whole, and its client has heard of every outcome. */
   private boolean isInPlainView(LedgerName ledger) {
-    return cluster.group(ledger).stream().allMatch(SimulatedMachine::isCaughtUp)
+    return cluster.group(ledger).stream().allMatch(SimulatedMachine::isServing)
         && cluster.books(ledger).outcomeCount()
             == history.parties().stream()
                 .filter(party -> party.ledger().equals(ledger) && party.outcome().isPresent())

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.backup.Backup;
@@ -56,7 +55,7 @@ public final class LostBooks {
     simulation.oracle().transcript().stop();
     cluster = simulation.cluster();
     clients = new PaperTrail(simulation, dice.fork("clients"));
-    operators = new NightShift(simulation, clients);
+    operators = new NightShift(simulation, clients, dice.fork("operators").percent(30));
     judge = new RebuildJudge(cluster);
   }
 
@@ -88,23 +87,8 @@ public final class LostBooks {
       victims.add(
           dice.pick(
               dice.percent(70) ? neighboursOf(dice.pick(victims)) : cluster.topology().names()));
-      if (victims.stream().anyMatch(victim -> losesItsWitnesses(victim, victims))) {
-        victims.removeLast();
-      }
     }
     return new LinkedHashSet<>(victims);
-  }
-
-  /**
-   * Whether it is lost between two others, or is a fund with funds that is lost with its
-   * institution. Value is then conserved, but an instruction may expire before its legs are found.
-   */
-  private boolean losesItsWitnesses(LedgerName ledger, List<LedgerName> victims) {
-    LedgerConfig config = cluster.layout().config(ledger);
-    return victims.stream().anyMatch(config::trusts)
-        && neighboursOf(ledger).stream()
-            .anyMatch(
-                child -> !config.trusts(child) && (victims.contains(child) || config.isFund()));
   }
 
   private List<LedgerName> neighboursOf(LedgerName ledger) {

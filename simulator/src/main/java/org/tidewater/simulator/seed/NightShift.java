@@ -44,9 +44,14 @@ final class NightShift {
   private final Simulation simulation;
   private final Cluster cluster;
   private final PaperTrail clients;
+
+  /** Otherwise each instruction must find its own. */
+  private final boolean handsLegsDown;
+
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
 
-  NightShift(Simulation simulation, PaperTrail clients) {
+  NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
+    this.handsLegsDown = handsLegsDown;
     this.simulation = simulation;
     this.cluster = simulation.cluster();
     this.clients = clients;
@@ -104,7 +109,7 @@ final class NightShift {
       }
       workFor(POLL_MILLIS);
     }
-    for (int hops = 0; hops < Ladder.MAX_ROUTE && handDown(); hops++) {
+    for (int hops = 0; hops < Ladder.MAX_ROUTE && handsLegsDown && handDown(); hops++) {
       simulation.runUntil("every leg is handed down", clients::isAnswered);
       simulation.runFor(PATIENCE_MILLIS);
     }
@@ -149,10 +154,8 @@ final class NightShift {
 
   private void decideWhatIsHeld(LedgerName ledger) {
     Map<HashLock, Boolean> words = new TreeMap<>();
-    cluster
-        .books(ledger)
-        .rebuild()
-        .held()
+    cluster.books(ledger).rebuild().held().stream()
+        .filter(held -> held.saidSettled() || !held.isSought())
         .forEach(held -> words.merge(held.hash(), held.saidSettled(), Boolean::logicalOr));
     words.forEach((hash, settled) -> {
       simulation.faults().count(FaultKind.HELD_ATTEMPT);

@@ -271,7 +271,7 @@ public final class SimulatedMachine {
 
   void turned(Host host, List<byte[]> packets) {
     watchers.forEach(watcher -> watcher.sent(this, packets));
-    diskSuspect = diskSuspect && !isCaughtUp();
+    diskSuspect = diskSuspect && !isServing();
     watchers.forEach(watcher -> watcher.turned(this, host));
   }
 

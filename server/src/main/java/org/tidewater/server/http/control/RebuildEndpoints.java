@@ -110,7 +110,7 @@ public final class RebuildEndpoints {
     return new Suspense(
         wasRebuilt ? Instant.ofEpochMilli(rebuild.lostFromMillis()) : null,
         wasRebuilt ? Instant.ofEpochMilli(rebuild.lostUntilMillis()) : null,
-        rebuild.absent().stream().map(LedgerName::value).toList(),
+        rebuild.incomplete().stream().map(LedgerName::value).toList(),
         rebuild.suspense().size(),
         legs,
         cursor != null
@@ -143,7 +143,8 @@ public final class RebuildEndpoints {
         Objects.toString(held.child(), null),
         leg == null ? null : leg.asset().code(),
         leg == null ? null : amount(leg, held.direction()),
-        held.saidSettled());
+        held.saidSettled(),
+        held.isSought());
   }
 
   private static String amount(Leg leg, @Nullable Direction direction) {

@@ -1,0 +1,402 @@
+package org.tidewater.ledger.rebuild;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.rebuild.Strays.Movement;
+import org.tidewater.ledger.rebuild.Witnesses.Witness;
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.ledger.suspense.SuspenseEntry;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Finds the legs that a ledger and its parent have both forgotten the owner of. The instruction
+ * still knows its hash, so its ledger asks upward for it, and whoever has the leg in suspense hands
+ * it down. Until the answer comes, the instruction does not end.
+ */
+public final class Searches {
+  /** {@code asker} is a child, or this ledger. */
+  private record Search(LedgerName asker, Message.Seek seek, boolean awaitsParent) {}
+
+  /** Two parties have four legs, and each may be asked for in two ways. The rest is slack. */
+  private static final int MOST_UNDER_A_HASH = 64;
+
+  private final Context context;
+  private final Links links;
+  private final Suspense suspense;
+  private final Witnesses witnesses;
+  private final Evidence evidence;
+  private final Workings workings;
+  private final Runnable restate;
+
+  /** The trees in which a ledger above may have a leg that is this one's. */
+  private final Set<Tree> doubted = EnumSet.noneOf(Tree.class);
+
+  private final Strays strays;
+
+  /** The searches that know no hash, by the leg that each waits to see placed. */
+  private final Map<Movement, Set<HashLock>> alike = new TreeMap<>(Movement.ORDER);
+
+  /** The legs of this ledger's own open instructions that have been sought to the end. */
+  private final Set<Testimony.Awaited> answered = new TreeSet<>(Evidence.BY_LEG);
+
+  private final Map<HashLock, List<Search>> open = new TreeMap<>();
+
+  Searches(
+      Context context,
+      Links links,
+      Suspense suspense,
+      Witnesses witnesses,
+      Evidence evidence,
+      Workings workings,
+      Runnable restate) {
+    this.restate = restate;
+    this.context = context;
+    this.links = links;
+    this.suspense = suspense;
+    this.witnesses = witnesses;
+    this.evidence = evidence;
+    this.workings = workings;
+    this.strays = new Strays(suspense);
+    suspense.whenOneGoes(leg -> context.later(() -> placed(leg)));
+  }
+
+  private void placed(Settlement leg) {
+    strays.removeIfPlaced(leg);
+    Movement movement = new Movement(leg.direction(), leg.leg());
+    Set<HashLock> waited = strays.has(movement) ? null : alike.remove(movement);
+    if (waited != null) {
+      waited.forEach(this::review);
+    }
+  }
+
+  /** Whether an instruction here may have settled without this ledger's knowing. */
+  public boolean areNeeded() {
+    return !doubted.isEmpty() || !open.isEmpty() || mayDecideMore();
+  }
+
+  /** Seeks a leg for an instruction here, unless that has been done. True once it has an answer. */
+  public boolean seek(Message.Seek seek) {
+    if (!answered.contains(keyOf(seek))) {
+      begin(context.config().name(), seek);
+    }
+    return answered.contains(keyOf(seek));
+  }
+
+  /** Seeks a leg that a child has shown. */
+  void seekForChild(HashLock hash, Direction direction, Leg leg) {
+    if (doubted.contains(leg.tree())) {
+      var _ = seek(new Message.Seek(hash, direction, leg, Scope.NETWORK, false, true));
+    }
+  }
+
+  /** Passes up a late word that this leg was booked, which a search for it then follows. */
+  void report(Settlement leg) {
+    doubted.add(leg.leg().tree());
+    sendIfOpen(
+        requireNonNull(parentIn(leg.leg().tree())),
+        new Message.Restated(leg.attempt(), leg.secret(), leg.kind(), leg.direction(), leg.leg()));
+  }
+
+  /** Its instruction has ended. */
+  public void forget(Message.Seek seek) {
+    answered.remove(keyOf(seek));
+  }
+
+  /** Whether a child's leg in this tree may yet turn up, here or further up. */
+  boolean mayFindMore(Tree tree) {
+    return doubted.contains(tree) || mayDecideMore() || !strays.isEmpty();
+  }
+
+  private boolean mayDecideMore() {
+    return !context.config().role().isHub()
+        && (witnesses.lacksSome()
+            || !evidence.assertions.isEmpty()
+            || !evidence.undecided.isEmpty()
+            || !evidence.legless.isEmpty());
+  }
+
+  /** The parents have just said whether they have placed everything. Children will ask again. */
+  void startAfresh() {
+    open.clear();
+    answered.clear();
+    doubted.clear();
+    for (Tree tree : Tree.values()) {
+      Witness parent = witnesses.find(parentIn(tree));
+      if (parent != null && !parent.isSure()) {
+        doubted.add(tree);
+      }
+    }
+  }
+
+  void noteStray(Settlement leg, int holder) {
+    strays.add(leg, holder);
+  }
+
+  /** False if the sender may not ask this. */
+  boolean fromChild(Link sender, Message.Seek seek) {
+    boolean mayAsk =
+        !context.config().trusts(sender.neighbour())
+            && open.size() < context.memory().mostExpects()
+            && under(seek.hash()).size() < MOST_UNDER_A_HASH;
+    if (mayAsk) {
+      begin(sender.neighbour(), seek);
+    }
+    return mayAsk;
+  }
+
+  /** False if the sender is not the parent in that tree. */
+  boolean fromParent(Link sender, Message.Unseen answer) {
+    Tree tree = answer.sought().leg().tree();
+    if (!sender.neighbour().equals(parentIn(tree))) {
+      return false;
+    }
+    if (answer.isLast()) {
+      doubted.remove(tree);
+    }
+    heardOf(answer.sought().hash(), seek -> atParent(seek).equals(answer.sought()));
+    return true;
+  }
+
+  /** The parent has handed this leg down, and it is in suspense. */
+  void found(Settlement leg) {
+    noteStray(leg, HolderCode.UNKNOWN);
+    heardOf(
+        leg.attempt().hash(),
+        seek -> seek.direction() == leg.direction() && seek.leg().equals(leg.leg()));
+  }
+
+  private void heardOf(HashLock hash, Predicate<Message.Seek> isAnswered) {
+    under(hash)
+        .replaceAll(one ->
+            one.awaitsParent() && isAnswered.test(one.seek())
+                ? new Search(one.asker(), one.seek(), false)
+                : one);
+    review(hash);
+  }
+
+  /** A cut has dropped the questions to this neighbour, or their answers. */
+  void askAgain(Link link) {
+    all()
+        .filter(
+            one -> one.awaitsParent() && link.neighbour().equals(parentIn(one.seek().leg().tree())))
+        .forEach(one -> link.send(atParent(one.seek())));
+  }
+
+  private void begin(LedgerName asker, Message.Seek seek) {
+    if (under(seek.hash()).stream()
+        .anyMatch(one ->
+            one.asker().equals(asker)
+                && (isOwn(one)
+                    ? keyOf(one.seek()).equals(keyOf(seek))
+                    : one.seek().equals(seek)))) {
+      return;
+    }
+    Tree tree = seek.leg().tree();
+    Search search =
+        new Search(
+            asker, seek, doubted.contains(tree) && !isDecidedHere(seek) && entryOf(seek) == null);
+    if (search.awaitsParent()) {
+      sendIfOpen(requireNonNull(parentIn(tree)), atParent(seek));
+    }
+    if (!tryToEnd(search)) {
+      add(search);
+      if (seek.direction() == Direction.OUT && evidence.legless.containsKey(seek.hash())) {
+        context.later(restate);
+      }
+    }
+  }
+
+  void reviewAll() {
+    List.copyOf(open.keySet()).forEach(this::review);
+  }
+
+  /** Answers what can now be answered. This ledger's own instructions take their legs first. */
+  void review(HashLock hash) {
+    under(hash).removeIf(one -> isOwn(one) && tryToEnd(one));
+    workings.offer(hash);
+    under(hash).removeIf(this::tryToEnd);
+    open.remove(hash, List.of());
+
+    if (!areNeeded()) {
+      answered.clear();
+    }
+  }
+
+  private boolean tryToEnd(Search search) {
+    Message.Seek seek = search.seek();
+    SuspenseEntry entry = entryOf(seek);
+    boolean mayBeAStray = !seek.knowsHash() && !isOwn(search) && strays.has(movementOf(seek));
+    if (entry == null && (search.awaitsParent() || mayBeAStray || mayYetBeShown(seek))) {
+      return false;
+    }
+    if (isOwn(search)) {
+      answered.add(keyOf(seek));
+    } else if (entry != null && mayTake(search)) {
+      suspense.handTo(links.get(search.asker()), entry);
+    } else {
+      sendIfOpen(search.asker(), new Message.Unseen(seek, !mayFindMore(seek.leg().tree())));
+    }
+    return true;
+  }
+
+  private boolean mayTake(Search search) {
+    return strays.mayBeOf(search.asker(), search.seek().hash(), movementOf(search.seek()))
+        && links.get(search.asker()).state() == Link.State.OPEN;
+  }
+
+  private boolean mayYetBeShown(Message.Seek seek) {
+    return !evidence.rulings.containsKey(seek.hash())
+        && (evidence.holds(seek.hash())
+            || evidence.legless.containsKey(seek.hash())
+            || (isDecidedHere(seek) && seek.isPatient() && witnesses.lacksSome()));
+  }
+
+  /** Those that only an absent child, or this ledger's operator, can answer. */
+  Stream<Rebuild.Held> held() {
+    return all()
+        .filter(one -> !one.awaitsParent() && !evidence.holds(one.seek().hash()))
+        .map(one ->
+            new Rebuild.Held(
+                one.seek().hash(),
+                one.asker(),
+                one.seek().direction(),
+                one.seek().leg(),
+                evidence.legless.containsKey(one.seek().hash()),
+                true));
+  }
+
+  /** Why an operator here cannot say that what is sought under this hash never settled, or null. */
+  @Nullable Refusal whyNotRuleOut(HashLock hash) {
+    if (under(hash).isEmpty()) {
+      return Refusal.NOT_IN_SUSPENSE;
+    }
+    return under(hash).stream().allMatch(Search::awaitsParent) ? Refusal.DECIDED_ELSEWHERE : null;
+  }
+
+  /** Those that an operator may have to attend to. */
+  long waiting() {
+    return all().filter(one -> one.seek().isPatient() || !one.awaitsParent()).count();
+  }
+
+  boolean awaitsParent(HashLock hash) {
+    return under(hash).stream().anyMatch(one -> isOwn(one) && one.awaitsParent());
+  }
+
+  /** Shows each leg that is sought under this hash, with the code of whoever owns up to it. */
+  void forEachSeeker(HashLock hash, Direction direction, ObjIntConsumer<Leg> seeker) {
+    under(hash).stream()
+        .filter(one -> one.seek().direction() == direction)
+        .forEach(one ->
+            seeker.accept(
+                one.seek().leg(), isOwn(one) ? HolderCode.OWN : HolderCode.of(one.asker())));
+  }
+
+  private void sendIfOpen(LedgerName neighbour, Message message) {
+    Link link = links.get(neighbour);
+    if (link.state() == Link.State.OPEN) {
+      link.send(message);
+    }
+  }
+
+  private boolean isOwn(Search search) {
+    return search.asker().equals(context.config().name());
+  }
+
+  private boolean isDecidedHere(Message.Seek seek) {
+    return seek.scope().stepsUp() == 0 || parentIn(seek.leg().tree()) == null;
+  }
+
+  @Nullable LedgerName parentIn(Tree tree) {
+    Branch branch = context.config().branch(tree);
+    return branch == null ? null : branch.parent();
+  }
+
+  private @Nullable SuspenseEntry entryOf(Message.Seek seek) {
+    return suspense.find(seek.hash(), seek.direction(), seek.leg());
+  }
+
+  private static Message.Seek atParent(Message.Seek seek) {
+    return new Message.Seek(
+        seek.hash(),
+        seek.direction(),
+        seek.leg(),
+        seek.scope().atParent(),
+        seek.isPatient(),
+        seek.knowsHash());
+  }
+
+  private static Testimony.Awaited keyOf(Message.Seek seek) {
+    return new Testimony.Awaited(seek.hash(), seek.leg().tree(), seek.direction());
+  }
+
+  private static Movement movementOf(Message.Seek seek) {
+    return new Movement(seek.direction(), seek.leg());
+  }
+
+  private void add(Search search) {
+    if (!search.seek().knowsHash() && strays.has(movementOf(search.seek()))) {
+      alike
+          .computeIfAbsent(movementOf(search.seek()), _ -> new TreeSet<>())
+          .add(search.seek().hash());
+    }
+    open.computeIfAbsent(search.seek().hash(), _ -> new ArrayList<>(2)).add(search);
+  }
+
+  private List<Search> under(HashLock hash) {
+    return open.getOrDefault(hash, new ArrayList<>());
+  }
+
+  private Stream<Search> all() {
+    return open.values().stream().flatMap(List::stream);
+  }
+
+  void write(ByteWriter out) {
+    out.writeList(doubted, (tree, _) -> out.writeEnum(tree));
+    out.writeList(answered, Testimony::writeItem);
+    strays.write(out);
+    out.writeList(
+        all().toList(),
+        (one, _) -> {
+          one.asker().write(out);
+          MessageCodec.write(one.seek(), out);
+          out.writeBoolean(one.awaitsParent());
+        });
+  }
+
+  void restore(ByteReader in) {
+    doubted.addAll(in.readList(Tree::read));
+    answered.addAll(in.readList(_ -> (Testimony.Awaited) Testimony.readItem(in)));
+    strays.restore(in);
+    in.readList(_ ->
+            new Search(LedgerName.read(in), (Message.Seek) MessageCodec.read(in), in.readBoolean()))
+        .forEach(this::add);
+  }
+}
