@@ -34,7 +34,7 @@ OWN_LOOPBACK = "unshare --map-root-user --net sh -c 'ip link set lo up && exec \
 
 
 def tests(module: str) -> Part:
-    command = f"mvn -B verify -Dbuilt -Dbrowser.required -DskipAlone -DforkCount=0.5C -pl {module} -am -Dmodule={module}"
+    command = f"mvn -B verify -Dbuilt -Dbrowser.required -Dseaweedfs.required -DskipAlone -DforkCount=0.5C -pl {module} -am -Dmodule={module}"
     first = "build" if module == MODULES[0] else READY
     return Part(f"tests of {module}", command, CORES.get(module, 2), after=first, runs_tests=True)
 

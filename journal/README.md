@@ -73,6 +73,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Lost files](lost-files.md) | How does a running process notice that its files are gone, without slowing a commit? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
 | [Trails](trails.md) | How does a statement read only its own account's pages? |
+| [Old postings in an object store](object-store.md) | Who moves them, and who knows? |
 | [A long day](a-long-day.md) | What grew with history and size, and what still does? |
 | [Index on disk](index-on-disk.md) | How is a new reference known to be new, with 500 million on disk and fixed memory? |
 | [At most once](at-most-once.md) | What stops a late copy of a write, and how is a refused one tried again? |

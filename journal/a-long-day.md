@@ -42,4 +42,3 @@ Before copies left postings for later, the empty disk took 4.2 and 9.1 s. So tha
 | A start syncs and measures every file of history | That is one for each 16 MiB |
 | `upgrade` from 0.3.0 or earlier copies history | The old release's own jar replays its log, in a copy of the folder, and writes a whole backup |
 | A keeper's new run may need all history again, and a base lists every bundle since the run began | Within a run, a base carries only new pages |
-| There is no object store | `DiskShelf.olderFiles` names the files that no entry needs. Copies, backups and the daily check would have to count stored ones as present |

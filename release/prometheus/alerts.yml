@@ -43,7 +43,7 @@ groups:
           summary: "{{ $labels.ledger }} is frozen; run tidewater condition"
 
       - alert: TidewaterAlarm
-        expr: tidewater_alarms{alarm!~".*_near_limit|history_incomplete"} > 0 and ignoring (alarm) tidewater_replica_leader == 1
+        expr: tidewater_alarms{alarm!~".*_near_limit|history_incomplete|history_over_budget|store_unreachable|postings_expiring"} > 0 and ignoring (alarm) tidewater_replica_leader == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.ledger }} has raised {{ $labels.alarm }}"
@@ -82,6 +82,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is still fetching history; keep the other replicas' disks"
+
+      - alert: TidewaterOldPostings
+        expr: tidewater_alarms{alarm=~"history_over_budget|store_unreachable|postings_expiring"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has raised {{ $labels.alarm }}; see docs/operate/object-store.md"
 
       - alert: TidewaterQueueDelay
         expr: tidewater_queue_delay_seconds > 0.25

@@ -58,6 +58,7 @@ import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.value.LedgerName;
@@ -396,6 +397,11 @@ public final class Ledger implements StateMachine {
   @Override
   public Postings postings() {
     return parts.journal.freeze();
+  }
+
+  @Override
+  public OldPostings oldPostings() {
+    return parts.journal.oldest();
   }
 
   @Override

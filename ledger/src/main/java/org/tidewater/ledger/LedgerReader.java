@@ -46,6 +46,7 @@ import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.value.LedgerName;
@@ -205,6 +206,8 @@ public interface LedgerReader {
 
   /** The journal as it is now, for another thread to read. */
   Postings postings();
+
+  OldPostings oldPostings();
 
   /** The journal with the balances at its end. It returns at once. */
   Export export();

@@ -17,6 +17,7 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.read.FreshReads;
+import org.tidewater.replica.ship.Shipper;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.KeeperFrame;
@@ -40,6 +41,7 @@ final class HostedReplica {
   private final PeerSender peers = this::send;
   private final Uplink uplink;
   private final ClientCalls clients;
+  private final Shipper shipper;
   private final RandomGenerator tags;
   private @Nullable Leadership leadership;
   private Position awaitedOnDisk = Position.START;
@@ -74,6 +76,9 @@ final class HostedReplica {
             this::wake);
     tags = loop.ports().randomness().stream("tags/" + name);
     clients = new ClientCalls(loop, member, submissions, reads, this::wake, () -> wakeForWork(0));
+    shipper =
+        new Shipper(
+            new ServedReplica(loop, this), config, loop.store().of(name), loop.ports(), this::wake);
     uplink.meet(member.ledger().joined(), this::met);
   }
 
@@ -255,6 +260,7 @@ final class HostedReplica {
   /** This replica's part of a turn. Returns when the next is due. */
   long step(long nowMillis) {
     member.beginTurn(nowMillis);
+    shipper.step(nowMillis);
     uplink.meet(member.ledger().joined(), this::met);
     long due = submissions.step(member, peers, nowMillis);
     due = Math.min(due, reads.step(member, peers, nowMillis));
@@ -381,5 +387,9 @@ final class HostedReplica {
       leading.handOver(successor, loop.nowMillis());
     }
     return true;
+  }
+
+  Shipper shipper() {
+    return shipper;
   }
 }

@@ -15,6 +15,7 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.log.Position;
 
@@ -108,6 +109,8 @@ public interface Replica {
 
   /** Whether it is still fetching pages of history from its peers. It may serve meanwhile. */
   boolean lacksHistory();
+
+  StoreStatus objectStore();
 
   /** What to keep apart from the disk, for the next start to tell whether every disk is old. */
   Position mark();

@@ -16,6 +16,7 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.cover.CoverStatus;
@@ -23,9 +24,10 @@ import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.Fitness;
 import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.ship.Shipper;
 
 /** A hosted replica, as its clients and its operator call it. */
-final class ServedReplica implements Replica {
+final class ServedReplica implements Replica, Shipper.Owner {
   private final HostContext loop;
   private final HostedReplica hosted;
   private final GroupMember member;
@@ -114,6 +116,11 @@ final class ServedReplica implements Replica {
   @Override
   public boolean isOpen() {
     return member.raft().isOpen();
+  }
+
+  @Override
+  public StoreStatus objectStore() {
+    return hosted.shipper().status();
   }
 
   @Override

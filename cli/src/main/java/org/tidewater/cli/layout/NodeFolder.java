@@ -23,6 +23,7 @@ import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
+import org.tidewater.server.config.StoreSettings;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.pki.Identity;
 import org.tidewater.server.trust.Known;
@@ -100,6 +101,7 @@ public record NodeFolder(Path path) {
                 NetworkFolder.JVM_OPTIONS,
                 LedgerKeys.FILE,
                 KeptBy.FILE,
+                StoreSettings.FILE,
                 Cards.GIVEN));
     config.operators().values().forEach(operator -> names.add(operator.authority()));
     for (String name : names) {

@@ -29,6 +29,7 @@ public sealed interface Command {
           Command.RaiseLimit,
           Command.RequireTotals,
           Command.SetPause,
+          Command.Shipped,
           Command.Squeeze,
           Command.ClearAlarms {}
 
@@ -124,6 +125,13 @@ public sealed interface Command {
    * the ledger refuses some new work. It is logged so that every replica refuses the same.
    */
   record Squeeze(Shortage shortage) implements Request {}
+
+  /**
+   * A leader has put these pages of postings in the object store, and has read them back.
+   *
+   * @param tag in the objects' names, since restored books use the numbers of pages again
+   */
+  record Shipped(long tag, long firstPage, long endPage) implements Request {}
 
   /** An operator says whether a file of instructions must state its totals. */
   record RequireTotals(boolean required, Revision revision) implements Request {}

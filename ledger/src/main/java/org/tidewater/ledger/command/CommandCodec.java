@@ -67,6 +67,8 @@ public final class CommandCodec {
         change.subtree().write(out.writeByte(27));
         change.revision().write(out.writeNullable(change.policy(), (one, to) -> to.writeEnum(one)));
       }
+      case Command.Shipped(long tag, long first, long end) ->
+          out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
       case Command.Squeeze squeeze -> out.writeByte(26).writeEnum(squeeze.shortage());
       case Command.Stop stop -> stop.write(out.writeByte(70));
       case Command.Tick _ -> out.writeByte(7);
@@ -139,6 +141,7 @@ public final class CommandCodec {
       case 20 -> new Command.Admit(Newcomer.read(in));
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
       case 26 -> new Command.Squeeze(in.readEnum(Shortage.values()));
+      case 28 -> new Command.Shipped(in.readLong(), in.readLong(), in.readLong());
       case 27 ->
           new Command.SetPause(
               Subtree.read(in),

@@ -83,6 +83,7 @@ public record Limits(
       case LOCKS_PER_CHILD -> locksPerChild;
       case UNACKNOWLEDGED -> unacknowledged;
       case MEMORY_MIB -> memoryMib;
+      case POSTINGS_DAYS -> Math.clamp(postingsMillis / DAY_MILLIS, 0, Integer.MAX_VALUE);
     };
   }
 
@@ -98,7 +99,7 @@ public record Limits(
         raised.applyAsInt(Limit.LOCKS_PER_CHILD),
         raised.applyAsInt(Limit.UNACKNOWLEDGED),
         openAttempts,
-        postingsMillis,
+        Math.max(postingsMillis, raised.applyAsInt(Limit.POSTINGS_DAYS) * DAY_MILLIS),
         pageBytes,
         raised.applyAsInt(Limit.MEMORY_MIB));
   }

@@ -10,6 +10,8 @@ import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RetentionClock;
@@ -18,6 +20,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
+import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -40,11 +43,16 @@ public final class Journal {
   /** On a busy ledger, postings take at least this many times the space of checkpoints. */
   private static final int SPACING = 16;
 
+  /** The alarm stands for this part of the keeping time: two of the clock's longest steps. */
+  private static final int WARNING_SHARE = 12;
+
   private static final long NONE = -1;
 
   private final Context context;
   private final Book book;
   private final Tape tape;
+  private final Shelf shelf;
+  private final Shipments shipments = new Shipments();
   private final LineWriter lines;
   private final Deque<Checkpoint> checkpoints = new ArrayDeque<>(List.of(Checkpoint.BEGINNING));
   private final RetentionClock clock;
@@ -58,9 +66,13 @@ public final class Journal {
   /** The address from which there is enough that is new for another checkpoint. */
   private long worthwhileAt;
 
+  /** The keeping time under which postings were last dropped, or 0. */
+  private long droppedUnderMillis;
+
   public Journal(Context context, Book book, Shelf shelf) {
     this.context = context;
     this.book = book;
+    this.shelf = shelf;
     this.clock = new RetentionClock(keepMillis());
     this.tape = new Tape(Series.POSTINGS, shelf, context.limits().pageBytes());
     Role role = context.config().role();
@@ -99,7 +111,7 @@ public final class Journal {
 
   private boolean isCheckpointDue() {
     int share = tape.end() >= worthwhileAt ? MOST_CHECKPOINTS : FEWEST_CHECKPOINTS;
-    return changedMillis != NONE && context.nowMillis() - changedMillis > keepMillis() / share;
+    return changedMillis != NONE && context.nowMillis() - changedMillis > foundingMillis() / share;
   }
 
   private void carrySome() {
@@ -131,7 +143,8 @@ public final class Journal {
 
   /** Keeps the newest checkpoint from which the whole keeping time can be stated. */
   private void forgetOld() {
-    while (clock.keptUntil(readings.getFirst()) <= clock.surelyPassedMillis()) {
+    while (clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
+      droppedUnderMillis = keepMillis();
       readings.removeFirst();
       checkpoints.removeFirst();
     }
@@ -142,9 +155,29 @@ public final class Journal {
     return context.limits().postingsMillis();
   }
 
+  /** A longer keeping time must not spread the checkpoints, between which statements read. */
+  private long foundingMillis() {
+    return context.config().limits().postingsMillis();
+  }
+
+  public Result note(Command.Shipped pages) {
+    shipments.add(pages, tape.extent());
+    return Result.DONE;
+  }
+
+  public OldPostings oldest() {
+    boolean expiring =
+        droppedUnderMillis != keepMillis()
+            && !readings.isEmpty()
+            && clock.millis() - readings.getFirst()
+                >= keepMillis() - foundingMillis() / WARNING_SHARE;
+    Extent shipped = new Extent(Series.POSTINGS, tape.extent().first(), extent().first());
+    return new OldPostings(shipped, shipments::tagOf, expiring);
+  }
+
   /** All that is kept now, for any thread to read. */
   public Postings freeze() {
-    return new Postings(tape.freeze(), List.copyOf(checkpoints));
+    return new Postings(shipments.complete(tape.freeze(), shelf), List.copyOf(checkpoints));
   }
 
   /** The same, ready for statements of one account or group, or with null of the whole ledger. */
@@ -153,12 +186,21 @@ public final class Journal {
         freeze(), top, lines.firstStretch(), book.frozenTrails(), book.frozenBalances(top));
   }
 
+  /** The pages that a replica's own disk must hold. */
   public Extent extent() {
-    return tape.extent();
+    Extent kept = tape.extent();
+    return new Extent(Series.POSTINGS, Math.max(kept.first(), shipments.endPage()), kept.end());
   }
 
   public List<Section> sections() {
-    return List.of(Section.flat("journal", this::write, this::restore), lines.stretches());
+    return List.of(
+        Section.flat("journal", this::write, this::restore),
+        lines.stretches(),
+        shipments.section(),
+        Section.flat(
+            "dropped-postings",
+            out -> out.writeLong(droppedUnderMillis),
+            in -> droppedUnderMillis = in.readLong()));
   }
 
   private void write(ByteWriter out) {

@@ -27,6 +27,16 @@ public interface Shelf {
     return Arrays.copyOfRange(read(series, page), offset, offset + length);
   }
 
+  /** Reads postings that have moved to the object store. It may wait long, and on one thread. */
+  interface Afar {
+    /** Throws {@link PageLostException} unless the store gives that very page. */
+    byte[] read(long tag, long page);
+  }
+
+  default Afar afar() {
+    return (_, page) -> read(Series.POSTINGS, page);
+  }
+
   /** Keeps these pages, which a later snapshot may let go, until any thread runs the result. */
   default Runnable hold(List<Extent> pages) {
     return () -> {};

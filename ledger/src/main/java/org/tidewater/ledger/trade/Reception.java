@@ -61,6 +61,7 @@ public final class Reception implements Clerk {
   private final Book book;
   private final Parties parties;
   private final Archive archive;
+  private final Journal journal;
   private final Credentials credentials;
   private final AccessCheck accessCheck;
   private final Vetting vetting;
@@ -99,6 +100,7 @@ public final class Reception implements Clerk {
     this.book = book;
     this.parties = parties;
     this.archive = archive;
+    this.journal = journal;
     this.amendments = new Amendments(parties);
     this.refusals = new PastRefusals(archive);
     this.credentials = new Credentials(context, this::hasInstructed);
@@ -173,6 +175,7 @@ public final class Reception implements Clerk {
       case Clearing word -> rebuild.clear(word);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
+      case Command.Shipped pages -> journal.note(pages);
       case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());

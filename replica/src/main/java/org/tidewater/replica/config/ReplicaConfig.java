@@ -17,16 +17,17 @@ import org.tidewater.replica.port.HostId;
  *
  * @param members the hosts of this ledger's three or five replicas, this one included
  * @param neighbours the same list for each of the ledger's neighbours
- * @param keeper the same at each of its replicas
+ * @param keeper the same at each of its replicas, as is {@code store}
  */
 public record ReplicaConfig(
     LedgerConfig ledger,
     List<HostId> members,
     Map<LedgerName, List<HostId>> neighbours,
-    @Nullable KeeperConfig keeper) {
+    @Nullable KeeperConfig keeper,
+    @Nullable StoreConfig store) {
   public ReplicaConfig(
       LedgerConfig ledger, List<HostId> members, Map<LedgerName, List<HostId>> neighbours) {
-    this(ledger, members, neighbours, null);
+    this(ledger, members, neighbours, null, null);
   }
 
   public ReplicaConfig {
@@ -41,11 +42,15 @@ public record ReplicaConfig(
   }
 
   public ReplicaConfig keptBy(KeeperConfig other) {
-    return new ReplicaConfig(ledger, members, neighbours, other);
+    return new ReplicaConfig(ledger, members, neighbours, other, store);
+  }
+
+  public ReplicaConfig shippingTo(StoreConfig other) {
+    return new ReplicaConfig(ledger, members, neighbours, keeper, other);
   }
 
   ReplicaConfig under(Rules rules) {
-    return new ReplicaConfig(ledger.under(rules), members, neighbours, keeper);
+    return new ReplicaConfig(ledger.under(rules), members, neighbours, keeper, store);
   }
 
   public LedgerName name() {

@@ -17,36 +17,35 @@ import org.tidewater.replica.wire.KeptRun;
  */
 record BaseContents(Lineage lineage, KeptRun.Bundle state, long stateBytes, List<Pages> history) {
   /** A bundle whose parts are those pages in order, a few in each. */
-  record Pages(KeptRun.Bundle bundle, List<Extent> extents) {
+  record Pages(KeptRun.Bundle bundle, Extent extent) {
     private static final int PART_BYTES = 512 << 10;
 
-    static Pages of(long id, List<Extent> extents, int pageBytes) {
-      return new Pages(new KeptRun.Bundle(id, cut(extents, pageBytes).size()), extents);
+    static Pages of(long id, Extent all, int pageBytes) {
+      long parts = Math.ceilDiv(all.end() - all.first(), PART_BYTES / pageBytes);
+      return new Pages(new KeptRun.Bundle(id, Math.toIntExact(parts)), all);
     }
 
-    /** The pages of each part. */
-    static List<Extent> cut(List<Extent> extents, int pageBytes) {
-      int most = Math.max(1, PART_BYTES / pageBytes);
-      List<Extent> parts = new ArrayList<>();
-      for (Extent all : extents) {
-        for (long first = all.first(); first < all.end(); first += most) {
-          parts.add(new Extent(all.series(), first, Math.min(all.end(), first + most)));
-        }
+    List<PagePart> parts(int pageBytes) {
+      long most = PART_BYTES / pageBytes;
+      List<PagePart> parts = new ArrayList<>();
+      for (long first = extent.first(); first < extent.end(); first += most) {
+        Extent pages = new Extent(extent.series(), first, Math.min(extent.end(), first + most));
+        parts.add(new PagePart(bundle.id(), parts.size(), pages));
       }
       return parts;
     }
 
     boolean overlaps(List<Extent> others) {
-      return extents.stream().anyMatch(own -> others.stream().anyMatch(own::overlaps));
+      return others.stream().anyMatch(extent::overlaps);
     }
 
     void write(ByteWriter out) {
       bundle.write(out);
-      out.writeList(extents, Extent::write);
+      extent.write(out);
     }
 
     static Pages read(ByteReader in) {
-      return new Pages(KeptRun.Bundle.read(in), in.readList(Extent::read));
+      return new Pages(KeptRun.Bundle.read(in), Extent.read(in));
     }
   }
 
@@ -55,14 +54,7 @@ record BaseContents(Lineage lineage, KeptRun.Bundle state, long stateBytes, List
 
   /** Each tape's are in order. */
   List<PagePart> pageParts(int pageBytes) {
-    List<PagePart> all = new ArrayList<>();
-    for (Pages pages : history) {
-      List<Extent> parts = Pages.cut(pages.extents(), pageBytes);
-      for (int part = 0; part < parts.size(); part++) {
-        all.add(new PagePart(pages.bundle().id(), part, parts.get(part)));
-      }
-    }
-    return all;
+    return history.stream().flatMap(pages -> pages.parts(pageBytes).stream()).toList();
   }
 
   List<KeptRun.Bundle> bundles() {

@@ -1,6 +1,8 @@
 package org.tidewater.replica.kept;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -26,15 +28,15 @@ final class BaseUpload {
   private final Position position;
   private final Lineage lineage;
   private final long stateId;
-  private final long pagesId;
   private final List<BaseContents.Pages> history = new ArrayList<>();
-  private final List<Extent> pageParts;
+
+  /** Those that the keeper does not have yet. */
+  private final Deque<BaseContents.PagePart> pageParts = new ArrayDeque<>();
 
   /** None until they have been encoded. */
   private List<byte[]> chunks = List.of();
 
   private int chunksStored;
-  private int pagePartsStored;
   private long dueMillis;
   private boolean failed;
 
@@ -53,16 +55,16 @@ final class BaseUpload {
     this.position = image.position();
     this.lineage = image.lineage();
     this.stateId = line.nonce();
-    this.pagesId = line.nonce();
     List<Extent> needed = image.state().extents();
     if (last != null) {
       last.history().stream().filter(pages -> pages.overlaps(needed)).forEach(history::add);
     }
     List<Extent> unsent =
         needed.stream().map(this::unsent).filter(pages -> pages.first() < pages.end()).toList();
-    pageParts = BaseContents.Pages.cut(unsent, shelf.pageBytes());
-    if (!unsent.isEmpty()) {
-      history.add(BaseContents.Pages.of(pagesId, unsent, shelf.pageBytes()));
+    // A bundle for each series, or the register would keep the others at the keeper for ever.
+    for (Extent pages : unsent) {
+      history.add(BaseContents.Pages.of(line.nonce(), pages, shelf.pageBytes()));
+      pageParts.addAll(history.getLast().parts(shelf.pageBytes()));
     }
     store.inBackground(
         image.state()::chunks,
@@ -76,7 +78,7 @@ final class BaseUpload {
   private Extent unsent(Extent needed) {
     long sentEnd =
         history.stream()
-            .flatMap(pages -> pages.extents().stream())
+            .map(BaseContents.Pages::extent)
             .filter(sent -> sent.series() == needed.series())
             .mapToLong(Extent::end)
             .reduce(0, Math::max);
@@ -91,8 +93,10 @@ final class BaseUpload {
     } else if (stored.bundle() == stateId && stored.parts() != chunksStored) {
       chunksStored = stored.parts();
       dueMillis = 0;
-    } else if (stored.bundle() == pagesId && stored.parts() != pagePartsStored) {
-      pagePartsStored = stored.parts();
+    } else if (!pageParts.isEmpty()
+        && stored.bundle() == pageParts.element().bundle()
+        && stored.parts() > pageParts.element().part()) {
+      pageParts.remove();
       dueMillis = 0;
     }
     return null;
@@ -108,8 +112,8 @@ final class BaseUpload {
       return chunks.isEmpty() ? Long.MAX_VALUE : dueMillis;
     }
     // Pages go first, before the ledger lets its oldest go.
-    if (pagePartsStored < pageParts.size()) {
-      sendPages(pageParts.get(pagePartsStored));
+    if (!pageParts.isEmpty()) {
+      sendPages(pageParts.element());
     } else if (chunksStored < chunks.size()) {
       put(stateId, chunksStored, chunks.get(chunksStored));
     } else if (soundIndex >= position.index()) {
@@ -121,13 +125,14 @@ final class BaseUpload {
     return dueMillis;
   }
 
-  private void sendPages(Extent pages) {
+  private void sendPages(BaseContents.PagePart part) {
+    Extent pages = part.pages();
     ByteWriter out = new ByteWriter();
     try {
       for (long page = pages.first(); page < pages.end(); page++) {
         out.writeBytes(shelf.read(pages.series(), page));
       }
-      put(pagesId, pagePartsStored, out.toArray());
+      put(part.bundle(), part.part(), out.toArray());
     } catch (PageLostException e) {
       failed = true; // A peer's page will mend it, if it is still needed.
     }

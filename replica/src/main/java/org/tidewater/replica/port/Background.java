@@ -18,6 +18,11 @@ public interface Background {
     return Job.DONE;
   }
 
+  /** Like {@link #execute}, for work that waits on a far service and must hold up no other. */
+  default void executeApart(Runnable work, Runnable completion) {
+    execute(work, completion);
+  }
+
   /** Work that has been begun. */
   interface Job {
     Job DONE =

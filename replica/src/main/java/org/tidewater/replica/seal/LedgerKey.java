@@ -24,7 +24,9 @@ public final class LedgerKey {
     /** Entries and bases, for the keeper. */
     KEEP("keep"),
     PASS("pass"),
-    BACKUP("backup");
+    BACKUP("backup"),
+    /** Old postings, for the object store. */
+    STORE("store");
 
     private final String label;
 

@@ -20,6 +20,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -76,6 +77,12 @@ public final class DiskShelf implements Shelf {
 
   private final Queue<List<Extent>> holds = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Extent> lost = new AtomicReference<>();
+
+  private volatile Supplier<Afar> readers =
+      () ->
+          (_, page) -> {
+            throw new PageLostException(Series.POSTINGS, page);
+          };
 
   public DiskShelf(Disk disk, LedgerConfig config) {
     this.disk = disk;
@@ -201,6 +208,15 @@ public final class DiskShelf implements Shelf {
         var _ = read(extent.series(), page);
       }
     }
+  }
+
+  public void readAfarBy(Supplier<Afar> ofTheStore) {
+    readers = ofTheStore;
+  }
+
+  @Override
+  public Afar afar() {
+    return readers.get();
   }
 
   @Override
@@ -427,11 +443,11 @@ public final class DiskShelf implements Shelf {
     }
   }
 
-  private long pagesPerFile(Series series) {
+  public long pagesPerFile(Series series) {
     return requireNonNull(pagesPerFile.get(series));
   }
 
-  private long endOfFile(Series series, long page) {
+  public long endOfFile(Series series, long page) {
     return page + pagesPerFile(series) - page % pagesPerFile(series);
   }
 

@@ -13,6 +13,8 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
@@ -45,6 +47,7 @@ public final class ReplicaStore {
   private long timeMillis;
   private Position snapshot = Position.START;
   private long snapshotBytes;
+  private long firstSnapshotPosting;
   private long oldestNeeded = NO_SEGMENT;
 
   /** What {@code oldestNeeded} becomes when the snapshot that is being written is durable. */
@@ -87,6 +90,7 @@ public final class ReplicaStore {
     }
     replay = thaw(saved);
     snapshot = saved.position();
+    firstSnapshotPosting = firstPostingOf(saved);
     snapshotBytes = saved.state().chunks().stream().mapToLong(chunk -> chunk.length).sum();
   }
 
@@ -256,6 +260,7 @@ public final class ReplicaStore {
   private void noteSnapshot(LedgerImage image, long bytes, long oldestSegment) {
     snapshotsUnderWay--;
     snapshot = image.position();
+    firstSnapshotPosting = firstPostingOf(image);
     snapshotBytes = bytes;
     oldestNeeded = oldestSegment;
     shelf.closeFiles();
@@ -300,6 +305,15 @@ public final class ReplicaStore {
 
   long oldestNeededSegment() {
     return beingReplayed.stream().reduce(oldestNeeded, Math::min);
+  }
+
+  /** The oldest page of postings that the durable snapshot needs. */
+  public long firstSnapshotPosting() {
+    return firstSnapshotPosting;
+  }
+
+  private static long firstPostingOf(LedgerImage image) {
+    return Extent.of(Series.POSTINGS, image.state().extents()).first();
   }
 
   public long snapshotBytes() {

@@ -47,10 +47,14 @@ public record LedgerKeys(int version, Map<LedgerName, String> keys) {
             null);
       }
     }
+    requirePrivate(file);
+    return found;
+  }
+
+  static void requirePrivate(Path file) throws IOException {
     if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
       throw new ConfigException(file, "every user can read these keys; run chmod 600 on it", null);
     }
-    return found;
   }
 
   public boolean has(LedgerName ledger) {

@@ -16,6 +16,7 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   private final Executor loop;
   private final ExecutorService threads;
   private final ExecutorService urgent;
+  private final ExecutorService apart;
   private final Consumer<Throwable> onFailure;
 
   public BackgroundThreads(String name, Executor loop, Consumer<Throwable> onFailure) {
@@ -23,6 +24,9 @@ public final class BackgroundThreads implements Background, AutoCloseable {
     this.onFailure = onFailure;
     threads =
         Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().daemon().name(name).factory());
+    apart =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name(name + "-store").factory());
     urgent =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name(name + "-log").factory());
@@ -30,7 +34,16 @@ public final class BackgroundThreads implements Background, AutoCloseable {
 
   @Override
   public void execute(Runnable work, Runnable completion) {
-    threads.execute(
+    execute(threads, work, completion);
+  }
+
+  @Override
+  public void executeApart(Runnable work, Runnable completion) {
+    execute(apart, work, completion);
+  }
+
+  private void execute(Executor on, Runnable work, Runnable completion) {
+    on.execute(
         guarded(() -> {
           work.run();
           onLoop(guarded(completion));
@@ -70,6 +83,7 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   /** Waits for the work that has been handed over, and drops its completions. */
   @Override
   public void close() {
+    apart.shutdown(); // A store that is out must not hold up a stop or a switch.
     urgent.close();
     threads.close();
   }

@@ -20,6 +20,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.peer.PeerNetwork;
@@ -48,6 +49,7 @@ public record Metrics(
       Scrape page = new Scrape(registry);
       addReplica(page, replica.status());
       addKeeper(page, replica.keeper());
+      addStore(page, replica.objectStore());
       addLedger(page, health);
       Alarms.all(replica, health)
           .forEach((name, count) -> page.gauge("alarms", count, "alarm", name));
@@ -80,6 +82,13 @@ public record Metrics(
     page.flag("covered", keeper.state() == KeeperStatus.State.COVERED);
     page.flag("keeper.halted", keeper.state() == KeeperStatus.State.HALTED);
     page.gauge("keeper.kept.index", keeper.keptIndex());
+  }
+
+  private static void addStore(Scrape page, StoreStatus store) {
+    page.gauge("history.budget.bytes", store.budgetBytes());
+    page.gauge("store.bytes", store.storedBytes());
+    page.gauge("store.lag.bytes", store.lagBytes());
+    page.counter("store.failures", store.failures());
   }
 
   private static void addLedger(Scrape page, Health health) {

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.Arrival;
+import org.tidewater.server.bucket.ObjectStore;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
@@ -101,6 +102,7 @@ public final class Node implements AutoCloseable {
               credentials,
               ledgerKeys,
               KeptBy.beside(configFile, config.ledgerNames()),
+              ObjectStore.beside(configFile),
               node.data);
       for (LoopConfig loop : config.loops()) {
         node.hosts.add(new RunningHost(files, loop, arrival, node.standby, onHalt));

@@ -2,6 +2,7 @@ package org.tidewater.server.node;
 
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.server.bucket.ObjectStore;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
@@ -19,4 +20,5 @@ record NodeFiles(
     CredentialList credentials,
     LedgerKeys keys,
     @Nullable KeptBy keeper,
+    @Nullable ObjectStore store,
     DataDirectory data) {}

@@ -17,16 +17,21 @@ import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.BackupFile;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.ship.Shipper;
+import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.server.bucket.ObjectStore;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.config.StoreSettings;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.trust.Admissions;
 import org.tidewater.server.trust.Known;
@@ -119,10 +124,23 @@ public final class Restore {
       throws IOException {
     Place place = find(configFile, backup.heading().ledger());
     try (DataDirectory data = DataDirectory.lock(scratch)) {
-      open(configFile, backup)
-          .restore(place.ledger(), data.disk(place.host()))
-          .export()
-          .writeTo(out);
+      LedgerReader books =
+          open(configFile, backup).restore(place.ledger(), data.disk(place.host()));
+      ObjectStore store = ObjectStore.beside(configFile);
+      if (store != null) {
+        LedgerName name = place.ledger().name();
+        Shipper.connect(
+            (DiskShelf) books.shelf(),
+            store.of(name, LedgerKeys.beside(configFile, List.of(name)).of(name)));
+      }
+      books.export().writeTo(out);
+    } catch (PageLostException e) {
+      throw new IOException(
+          e.getMessage()
+              + "; old postings come from the store that "
+              + configFile.resolveSibling(StoreSettings.FILE)
+              + " names",
+          e);
     }
   }
 

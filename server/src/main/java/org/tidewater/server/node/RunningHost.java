@@ -32,7 +32,6 @@ import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
-import org.tidewater.replica.port.Sealer;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.HeapClaims;
@@ -91,7 +90,7 @@ final class RunningHost implements AutoCloseable {
     keys = files.keys();
     marks = new Marks(files.folder(), id);
     hostConfig =
-        withKeeper(files.config().hostConfig(config), files)
+        withKeeperAndStore(files.config().hostConfig(config), files)
             .ownedBy(owner(files))
             .withMarks(marks.read())
             .after(arrival)
@@ -121,17 +120,20 @@ final class RunningHost implements AutoCloseable {
     ready = recovery;
   }
 
-  private static HostConfig withKeeper(HostConfig host, NodeFiles files) {
-    if (files.keeper() == null) {
-      return host;
+  private static HostConfig withKeeperAndStore(HostConfig host, NodeFiles files) {
+    List<ReplicaConfig> replicas = new ArrayList<>();
+    for (ReplicaConfig bare : host.replicas()) {
+      LedgerKey key = files.keys().of(bare.name());
+      ReplicaConfig kept =
+          files.keeper() == null
+              ? bare
+              : bare.keptBy(
+                  new KeeperConfig(
+                      KeptBy.HOST, key.sealer(LedgerKey.Use.KEEP, new SecureRandom())));
+      replicas.add(
+          files.store() == null ? kept : kept.shippingTo(files.store().of(bare.name(), key)));
     }
-    List<ReplicaConfig> kept = new ArrayList<>();
-    for (ReplicaConfig replica : host.replicas()) {
-      Sealer sealer =
-          files.keys().of(replica.name()).sealer(LedgerKey.Use.KEEP, new SecureRandom());
-      kept.add(replica.keptBy(new KeeperConfig(KeptBy.HOST, sealer)));
-    }
-    return new HostConfig(host.id(), kept, host.tuning());
+    return new HostConfig(host.id(), replicas, host.tuning());
   }
 
   /** The operator's first authority never changes, and no other network has it. */

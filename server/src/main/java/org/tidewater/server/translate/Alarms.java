@@ -12,6 +12,7 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.answer.StoreStatus;
 
 /** All the alarms of a replica, by the names that its status, its metrics and its log give them. */
 public final class Alarms {
@@ -30,7 +31,12 @@ public final class Alarms {
       alarms.put(Json.name(alarm), ofClocks.contains(alarm) ? 1L : 0L);
     }
     alarms.put(Remedies.HISTORY_INCOMPLETE, replica.lacksHistory() ? 1L : 0L);
+    Set<StoreStatus.Trouble> ofStore = replica.objectStore().troubles();
+    for (StoreStatus.Trouble alarm : StoreStatus.Trouble.values()) {
+      alarms.put(Json.name(alarm), ofStore.contains(alarm) ? 1L : 0L);
+    }
     LedgerReader books = replica.inspect();
+    alarms.put(Remedies.POSTINGS_EXPIRING, books.oldPostings().expiring() ? 1L : 0L);
     useOfLimits(books, health)
         .forEach((limit, used) -> {
           long most = books.limits().of(limit);

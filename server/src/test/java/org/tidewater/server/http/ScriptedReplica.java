@@ -29,6 +29,7 @@ import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.log.Position;
 
@@ -237,6 +238,11 @@ final class ScriptedReplica implements Replica {
   @Override
   public void onEvents(Runnable listener) {
     listeners.add(listener);
+  }
+
+  @Override
+  public StoreStatus objectStore() {
+    return new StoreStatus(0, 0, 0, 0, Set.of());
   }
 
   @Override

@@ -10,13 +10,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.port.Bucket;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.KeeperMachine;
+import org.tidewater.simulator.world.SimulatedBucket;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.World;
 
@@ -35,7 +39,9 @@ public final class Cluster {
     this.world = world;
     this.layout = layout;
     this.machines =
-        layout.hostConfigs().stream().map(host -> new SimulatedMachine(world, host)).toList();
+        layout.hostConfigs(this::bucketOf).stream()
+            .map(host -> new SimulatedMachine(world, host))
+            .toList();
     layout
         .keepers()
         .values()
@@ -43,6 +49,14 @@ public final class Cluster {
     Map<HostId, SimulatedMachine> byId = new HashMap<>();
     machines.forEach(machine -> byId.put(machine.id(), machine));
     layout.hosts().forEach((name, ids) -> groups.put(name, ids.stream().map(byId::get).toList()));
+  }
+
+  /** Only the smallest pages fill enough files in a run. */
+  private @Nullable Bucket bucketOf(LedgerName ledger) {
+    Dice dice = world.dice().fork("bucket/" + ledger);
+    return layout.limits().pageBytes() == 256 && dice.percent(50)
+        ? new SimulatedBucket(dice)
+        : null;
   }
 
   public World world() {

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
@@ -20,7 +22,9 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.KeeperConfig;
 import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.config.StoreConfig;
 import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.port.Bucket;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Sealer;
 import org.tidewater.replica.seal.LedgerKey;
@@ -125,13 +129,19 @@ public record Layout(
     return LedgerKey.draw(new SplittableRandom(ledger.hashCode()));
   }
 
-  List<HostConfig> hostConfigs() {
+  /** {@code buckets} gives null for a ledger with no object store. The others ship all they may. */
+  List<HostConfig> hostConfigs(Function<LedgerName, @Nullable Bucket> buckets) {
     Map<HostId, List<ReplicaConfig>> replicas = new LinkedHashMap<>();
     for (LedgerName ledger : topology.names()) {
       LedgerConfig config = config(ledger, latecomers);
       Map<LedgerName, List<HostId>> neighbours = new TreeMap<>();
       config.neighbours().forEach(neighbour -> neighbours.put(neighbour, members(neighbour)));
       ReplicaConfig replica = new ReplicaConfig(config, members(ledger), neighbours);
+      Bucket bucket = buckets.apply(ledger);
+      if (bucket != null) {
+        Sealer sealer = keyOf(ledger).sealer(LedgerKey.Use.STORE, new SplittableRandom(0));
+        replica = replica.shippingTo(new StoreConfig(bucket, sealer, 1));
+      }
       for (HostId host : members(ledger)) {
         replicas.computeIfAbsent(host, _ -> new ArrayList<>()).add(keptAt(host, replica));
       }

@@ -48,7 +48,7 @@ public final class DownloadReply implements OpenEndedBody {
       ApiError.of(
           ErrorCode.UNAVAILABLE,
           null,
-          "part of this replica's history is damaged or has just expired; try again");
+          "part of this replica's history is damaged, has just expired, or is in an object store that is out; try again");
 
   /** Writes the body. It runs off the loop, so it must not touch the ledger. */
   public interface Source {
