@@ -78,6 +78,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Index on disk](index-on-disk.md) | How is a new reference known to be new, with 500 million on disk and fixed memory? |
 | [At most once](at-most-once.md) | What stops a late copy of a write, and how is a refused one tried again? |
 | [One allocator](one-allocator.md) | Who gets an account's funds, and how long is a counterparty waited for? |
+| [Pauses and turnover](pauses-and-turnover.md) | Why did a backlog, a dealer and tight cash settle late or not at all? |
 | [Liens and passes](liens-and-passes.md) | How long may a higher priority keep funds from others, and who may pass it? |
 | [Tagged sections](tagged-sections.md) | How does a feature store its state without touching the rest, and how do old books still open? |
 | [Forgetting](forgetting.md) | By which clock is a reference forgotten? |

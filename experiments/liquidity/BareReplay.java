@@ -22,12 +22,12 @@ import org.tidewater.protocol.wire.ByteWriter;
  * replication, to compare liquidity policies on equal terms.
  *
  * <p>Arguments: the mean delay of a hop in ms, the first and last seed, and workloads by name. With
- * {@code -DnoBids=true} every trade waits for READY.
+ * {@code -DnoBids=true} every trade waits for READY. {@code -Drate} and {@code -Dseconds} set the load.
  */
 public final class BareReplay {
   private static final long ZERO = 1_800_000_000_000L;
   private static final boolean BIDS = !Boolean.getBoolean("noBids");
-  private static final long SAMPLE_MILLIS = 10;
+  private static final long SAMPLE_MILLIS = Long.getLong("sampleMillis", 10);
   private static final ClientId CLIENT = new ClientId("replay");
   private static final AccountPath ISSUER = new AccountPath("issuer");
 
@@ -262,25 +262,31 @@ public final class BareReplay {
     return runs.stream().mapToDouble(figure).average().orElseThrow();
   }
 
+  private static Load load(Recipe recipe) {
+    Load usual = recipe.defaultLoad();
+    return new Load(Integer.getInteger("rate", usual.rate()), Integer.getInteger("seconds", usual.seconds()));
+  }
+
   public static void main(String[] args) {
     System.out.println(
-        "workload      worst %  mean %  p50 ms  p95 ms  p99 ms  largest ms  attempts  locked/settled s  messages  bytes");
+        "workload      worst %  mean %  p50 ms  p95 ms  p99 ms  worst ms  largest ms  attempts  locked/settled s  messages  bytes");
     for (String name : List.of(args).subList(3, args.length)) {
       Recipe recipe = Recipe.named(name);
       List<BareReplay> runs =
           LongStream.rangeClosed(Long.parseLong(args[1]), Long.parseLong(args[2]))
               .parallel()
-              .mapToObj(seed -> recipe.generate(seed, recipe.defaultLoad()))
+              .mapToObj(seed -> recipe.generate(seed, load(recipe)))
               .map(workload -> new BareReplay(workload, Integer.parseInt(args[0])).run())
               .toList();
       System.out.printf(
-          "%-13s %7.2f %7.2f %7s %7s %7s %11s %9.2f %17.3f %9.1f %6.0f%n",
+          "%-13s %7.2f %7.2f %7s %7s %7s %9s %11s %9.2f %17.3f %9.1f %6.0f%n",
           name,
           runs.stream().mapToDouble(run -> run.figures().percentOfIdeal()).min().orElseThrow(),
           mean(runs, run -> run.figures().percentOfIdeal()),
           worst(runs, run -> run.figures().waits().percentileMillis(50)),
           worst(runs, run -> run.figures().waits().percentileMillis(95)),
           worst(runs, run -> run.figures().waits().percentileMillis(99)),
+          worst(runs, run -> run.figures().waits().percentileMillis(100)),
           worst(runs, BareReplay::largestWaitMillis),
           mean(runs, BareReplay::attemptsPerSettlement),
           mean(runs, run -> run.centSeconds / run.settled().mapToLong(Trade::amount).sum()),

@@ -31,6 +31,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
@@ -93,6 +94,47 @@ class PauseTest {
     firstBuyer.cancel();
     net.release();
     assertPauses(second);
+  }
+
+  @Test
+  void thereIsNoneIfTheParentSawThatLocksLeftTheWholeLedgerShort() {
+    net = TestNetwork.standard();
+    net.fund("beta", EURO, PLENTY);
+    net.fund("alpha", SHARE, 100);
+    net.hold(hop -> hop.to().equals("beta") && hop.message() instanceof Message.Locked);
+    net.buy("beta", net.sell("alpha", 60, 1));
+    net.run();
+    Handle second = sale(100);
+
+    net.fund("alpha", SHARE, 60);
+
+    assertThat(second.status()).isEqualTo(Status.LOCKED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000, true", "60000, false"})
+  void itIsShortOnlyIfALongLineNeedsItsProceedsSoon(long leftMillis, boolean isShort) {
+    for (int i = 0; i < 16; i++) {
+      net.buy(
+          "alpha",
+          net.instruct(
+              "beta",
+              new Order.Settle(
+                  Side.DELIVER,
+                  TestNetwork.split(SHARE, 1),
+                  TestNetwork.split(EURO, 50),
+                  net.in(leftMillis),
+                  Scope.NETWORK,
+                  0,
+                  null)));
+    }
+    List<Handle> sales = Stream.generate(() -> sale(100)).limit(8).toList();
+    net.pass(3_000);
+
+    net.fund("alpha", SHARE, 800);
+    net.pass(leftMillis / 64);
+
+    assertThat(sales.stream().allMatch(sale -> sale.status() == SETTLED)).isEqualTo(isShort);
   }
 
   @Test

@@ -164,6 +164,11 @@ public final class Book {
     return totals.balance(asset);
   }
 
+  /** What no lock holds of that. */
+  public long unlockedTotal(Asset asset) {
+    return total(asset) - accounts.figures.second(totals.whole(), Figure.HELD.of(asset));
+  }
+
   /** Gives how much is locked of each asset that the ledger holds, or currency that it did. */
   public void forEachLockedTotal(ObjLongConsumer<Asset> action) {
     spentCurrencies.stream()

@@ -29,7 +29,7 @@ public final class RecentCredits {
 
   private static final long UNKNOWN = Long.MAX_VALUE;
 
-  // An asset's row is the asset, how many words follow, the ledger's total before its
+  // An asset's row is the asset, how many words follow, the ledger's unlocked total before its
   // latest credit, then for each class the time of the latest credit and the gap.
   private static final int ASSET = 0;
   private static final int LENGTH = 1;
@@ -106,7 +106,8 @@ public final class RecentCredits {
 
   /**
    * Whether paying this leg at once could tell an outsider anything. It cannot if there has been no
-   * credit to point to, or if the whole ledger was short until the latest.
+   * credit to point to, or if the whole ledger was short until the latest. A parent sees locks too,
+   * so what they hold does not count.
    */
   public boolean couldPointToACredit(Leg leg) {
     int row = find(leg.asset());

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.liquidity;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.table.Row;
@@ -60,6 +61,9 @@ public abstract class Claimant extends Row {
 
   /** The same, by account. */
   public abstract ResolvedLeg stake(Book book);
+
+  /** What it is to receive, if anything. */
+  public abstract @Nullable ResolvedLeg proceeds(Book book);
 
   public final Claim claim() {
     return get(CLAIM, CLAIMS);

@@ -114,6 +114,14 @@ final class Line {
     return Entry.soonest(waiting, head.group, head.group, funds);
   }
 
+  @Nullable Entry mostUrgent() {
+    return Entry.soonest(waiting, 0, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  long needOfWaiters() {
+    return Entry.sum(waiting, 0, Integer.MAX_VALUE);
+  }
+
   /** The waiter that is next to be considered for a turn. */
   @Nullable Entry senior() {
     return waiting == null ? null : waiting.senior();

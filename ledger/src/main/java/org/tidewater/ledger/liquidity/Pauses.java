@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -30,6 +31,7 @@ public final class Pauses {
   /** It takes at most this part of the time left, so that a chain of short trades still settles. */
   private static final int MOST_PARTS = 4;
 
+  private static final int MOST_LINKS = 16;
   private static final long MOST_MILLIS = PausePolicy.FULL.mostMillis();
 
   private final Context context;
@@ -66,7 +68,7 @@ public final class Pauses {
    * When the pause of one that has just been funded ends. One that {@code resumes} keeps any end
    * that it had, as far as its policy now allows, or its owner could draw until a pause was short.
    */
-  long endMillis(Claimant one, ResolvedLeg stake, boolean resumes) {
+  long endMillis(Claimant one, ResolvedLeg stake, boolean resumes, long chainMillis) {
     long nowMillis = context.nowMillis();
     long mostMillis = policies.of(stake).mostMillis();
     long earlierMillis = resumes ? one.pauseEndMillis() : 0;
@@ -79,7 +81,8 @@ public final class Pauses {
       return nowMillis;
     }
     long gapMillis = context.recentCredits().gapMillis(leg, nowMillis);
-    return nowMillis + draw(Math.min(windowMillis(gapMillis, spareMillis(one)), mostMillis));
+    long windowMillis = Math.min(windowMillis(gapMillis, spareMillis(one)), chainMillis);
+    return nowMillis + draw(Math.min(windowMillis, mostMillis));
   }
 
   /**
@@ -101,6 +104,18 @@ public final class Pauses {
   /** How long the pauses of others may hold this one back. */
   long mostMillisAheadOf(Claimant rival) {
     return spareMillis(rival) / MOST_PARTS;
+  }
+
+  /**
+   * The same where it waits for their proceeds, in a line that needs so many times those. An
+   * account that must turn its balance over again and again would otherwise pause until all had
+   * expired.
+   */
+  long mostMillisInChainTo(Claimant waiter, long times) {
+    long spareMillis = spareMillis(waiter);
+    return spareMillis < URGENT_MILLIS && times > MOST_PARTS
+        ? spareMillis / (MOST_PARTS * Math.min(times, MOST_LINKS))
+        : Timers.NEVER;
   }
 
   private long spareMillis(Claimant one) {

@@ -149,7 +149,9 @@ final class Review {
     }
     long nowMillis = context.nowMillis();
     // Only one that a control has just sent back to the line has had the same funds before.
-    one.setPauseEnd(pauses.endMillis(one, stake, one.joinedMillis() == nowMillis));
+    one.setPauseEnd(
+        pauses.endMillis(
+            one, stake, one.joinedMillis() == nowMillis, mostMillisBeforeProceeds(one)));
     if (one.pauseEndMillis() > nowMillis) {
       lines.change(one, stake, Claim.PAUSED);
       watchIfBlock(one, stake);
@@ -158,6 +160,16 @@ final class Review {
       endPause(one, stake);
     }
     claimants.wake(one.slot());
+  }
+
+  private long mostMillisBeforeProceeds(Claimant one) {
+    ResolvedLeg proceeds = one.proceeds(book);
+    Line line = proceeds == null ? null : lines.find(proceeds, 0);
+    Entry urgent = line == null ? null : line.mostUrgent();
+    return proceeds == null || line == null || urgent == null
+        ? Timers.NEVER
+        : pauses.mostMillisInChainTo(
+            claimants.at(urgent.slot), line.needOfWaiters() / proceeds.units(0));
   }
 
   void endPause(Claimant one, ResolvedLeg stake) {

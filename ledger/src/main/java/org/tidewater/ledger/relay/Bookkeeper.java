@@ -90,7 +90,7 @@ final class Bookkeeper {
     } else if (record.isOwn() || !context.recentCredits().isEmpty()) {
       context
           .recentCredits()
-          .credited(leg, record.isOwn(), book.total(leg.asset()), context.nowMillis());
+          .credited(leg, record.isOwn(), book.unlockedTotal(leg.asset()), context.nowMillis());
     }
   }
 

@@ -300,6 +300,11 @@ abstract sealed class OrderRow extends Claimant permits NamedRow {
     return stake(Direction.OUT, book);
   }
 
+  @Override
+  public @Nullable ResolvedLeg proceeds(Book book) {
+    return has(Direction.IN) ? stake(Direction.IN, book) : null;
+  }
+
   ResolvedLeg stake(Direction direction, Book book) {
     if (get(direction, GIVES.block(), GETS.block()) != 0) {
       return requireNonNull(direction == Direction.OUT ? details().gives() : details().gets());
