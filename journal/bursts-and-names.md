@@ -47,7 +47,7 @@ The same workload, taking turns on a quieter host. Every run settled 100% of the
 |---|---|---|
 | `full` at 5,000/s, `--faults 1` | `ac61cb5f` | 100% of the ideal count, p99 652 ms, and every check held |
 | `full-spikes` at 50,000/s for 30 s | `ac61cb5f` | **It collapsed:** 59.5%, and 175,197 parties were told late |
-| The same, once guesses outlasted a backlog | `e71daa04` | 60.2%, and 51,606 were told late. This is [open](bugs/overload-by-name.md) |
+| The same, once guesses outlasted a backlog | `e71daa04` | 60.2%, and 51,606 were told late. This was [mended](bugs/overload-by-name.md) |
 
 | Share of the ideal count | `92ed2d29` | By ticket | By name |
 |---|---|---|---|

@@ -36,6 +36,6 @@ Eleven caveats entered the manual of 0.2.0 after a run had failed. One stays onl
 | starved-hosts | Deadlines exclude starved hosts | Narrowed to slowness that begins while a lock is open, which is [an open bug](bugs/sudden-slowness.md) |
 | known-leaks | Three attacks are outside the bound on the timing leak | Stays, for [an open bug](bugs/pause-hides-little.md) |
 | late-gift, thin-market | `expired` stands after a cheat's gift, and a thin market can miss 99% | Both stay, and are gift-after-expiry and thin-market-expires above |
-| first-stall | Compiling may slow settlement for ten seconds | Stays, as a matter of speed. Trades that a slow spell loses are [an open bug](bugs/slow-spell-refuses.md) |
+| first-stall | Compiling may slow settlement for ten seconds | Stays, as a matter of speed. Trades that a slow spell lost were [a bug](bugs/slow-spell-refuses.md) |
 | cores-to-spare, lost-site | `stalled-custodian` needs spare cores, and `lost-site` misses its p99 | Both stay. It was the bound on the wait that failed, and nothing was lost or late |
 | quiet-machine, mass-release | The loop's bound of 50 ms needs a quiet machine, and a mass release is slower than a date | Both stay. They miss targets for speed, and give no wrong answer |

@@ -10,11 +10,9 @@ Guesses that outlasted their time all fell back to notes. Also, only sales are p
 
 ## Fix
 
-In part. Guesses now end at one a second while links queue, and that pace doubles with each second of calm. Its gain was not measured alone.
-
-`experiments/liquidity/pace-purchases-by-name.patch` paces purchases too, by a rank that both ledgers share. On `medium` at 30,000 a second, on 8 busy cores that carry about 19,000, it held that rate for 25 s and then fell to 1,000, and 391,661 purchases whose sales were refused still expired.
-The run without it was worse, but the machine was busier then, so it is not shipped. We did not find out why purchases were still let in more than sales.
+Sales, purchases and first notes all wait in [one line](../one-line.md), and both ledgers refuse the same trades first.
+The driver also sent a refused purchase again after 250 ms. It now waits as long as the 429 asks.
 
 ## Test
 
-`MatchingTest.aQueueKeepsOutAFloodOfPurchasesWhoseSalesItKeepsOut` is expected to fail.
+`OverloadTest.threeTimesTheCapacityByNameLosesNoTradeThatBothSidesHadEntered`, the two after it, and `MatchingTest.aQueueKeepsOutAFloodOfPurchasesWhoseSalesItKeepsOut`.

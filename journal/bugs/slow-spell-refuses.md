@@ -25,7 +25,7 @@ The [buyers' window](buying-branch-expires.md) keeps most of the excess unlocked
 
 Each run has about 27,000 trades. Where all processors are slowed alike, the losses were 133, 2,129 and 3,088, and are 21, 823 and 2,662.
 
-The rest is open, and both parties are told `expired` in time. All that is lost at a fifth was taken in the spell's first six seconds, when 0 to 95 trades settled a second. That is much as a [short stall](../pacing-by-window.md#sales) looks, whose sales must be taken.
+The rest was mended by [one line for both sides](../one-line.md), in which a stall's sales wait and so need no large window. All that was lost at a fifth was taken in the spell's first six seconds, when 0 to 95 trades settled a second. That is much as a [short stall](../pacing-by-window.md#sales) looks, whose sales must be taken.
 We tried smaller windows. None lost nothing, and a smaller one for sales refused some in a stall of 2 s:
 
 | Seconds of sales; of purchases | Lost at a fifth: long turns; all processors | Refused in the stall |
@@ -41,4 +41,4 @@ A window of one second for purchases halves the loss. We left it, since it makes
 
 ## Test
 
-`OverloadTest.aSpellAtAThirdOfTheSpeedLosesNoTradeThatBothSidesHadEntered` and `oneAtAFifthTellsNobodyLate`. `norDoesItLoseATrade` is expected to fail.
+`OverloadTest.aSpellAtAThirdOfTheSpeedLosesNoTradeThatBothSidesHadEntered`, `oneAtAFifthTellsNobodyLate` and `norDoesItLoseATrade`.

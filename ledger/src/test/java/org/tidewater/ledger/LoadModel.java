@@ -22,11 +22,13 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
@@ -37,6 +39,7 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 
 /**
@@ -71,8 +74,8 @@ final class LoadModel {
     long dueMillis;
     Order.Settle sale;
     int putOffs;
+    boolean isSold;
     boolean isBought;
-    long retryMillis;
     int settledSides;
     long toldMillis = Long.MAX_VALUE;
 
@@ -82,6 +85,17 @@ final class LoadModel {
 
     long waitMillis() {
       return isSettled() ? toldMillis - dueMillis : Long.MAX_VALUE;
+    }
+  }
+
+  /** One party's instruction, until its ledger has taken it. */
+  private static final class Unsent {
+    Trade trade;
+    Command.Instruct request;
+    long retryMillis;
+
+    Order.Settle order() {
+      return (Order.Settle) request.order();
     }
   }
 
@@ -97,16 +111,16 @@ final class LoadModel {
   private final Bottleneck bottleneck;
   private long inputsABeat;
   private final long beatMillis;
-  private final long zeroMillis;
+  private long zeroMillis;
   private final Random random = new Random(3);
   private final Map<String, Queue<Request>> requests = new LinkedHashMap<>();
   private final Map<String, Long> cursors = new HashMap<>();
   private final Map<Link, Long> visible = new HashMap<>();
-  private final Map<String, Deque<Trade>> putOff = new LinkedHashMap<>();
-  private final Queue<Request> restingBuyers = new ArrayDeque<>();
-  private final Map<String, Integer> salesAhead = new HashMap<>();
+  private final Map<String, Deque<Unsent>> putOff = new LinkedHashMap<>();
+  private final Queue<Unsent> restingBuyers = new ArrayDeque<>();
+  private final Map<String, Integer> tradesAhead = new HashMap<>();
   private final Map<Reference, Trade> byReference = new HashMap<>();
-  private final Map<String, List<Trade>> unsent = new LinkedHashMap<>();
+  private final Map<String, List<Unsent>> unsent = new LinkedHashMap<>();
   private long nextBeatMillis;
   private final List<Runnable> shuffled = new ArrayList<>();
   private final Map<Attempt, Long> openedMillis = new HashMap<>();
@@ -129,6 +143,9 @@ final class LoadModel {
   /** Whether a date's buyers instruct in another order than their sellers. */
   boolean shufflesBuyers;
 
+  private boolean byName;
+  private boolean hasCommonIds;
+
   /** Institution n is "i" + n, below the custodian and the bank numbered n modulo 3. */
   LoadModel(int institutions, Bottleneck bottleneck, int capacity, long beatMillis) {
     this.institutions = institutions;
@@ -146,7 +163,7 @@ final class LoadModel {
                         .mapToObj(n -> "i%d cust%d bank%d".formatted(n, n % 3, n % 3)))
                 .toArray(String[]::new));
     for (int n = 0; n < institutions; n++) {
-      net.fund("i" + n, SHARE, 10_000_000);
+      net.fund("i" + n, SHARE, 10_000_000_000L);
       net.fund("i" + n, EURO, 10_000_000);
     }
     net.ledgers.keySet().forEach(name -> requests.put(name, new ArrayDeque<>()));
@@ -166,6 +183,20 @@ final class LoadModel {
     return Stream.concat(Stream.of("i0", "i1"), net.hops.stream().map(TestNetwork.Hop::to))
         .filter(bottleneck::limits)
         .count();
+  }
+
+  /** From now on each side instructs by itself. Without common ids every trade needs notes. */
+  LoadModel byName(boolean withCommonIds) {
+    byName = true;
+    hasCommonIds = withCommonIds;
+    for (int one = 0; one < institutions; one++) {
+      for (int other = 0; other < one; other++) {
+        Cards.exchange(net, "i" + one, "i" + other);
+      }
+    }
+    net.pass(3_000);
+    zeroMillis = net.nowMillis;
+    return this;
   }
 
   void halveCapacity() {
@@ -199,10 +230,11 @@ final class LoadModel {
           while (buyer == seller) {
             buyer = anyInstitution();
           }
-          add("i" + seller, "i" + buyer, now(), termMillis);
+          Trade trade = add("i" + seller, "i" + buyer, now(), termMillis);
           if (absentBuyers > 0 && random.nextInt(100) < absentBuyers) {
             trades.removeLast().buyer = "";
           }
+          send(trade);
         });
   }
 
@@ -216,6 +248,7 @@ final class LoadModel {
           if (absentSellers > 0 && random.nextInt(100) < absentSellers) {
             trade.sale = trade.sale.deferred(0, true);
           }
+          send(trade);
         });
   }
 
@@ -243,7 +276,7 @@ final class LoadModel {
     trade.sale =
         new Order.Settle(
                 Side.DELIVER,
-                split(SHARE, 1),
+                split(SHARE, byName && !hasCommonIds ? 1 + trades.size() : 1),
                 split(EURO, 1),
                 net.in(dueMillis - now() + termMillis),
                 Scope.NETWORK,
@@ -251,7 +284,34 @@ final class LoadModel {
                 null)
             .deferred(dueMillis > now() ? zeroMillis + dueMillis : 0, false);
     trades.add(trade);
-    unsent.get(seller).add(trade);
+    return trade;
+  }
+
+  private Trade send(Trade trade) {
+    if (!byName) {
+      unsent.get(trade.seller).add(unsent(trade, trade.sale));
+      return trade;
+    }
+    Order.Settle sale = trade.sale;
+    ByName id = new ByName(hasCommonIds ? new CommonId("t" + byReference.size()) : null, 0, 0, 0);
+    String buyer = trade.buyer.isEmpty() ? trade.seller.equals("i0") ? "i1" : "i0" : trade.buyer;
+    unsent
+        .get(trade.seller)
+        .add(unsent(trade, sale.named(new PartyNames(null, new PartyName(buyer), id))));
+    if (!trade.buyer.isEmpty()) {
+      Order.Settle purchase =
+          new Order.Settle(
+                  Side.RECEIVE,
+                  sale.securities(),
+                  sale.cash(),
+                  sale.deadline(),
+                  Scope.NETWORK,
+                  0,
+                  null)
+              .deferred(sale.notBeforeMillis(), false)
+              .named(new PartyNames(null, new PartyName(trade.seller), id));
+      unsent.get(buyer).add(unsent(trade, purchase));
+    }
     return trade;
   }
 
@@ -308,6 +368,7 @@ final class LoadModel {
     long dateMillis = now() + afterMillis;
     return IntStream.range(0, crowd)
         .mapToObj(n -> add("i" + 2 * (n % pairs), "i" + (2 * (n % pairs) + 1), dateMillis, 20_000))
+        .map(this::send)
         .toList();
   }
 
@@ -331,84 +392,84 @@ final class LoadModel {
   }
 
   /** One batch, screened as a replica would. */
-  private void sell(String seller, List<Trade> batch) {
-    Queue<Request> waiting = requests.get(seller);
-    List<Command.Instruct> sales = batch.stream().map(one -> request(one, one.sale)).toList();
-    Ledger ledger = net.ledgers.get(seller);
+  private void screen(String name, List<Unsent> batch) {
+    Queue<Request> waiting = requests.get(name);
     long queuedMillis = waiting.size() > capacity / 4 ? now() - waiting.element().sentMillis() : 0;
     BitSet screened =
-        ledger.wouldPutOff(
-            sales,
-            net.nowMillis,
-            new Pacer.Ahead(salesAhead.getOrDefault(seller, 0), queuedMillis));
+        net.ledgers
+            .get(name)
+            .wouldPutOff(
+                batch.stream().map(one -> one.request).toList(),
+                net.nowMillis,
+                new Pacer.Ahead(tradesAhead.getOrDefault(name, 0), queuedMillis));
     for (int place = 0; place < batch.size(); place++) {
-      Trade trade = batch.get(place);
-      Command.Instruct sale = sales.get(place);
+      Unsent one = batch.get(place);
       if (screened.get(place)) {
-        putOff(trade);
+        putOff(name, one);
       } else {
-        salesAhead.merge(seller, trade.sale.notBeforeMillis() == 0 ? 1 : 0, Integer::sum);
-        waiting.add(new Request(now(), () -> log(trade, sale)));
+        tradesAhead.merge(name, one.order().notBeforeMillis() == 0 ? 1 : 0, Integer::sum);
+        waiting.add(new Request(now(), () -> log(name, one)));
       }
     }
     batch.clear();
   }
 
-  private void log(Trade trade, Command.Instruct sale) {
-    salesAhead.merge(trade.seller, trade.sale.notBeforeMillis() == 0 ? -1 : 0, Integer::sum);
-    if (!(apply(trade.seller, sale) instanceof Result.Accepted accepted)) {
-      putOff(trade);
-    } else if (!trade.buyer.isEmpty()) {
-      Order purchase =
-          TestNetwork.answer(accepted.instruction().ticket(), Scope.NETWORK, 0)
-              .deferred(trade.sale.notBeforeMillis(), false);
-      Request buy = purchase(trade, request(trade, purchase));
+  private void log(String name, Unsent one) {
+    tradesAhead.merge(name, one.order().notBeforeMillis() == 0 ? -1 : 0, Integer::sum);
+    Trade trade = one.trade;
+    if (!(apply(name, one.request) instanceof Result.Accepted accepted)) {
+      putOff(name, one);
+      return;
+    }
+    trade.isSold |= one.order().holdsSecret();
+    trade.isBought |= !one.order().holdsSecret();
+    if (!byName && !trade.isBought && !trade.buyer.isEmpty()) {
+      Unsent purchase =
+          unsent(
+              trade,
+              TestNetwork.answer(accepted.instruction().ticket(), Scope.NETWORK, 0)
+                  .deferred(trade.sale.notBeforeMillis(), false));
+      Runnable buy = () -> screen(trade.buyer, new ArrayList<>(List.of(purchase)));
       if (shufflesBuyers && trade.dueMillis > now()) {
-        shuffled.add(() -> requests.get(trade.buyer).add(buy));
+        shuffled.add(buy);
       } else {
-        requests.get(trade.buyer).add(buy);
+        buy.run();
       }
     }
   }
 
-  private Request purchase(Trade trade, Command.Instruct purchase) {
-    return new Request(
-        now(),
-        () -> {
-          Result result = apply(trade.buyer, purchase);
-          if (result instanceof Result.Accepted) {
-            trade.isBought = true;
-          } else if (result instanceof Result.Refused refused
-              && refused.reason() == Refusal.OVERLOADED) {
-            trade.putOffs++;
-            restingBuyers.add(
-                new Request(now(), () -> requests.get(trade.buyer).add(purchase(trade, purchase))));
-          }
-        });
+  private void putOff(String name, Unsent one) {
+    one.trade.putOffs++;
+    one.retryMillis = now() + 1_000;
+    if (hasTime(one)) {
+      (one.order().ticket() == null ? putOff.get(name) : restingBuyers).add(one);
+    }
   }
 
-  private void putOff(Trade trade) {
-    trade.putOffs++;
-    trade.retryMillis = now() + 1_000;
-    putOff.get(trade.seller).add(trade);
+  private boolean hasTime(Unsent one) {
+    return net.nowMillis < Ladder.DEFAULT.expiryMillis(one.order().deadline());
   }
 
-  private void bringBack(String seller, Deque<Trade> resting) {
+  private void bringBack(String name, Deque<Unsent> resting) {
     long most = restsTogether ? capacity * beatMillis / 2_000 : Long.MAX_VALUE;
     while (most-- > 0
         && !resting.isEmpty()
         && (restsTogether ? resting.getLast() : resting.getFirst()).retryMillis <= now()) {
-      Trade trade = restsTogether ? resting.removeLast() : resting.removeFirst();
-      if (net.nowMillis < Ladder.DEFAULT.expiryMillis(trade.sale.deadline())) {
-        unsent.get(seller).add(trade);
+      Unsent one = restsTogether ? resting.removeLast() : resting.removeFirst();
+      if (hasTime(one)) {
+        unsent.get(name).add(one);
       }
     }
   }
 
-  private Command.Instruct request(Trade trade, Order order) {
+  private Unsent unsent(Trade trade, Order order) {
     Reference reference = new Reference("t" + byReference.size());
     byReference.put(reference, trade);
-    return new Command.Instruct(CLIENT, reference, order, net.drawSecret(), 0, net.drawTag(order));
+    Unsent one = new Unsent();
+    one.trade = trade;
+    one.request =
+        new Command.Instruct(CLIENT, reference, order, net.drawSecret(), 0, net.drawTag(order));
+    return one;
   }
 
   private Result apply(String ledger, Command command) {
@@ -418,10 +479,10 @@ final class LoadModel {
   private void beat() {
     net.nowMillis += nextBeatMillis;
     putOff.forEach(this::bringBack);
-    while (!restingBuyers.isEmpty() && restingBuyers.element().sentMillis() <= now() - 1_000) {
-      restingBuyers.remove().work().run();
+    while (!restingBuyers.isEmpty() && restingBuyers.element().retryMillis <= now()) {
+      unsent.get(restingBuyers.element().trade.buyer).add(restingBuyers.remove());
     }
-    unsent.forEach(this::sell);
+    unsent.forEach(this::screen);
     List<String> running = new ArrayList<>(net.ledgers.keySet());
     running.removeAll(stalled);
     net.ledgers

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -166,7 +165,6 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "overload-by-name", withExceptions = AssertionError.class)
   void aQueueKeepsOutAFloodOfPurchasesWhoseSalesItKeepsOut() {
     queueAtTheBanks();
 

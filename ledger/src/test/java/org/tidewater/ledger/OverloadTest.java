@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
 
@@ -45,9 +44,10 @@ class OverloadTest {
     assertThat(model.net.health("C").attempts().lapsed()).isZero();
     assertThat(model.slowestClaimMillis(10_000)).isLessThan(2_500);
     assertThat(share(model, "i5")).isGreaterThan(share(model, "i0"));
+    assertThat(model.net.health("C").expects()).as("three seconds' work").isLessThan(3 * CAPACITY);
     assertThat(model.openInstructions())
-        .as("both sides of three seconds' work")
-        .isLessThan(6 * CAPACITY);
+        .as("both sides of eight seconds' work, with those that wait in line")
+        .isLessThan(16 * CAPACITY);
   }
 
   @ParameterizedTest
@@ -254,13 +254,55 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-spell-refuses", withExceptions = AssertionError.class)
   void norDoesItLoseATrade() {
     assertThat(count(afterASlowSpell(5), trade -> trade.isBought && !trade.isSettled())).isZero();
   }
 
+  /**
+   * Those that wait in line settle by READY, which costs an eighth more, and a quarter at the root.
+   */
+  @ParameterizedTest
+  @CsvSource({"CASH_ROOT, 60", "ALL_PROCESSORS, 75", "LONG_TURNS, 75", "BUYERS_BANK, 90"})
+  void threeTimesTheCapacityByNameLosesNoTradeThatBothSidesHadEntered(
+      Bottleneck bottleneck, int percent) {
+    LoadModel model = new LoadModel(6, bottleneck, 500, 15).byName(true);
+    model.restsTogether = true;
+    model.offer(1_500, 20_000);
+    model.offer(0, 21_000);
+
+    assertThat(model.settledASecond(4_000, 20_000)).isGreaterThan(5L * percent);
+    assertThat(count(model, OverloadTest::wasLost)).isZero();
+    assertThat(count(model, OverloadTest::wasToldLate)).isZero();
+  }
+
+  @Test
+  void norDoesAFloodOfTradesThatAllNeedNotes() {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 1_000, 15).byName(false);
+    model.restsTogether = true;
+    model.offer(1_300, 20_000);
+    model.offer(0, 21_000);
+
+    assertThat(count(model, OverloadTest::wasLost)).isZero();
+    assertThat(count(model, OverloadTest::wasToldLate)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void norDoesASlowSpellByName(int parts) {
+    LoadModel model = new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15).byName(true);
+
+    assertThat(count(afterASlowSpell(model, parts), OverloadTest::wasLost)).isZero();
+  }
+
+  private static boolean wasLost(Trade trade) {
+    return trade.isSold && trade.isBought && !trade.isSettled();
+  }
+
   private static LoadModel afterASlowSpell(int parts) {
-    LoadModel model = new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15);
+    return afterASlowSpell(new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15), parts);
+  }
+
+  private static LoadModel afterASlowSpell(LoadModel model, int parts) {
     model.restsTogether = true;
     model.offer(850, 4_000);
     model.slowSpell(parts, 850, 15_000);

@@ -57,7 +57,7 @@ class PacingTest {
   void aShortQueuePacesNobody() {
     lagAlpha(370);
 
-    assertThat(taken("alpha", 5_000)).isEqualTo(5_000);
+    assertThat(begun("alpha", 5_000)).isEqualTo(5_000);
   }
 
   @Test
@@ -77,15 +77,17 @@ class PacingTest {
     lagAlpha(600);
     net.restoreTwin("alpha");
 
-    assertThat(taken("alpha", 1_000)).isBetween(32L, 100L);
+    assertThat(begun("alpha", 200)).isOne();
+    assertThat(taken("alpha", 1_000)).isBetween(32L, 400L);
     assertThat(taken("beta", 1_000)).isEqualTo(1_000);
     net.restoreTwin("alpha");
     net.release();
+    net.pass(15_000);
     for (int step = 0; step < 30; step++) {
       net.pass(100);
       assertThat(taken("alpha", 1)).isEqualTo(1);
     }
-    assertThat(taken("alpha", 1_000)).isEqualTo(1_000);
+    assertThat(begun("alpha", 1_000)).isEqualTo(1_000);
   }
 
   @Test
@@ -99,7 +101,7 @@ class PacingTest {
     net.pass(1);
     net.restoreTwin("M");
 
-    assertThat(taken("fund1", 1_000)).isLessThan(200);
+    assertThat(begun("fund1", 1_000)).isLessThan(200);
   }
 
   @Test
@@ -123,18 +125,21 @@ class PacingTest {
     Handle seller = net.sell("alpha", 1, 1, Scope.internal(0));
     net.instruct("fund1", TestNetwork.answer(seller.ticket(), Scope.internal(1), 0));
     net.release();
+    net.pass(3_000);
 
     assertThat(List.of(buyer.status(), seller.status())).containsOnly(SETTLED);
   }
 
   @Test
-  void aSaleThatWouldExpireOnItsWayIsPutOffOnlyWhileTheQueueLasts() {
+  void aSaleThatWouldExpireOnItsWayIsPutOffUntilTheLineIsLongGone() {
     lagAlpha(600);
     assertThat(net.submit("alpha", sale(15_000))).isInstanceOf(Result.Accepted.class);
+    taken("alpha", 100);
+    net.pass(20);
     assertThat(net.submit("alpha", sale(10_000))).isInstanceOf(Result.Refused.class);
 
     net.release();
-    net.pass(500);
+    net.pass(16_000);
     Handle buyer = net.buy("beta", net.instruct("alpha", sale(10_000)));
     net.run();
 
@@ -171,7 +176,7 @@ class PacingTest {
     lagAlpha(600);
     List<Command.Instruct> batch =
         Stream.concat(
-                IntStream.range(0, 200)
+                IntStream.range(0, 1_000)
                     .mapToObj(i -> request(new Reference("s" + i), sale(60_000))),
                 Stream.of(request(earlier.first.reference(), earlier.first.order())))
             .toList();
@@ -188,7 +193,7 @@ class PacingTest {
                 .filter(place -> net.apply("alpha", batch.get(place)) instanceof Result.Refused)
                 .boxed()
                 .toList())
-        .doesNotContain(200);
+        .doesNotContain(1_000);
   }
 
   @Test
@@ -201,8 +206,8 @@ class PacingTest {
             request(earlier.first.reference(), earlier.first.order()));
     Ledger alpha = net.ledgers.get("alpha");
 
-    assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(31, 0)).stream()).isEmpty();
-    assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(32, 0)).stream())
+    assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(300, 0)).stream()).isEmpty();
+    assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(600, 0)).stream())
         .containsExactly(0);
   }
 
@@ -217,7 +222,7 @@ class PacingTest {
   }
 
   @Test
-  void aQueueLeavesRoomForFiveSecondsOfTheUsualFlowAndEachSaleThatEndsForOneMore() {
+  void aQueueLeavesRoomForWhatTheUsualFlowWouldSettleInTimeAndEachSaleThatEndsForOneMore() {
     for (int left = 100; left > 0; left--) {
       net.buy("beta", net.sell("alpha", 1, 1));
     }
@@ -226,7 +231,7 @@ class PacingTest {
     lagAlpha(600);
     Handle first = net.sell("alpha", 1, 1);
 
-    assertThat(1 + taken("alpha", 1_000)).isEqualTo(32 + 5 * 100);
+    assertThat(taken("alpha", 3_000)).as("26 s of 100 a second").isBetween(2_600L, 2_700L);
     net.restoreTwin("alpha");
     first.cancel();
     assertThat(taken("alpha", 1_000)).isEqualTo(1);
@@ -235,13 +240,11 @@ class PacingTest {
   @Test
   void salesWhoseBuyersStayAwayGiveUpTheirRoom() {
     lagAlpha(600);
-    long taken = 0;
-    for (int second = 0; second < 9; second++) {
-      taken += taken("alpha", 200);
-      net.pass(1_000);
-    }
+    assertThat(begun("alpha", 2)).isOne();
 
-    assertThat(taken).isEqualTo(2 * 32);
+    net.pass(8_000);
+
+    assertThat(begun("alpha", 200)).isGreaterThanOrEqualTo(30);
   }
 
   @Test
@@ -311,22 +314,25 @@ class PacingTest {
   }
 
   @Test
-  void buyersBehindAStallDoNotTakeTurns() {
+  void buyersBehindAStallSettleSoonAfterIt() {
     net.bids = true;
     lagAlpha(3_500);
+    List<Handle> buyers =
+        Stream.generate(() -> net.buy("alpha", net.sell("beta", 1, 1))).limit(100).toList();
 
-    Stream.generate(() -> net.buy("alpha", net.sell("beta", 1, 1))).limit(100).forEach(_ -> {});
+    net.release();
+    net.pass(2_000);
 
-    assertThat(net.locked("alpha", EURO)).isEqualTo(100);
+    assertThat(buyers).allMatch(buyer -> buyer.status() == SETTLED);
   }
 
   @Test
   void buyersWhoseSellersAreAwayDoNotKeepTheLineWaiting() {
     net.bids = true;
     lagAlpha(600);
-    buyFromAbsentSellers(1_000);
+    buyFromAbsentSellers(600);
     Handle last = net.buy("alpha", net.sell("beta", 1, 1));
-    assertThat(net.locked("alpha", EURO)).isEqualTo(128);
+    assertThat(net.locked("alpha", EURO)).isOne();
     net.restoreTwin("alpha");
     net.release();
 
@@ -339,7 +345,7 @@ class PacingTest {
   void norAfterALongStall() {
     net.bids = true;
     lagAlpha(600);
-    buyFromAbsentSellers(1_000);
+    buyFromAbsentSellers(600);
     net.pass(9_000);
     net.release();
     net.pass(3_000);
@@ -361,7 +367,7 @@ class PacingTest {
     buyFromAbsentSellers(500);
     assertThat(net.locked("alpha", EURO)).isLessThan(500);
 
-    net.pass(1_500);
+    net.pass(5_000);
 
     assertThat(net.health("C").refundedLocks()).isEqualTo(692);
     net.apply("M", new Command.LinkState(new LedgerName("C"), false));
@@ -538,6 +544,14 @@ class PacingTest {
             .toList();
     net.run();
     return buyers;
+  }
+
+  /** How many of so many sales send their EXPECTs at once. */
+  private int begun(String ledger, int sales) {
+    net.apply(ledger, new Command.Tick());
+    int before = net.health(ledger).expects();
+    taken(ledger, sales);
+    return net.health(ledger).expects() - before;
   }
 
   private long taken(String ledger, int sales) {

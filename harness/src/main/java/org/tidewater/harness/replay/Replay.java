@@ -243,7 +243,7 @@ public final class Replay implements PreparedReplay {
       }
     }
     for (SendQueue sendQueue : stirred) {
-      sendQueue.review(nowMillis, seller -> giveUp(TradeSide.tradeOf(seller), nowMillis));
+      sendQueue.review(nowMillis, instruction -> giveUp(instruction, nowMillis));
       while (sendQueue.canSend(nowMillis)) {
         send(sendQueue, sendQueue.takeBatch());
         sendQueue.gatherUntil(nowMillis + spacingMillis);
@@ -256,8 +256,9 @@ public final class Replay implements PreparedReplay {
     return pairing == Pairing.BY_NAME && !targets.scope(instruction).isInternal();
   }
 
-  private void giveUp(int trade, long nowMillis) {
-    refuse(trade, TradeSide.SELLER, "overloaded", nowMillis);
+  private void giveUp(int instruction, long nowMillis) {
+    int trade = TradeSide.tradeOf(instruction);
+    refuse(trade, TradeSide.of(instruction), "overloaded", nowMillis);
     releaseBuyer(trade);
   }
 
@@ -382,7 +383,8 @@ public final class Replay implements PreparedReplay {
     } else if (error == null) {
       // Once the buyer is accepted, the ticket need not be kept.
       tickets[trade] = party == TradeSide.SELLER ? result.orThrow().ticket() : null;
-    } else if (error.code() == ErrorCode.OVERLOADED && party == TradeSide.SELLER) {
+    } else if (error.code() == ErrorCode.OVERLOADED
+        && (party == TradeSide.SELLER || goesByName(instruction))) {
       answers.countPutOff();
       sendQueue.putOff(
           instruction, trades.get(trade).deadlineMillis() - LAST_CALL_MILLIS, atMillis);

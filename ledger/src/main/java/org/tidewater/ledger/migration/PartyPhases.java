@@ -12,7 +12,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Gives each open instruction of 0.3.0 its phase and its claim on funds. Places in line, pauses and
- * earmarks stay as they were. Turns, passes and lulls are dropped, and patience starts afresh.
+ * earmarks stay as they were. Turns, passes and lulls are dropped, and patience and pacing start
+ * afresh.
  */
 final class PartyPhases {
   private static final long NEVER = Long.MAX_VALUE;
@@ -34,7 +35,7 @@ final class PartyPhases {
     SHADOWED,
     RESTING,
     IN_CROWD,
-    IN_PAYER_LINE,
+    IN_LINE,
     ASKING,
     LOCKED,
     ENDING
@@ -84,7 +85,8 @@ final class PartyPhases {
         });
     // An instruction could be in several queues, and in a line besides.
     rewriteQueues((number, phase) -> gates.get(number) == phase);
-    List.of("waiting-lines", "waking-pace", "lulls", "stalls").forEach(sections::remove);
+    List.of("waiting-lines", "waking-pace", "lulls", "stalls", "pacer", "payers")
+        .forEach(sections::remove);
   }
 
   /** Each line's timer is due, so that it is reviewed under today's rules. */
@@ -172,14 +174,6 @@ final class PartyPhases {
         old -> {
           for (int route = 0; route < ROUTES; route++) {
             filter(old.bytes(7 * Long.BYTES + 1), Long.BYTES, Phase.IN_CROWD, stays);
-          }
-        });
-    rewrite(
-        "payers",
-        old -> {
-          for (int route = 0; route < ROUTES; route++) {
-            filter(old.bytes(7 * Long.BYTES + 1), 0, Phase.IN_PAYER_LINE, stays)
-                .list(2 * Long.BYTES);
           }
         });
   }

@@ -81,6 +81,12 @@ public final class Timers {
     return boundMillis <= nowMillis;
   }
 
+  /** The slot of the first, or {@link Rows#NONE}. */
+  public int first() {
+    var _ = nextMillis();
+    return first;
+  }
+
   /** Clears the first timer, which {@link #isDue} has just found, and returns its slot. */
   public int poll() {
     int slot = first;

@@ -27,6 +27,9 @@ final class Guesses {
   /** Between two guesses that end while there is a queue. Each second of calm halves it. */
   private static final long GAP_MILLIS = 1_000;
 
+  /** So many that settle earn one more, so that a busy ledger can still match its near misses. */
+  private static final long SETTLED_A_GAP = 32;
+
   private final Context context;
   private final Lag lag;
   private final Pacer pacer;
@@ -50,20 +53,25 @@ final class Guesses {
 
   /** As things are now. Half of its time is left for notes. */
   private long endMillis(PartyRow row) {
-    long leftMillis = expiryMillis(row) - row.instructedMillis();
+    long sinceMillis = Math.max(row.instructedMillis(), pacer.begunMillis(row));
+    long leftMillis = expiryMillis(row) - sinceMillis;
     long backlogMillis =
         Math.max(LAGS_A_TRADE * lag.millis(Route.TRADE), 2 * recentScaledMillis() / SMOOTHING);
-    return row.instructedMillis() + Math.min(leastMillis() + backlogMillis, leftMillis / 2);
+    return sinceMillis + Math.min(leastMillis() + backlogMillis, leftMillis / 2);
   }
 
   /** When to ask again, since a backlog may end at any time; or now, if the guess is over. */
   long reviewMillis(PartyRow row) {
     long nowMillis = context.nowMillis();
     long waitMillis = Math.max(0, endMillis(row) - nowMillis);
-    if (waitMillis == 0 && !takeTurnToEnd()) {
+    if (waitMillis == 0 && (isTooLateForNotes(row) || !takeTurnToEnd())) {
       waitMillis = Math.max(context.ladder().hopMillis(), (expiryMillis(row) - nowMillis) / 2);
     }
     return nowMillis + Math.min(waitMillis, leastMillis());
+  }
+
+  private boolean isTooLateForNotes(PartyRow row) {
+    return pacer.calmMillis() == 0 && expiryMillis(row) - context.nowMillis() < leastMillis();
   }
 
   /** A queue leaves a crowd of old guesses, whose notes together would bring it straight back. */
@@ -98,6 +106,7 @@ final class Guesses {
     long before = recentScaledMillis();
     scaledMillis = before - before / SMOOTHING + context.nowMillis() - row.instructedMillis();
     lastSettledMillis = context.nowMillis();
+    nextEndMillis -= GAP_MILLIS / SETTLED_A_GAP;
   }
 
   private long recentScaledMillis() {

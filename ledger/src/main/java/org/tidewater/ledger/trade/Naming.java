@@ -222,6 +222,9 @@ public final class Naming implements Principals {
     if (!row.isMatched()) {
       row.become(Pairing.PAIRED);
     }
+    if (row.isDeferred()) {
+      parties.pacer().leave(row, true);
+    }
     parties.party(row).advance();
   }
 

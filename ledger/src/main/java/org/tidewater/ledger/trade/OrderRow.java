@@ -263,10 +263,6 @@ abstract sealed class OrderRow extends Claimant permits NamedRow {
         : Route.ofTransferIn(tree(has(Direction.OUT) ? Direction.OUT : Direction.IN));
   }
 
-  boolean isNetworkSale() {
-    return holdsSecret() && !is(STEPS_UP) && kind() == Kind.TRADE;
-  }
-
   int firstAccount(Direction direction) {
     return (int) get(direction, GIVES.account(), GETS.account());
   }

@@ -1,239 +1,294 @@
 package org.tidewater.ledger.trade;
 
-import java.util.function.LongSupplier;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.link.Route;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Keeps a flood of sales out of a network that is queueing, here, where it has cost nothing yet.
- *
- * <p>While there is a queue, a ledger may have a few seconds of its own sales open, and each that
- * ends makes room for the next. So sales enter as fast as the network settles them, and there is no
- * rate to learn or to forget. Buyers are never refused: their sellers are already waiting.
+ * Keeps a flood out of a network that is queueing, here, where it has cost little yet. Before its
+ * first EXPECT, lock or note, a party needs a place in its route's {@link Window}, and until then
+ * it waits in a {@link StartLine} with nothing locked. A new one is refused only if its turn would
+ * come too late.
  */
 public final class Pacer {
   /**
    * What is between a client and the log, which the books cannot see.
    *
-   * @param sales how many of the requests that wait there are {@link #paces paced}
+   * @param trades how many of the requests that wait there are {@link #paces paced}
    * @param queuedMillis how long the oldest has waited, if so many wait that they are the cause
    */
-  public record Ahead(int sales, long queuedMillis) {
+  public record Ahead(int trades, long queuedMillis) {
     public static final Ahead NOTHING = new Ahead(0, 0);
   }
 
-  private static final long SECOND_MILLIS = 1_000;
+  private record Lane(Route route, Window window, StartLine line) {}
 
-  /** A queue that has not been seen for this long has gone. */
-  private static final long KEPT_MILLIS = 2_000;
+  /** Parties start in runs, so that a line does not cost a commit for each. */
+  private static final long TURN_MILLIS = 20;
 
-  /** Longer than a refused client rests, so the network has work until that client is back. */
-  private static final long OPEN_MILLIS = 2_000;
+  // The thousandths of its time that a new instruction may be expected to take. The rest is in hand
+  // for a network that slows down. By name it is between these, according to its rank.
+  private static final long LEAST_SHARE = 250;
+  private static final long MOST_SHARE = 500;
 
-  /** A second without a queue earns more, so that the usual flow can wait out a stall. */
-  private static final long OPEN_AFTER_CALM_MILLIS = 5_000;
+  /** One that has a ticket has a counterparty waiting, so it is the last to be refused. */
+  private static final long SHARE_WITH_A_TICKET = 600;
 
-  /** The window follows a mean of so many seconds. Peaks would feed on its own bursts. */
-  private static final long FADING = 4;
+  private static final long MOST_MARGINS_AT_A_LAST_CALL = 4;
 
-  private static final long CALM_FADING = 16;
-
-  /** Every ledger has this much besides, so light sellers lose nothing and shares even out. */
-  private static final long FEW = 32;
-
-  /** A sale with less time than this would only expire on its way. */
-  private static final long LAGS_A_TRADE = 8;
+  private static final long LONG_AGO_MILLIS = 1;
 
   private final Context context;
-  private final LongSupplier lagMillis;
+  private final PartyTable table;
+  private final Lag lag;
+  private final Places places;
+  private final List<Lane> lanes;
+  private final Ranks ranks = new Ranks();
   private long advancedMillis;
-  private long queueSinceMillis;
-  private long queueUntilMillis;
-  private long earned;
-  private int settledThisSecond;
 
-  /** Whether the window has been nearly full in this second. */
-  private boolean filled;
+  /** The party whose turn has just come, within one command. */
+  private long called;
 
-  /** The open sales that came since the queue began, in this period and in the one before. */
-  private int openNewer;
-
-  private int openOlder;
-
-  Pacer(Context context, LongSupplier lagMillis) {
+  Pacer(Context context, PartyTable table, Lag lag) {
     this.context = context;
-    this.lagMillis = lagMillis;
+    this.table = table;
+    this.lag = lag;
+    places = new Places(table);
+    lanes =
+        Stream.of(Route.values())
+            .map(route -> new Lane(route, new Window(context.ladder()), new StartLine()))
+            .toList();
   }
 
-  /** Whether this is a sale that would start at once. The others wait in a {@link Crowd}. */
+  /** Whether this is one side of an outside trade that would start at once. */
   public static boolean paces(Command.Request request, long nowMillis) {
     return Access.unsigned(request) instanceof Command.Instruct instruct
         && instruct.order() instanceof Order.Settle order
-        && paces(order, nowMillis);
+        && order.kind() == Kind.TRADE
+        && mayRefuse(order, nowMillis);
   }
 
-  private static boolean paces(Order.Settle order, long nowMillis) {
-    return order.kind() == Kind.TRADE
-        && order.holdsSecret()
+  private static boolean mayRefuse(Order.Settle order, long nowMillis) {
+    return (order.kind() == Kind.TRADE || !order.holdsSecret())
         && !order.scope().isInternal()
         && !order.held()
         && order.notBeforeMillis() <= nowMillis;
   }
 
-  void runTimers() {
-    long nowMillis = context.nowMillis();
-    if (nowMillis == advancedMillis) {
-      return;
-    }
-    // Idleness and an outage say nothing of what the network can carry.
-    if (nowMillis / SECOND_MILLIS != advancedMillis / SECOND_MILLIS
-        && (settledThisSecond > 0 || filled)) {
-      endSecond();
-    }
-    long periods = period(nowMillis) - period(advancedMillis);
-    if (periods > 0) {
-      openOlder = periods == 1 ? openNewer : 0;
-      openNewer = 0;
-    }
-    advancedMillis = nowMillis;
-    long lag = lagMillis.getAsLong();
-    // To let go of a flood whose queue has only shortened would bring all of it back at once.
-    if (isQueue(lag) || (nowMillis < queueUntilMillis && filled && !isShort(lag))) {
-      if (nowMillis >= queueUntilMillis) {
-        queueSinceMillis = nowMillis;
-        openNewer = 0;
-        openOlder = 0;
-      }
-      queueUntilMillis = nowMillis + KEPT_MILLIS;
-    }
-  }
-
-  /** A queue that leaves room in the window is only a backlog, and must not shrink it. */
-  private void endSecond() {
-    long target = OPEN_MILLIS * settledThisSecond / SECOND_MILLIS;
-    if (advancedMillis >= queueUntilMillis) {
-      earned =
-          Math.max(
-              OPEN_AFTER_CALM_MILLIS * settledThisSecond / SECOND_MILLIS,
-              earned - Math.ceilDiv(earned, CALM_FADING));
-    } else if (filled || target > earned) {
-      earned += (target - earned) / FADING;
-    }
-    settledThisSecond = 0;
-    filled = false;
-  }
-
-  /** For how long there has been no queue. */
-  long calmMillis() {
-    return Math.max(0, context.nowMillis() - queueUntilMillis);
-  }
-
-  private long window() {
-    return FEW + earned;
-  }
-
-  private boolean isQueue(long waitMillis) {
-    return 2 * waitMillis >= 3 * context.ladder().hopMillis();
-  }
-
-  private boolean isShort(long waitMillis) {
-    return 2 * waitMillis < context.ladder().hopMillis();
-  }
-
-  /** A sale that outlasts the next period is waiting for its buyer, and no longer counts. */
-  private long period(long millis) {
-    return 2 * millis / context.ladder().longestAttemptMillis();
-  }
-
-  /** Whether {@link #hasRoom} could be false. */
+  /** Whether {@link #admits} could be false for a trade. */
   boolean isOn(Ahead ahead, long nowMillis) {
-    return nowMillis < queueUntilMillis || ahead.queuedMillis() > 0;
+    return isOn(lane(Route.TRADE), ahead, nowMillis);
   }
 
-  /**
-   * Whether a sale may go on to the log, after those that are on their way there. These books may
-   * have stood still since the lag ended, so only the log refuses a near deadline for it.
-   */
-  boolean hasRoom(Order.Settle sale, Ahead ahead, long nowMillis) {
-    long leftMillis = leftMillis(sale, nowMillis);
+  private boolean isOn(Lane lane, Ahead ahead, long nowMillis) {
+    return isQueueing(lane, ahead, nowMillis) || lane.window().isAfterOverload(nowMillis);
+  }
+
+  private static boolean isQueueing(Lane lane, Ahead ahead, long nowMillis) {
+    return lane.window().hasQueue(nowMillis) || lane.window().isQueue(ahead.queuedMillis());
+  }
+
+  /** Whether a new instruction would be done in good time. */
+  boolean admits(Order.Settle order, Ahead ahead, long nowMillis) {
+    Lane lane = lane(routeOf(order));
+    if (!isOn(lane, ahead, nowMillis) || !mayRefuse(order, nowMillis)) {
+      return true;
+    }
+    long leftMillis = context.headroom().expiryMillis(order.scope(), order.deadline()) - nowMillis;
     if (leftMillis <= 0) {
       // The ledger will say that it is too late, which a client that is in doubt needs to hear.
       return true;
-    } else if (wouldExpire(leftMillis, ahead.queuedMillis())) {
+    } else if (lane.window().isAfterOverload(nowMillis)
+        && leftMillis
+            < (order.byName() == null ? 2 : 3) * context.ladder().longestAttemptMillis() / 4) {
+      // The refused come back together, and bring the queue back. By name they may need notes too.
       return false;
-    }
-    boolean lagging = nowMillis < queueUntilMillis;
-    long waitMillis = Math.max(ahead.queuedMillis(), lagging ? lagMillis.getAsLong() : 0);
-    long open = ahead.sales() + (lagging ? (long) openNewer + openOlder : 0);
-    if (!lagging && !isQueue(waitMillis)) {
+    } else if (!isQueueing(lane, ahead, nowMillis)) {
       return true;
     }
-    return open < (isShort(waitMillis) ? 2 : 1) * window();
+    long dueMillis = dueMillis(nowMillis, order.deadline(), order.holdsSecret());
+    long before = ahead.trades() + lane.line().countBefore(dueMillis);
+    long takesMillis = before == 0 ? 0 : lane.window().millisBehind(before);
+    return takesMillis * 1_000 < leftMillis * shareOf(order);
   }
 
-  /** The lag may be that of an outage which is over, so the first sale goes to find out. */
-  boolean admits(Order.Settle order) {
-    long nowMillis = context.nowMillis();
-    if (!isOn(Ahead.NOTHING, nowMillis) || !paces(order, nowMillis) || openNewer + openOlder == 0) {
+  private long shareOf(Order.Settle order) {
+    if (order.kind() != Kind.TRADE || order.ticket() != null) {
+      return SHARE_WITH_A_TICKET;
+    } else if (order.byName() == null) {
+      return MOST_SHARE;
+    }
+    long rank = Ranks.of(order);
+    return ranks.maySettle(rank) ? MOST_SHARE - (MOST_SHARE - LEAST_SHARE) * rank / Ranks.LIMIT : 0;
+  }
+
+  /** Halfway to its expiry. A seller is a little sooner, so as to be there for its buyer's bid. */
+  private long dueMillis(long instructedMillis, Deadline deadline, boolean sells) {
+    Ladder ladder = context.ladder();
+    return (instructedMillis + ladder.expiryMillis(deadline)) / 2
+        - (sells ? ladder.hopMillis() : 0);
+  }
+
+  private static Route routeOf(Order.Settle order) {
+    return order.kind() == Kind.TRADE
+        ? Route.TRADE
+        : Route.ofTransferIn(order.cash() == null ? Tree.SECURITIES : Tree.CASH);
+  }
+
+  /** Whether a party has a place, or has had one. Otherwise it is now in line. */
+  boolean takeTurn(PartyRow row) {
+    if (places.hasBegun(row) || places.waits(row)) {
+      return places.hasBegun(row);
+    }
+    Lane lane = lane(row.route());
+    if (row.number() == called || (lane.line().isEmpty() && lane.window().hasRoom())) {
+      lane.window().take(context.nowMillis());
+      places.noteBegun(row, context.nowMillis());
       return true;
     }
-    return !wouldExpire(leftMillis(order, nowMillis), lagMillis.getAsLong())
-        && hasRoom(order, Ahead.NOTHING, nowMillis);
+    if (row.isByName()) {
+      // Its seller is likely to be in a line too, and so not at the cash root in time for a bid.
+      row.dropTag();
+    }
+    places.noteWaiting(row, dueMillis(row.instructedMillis(), row.deadline(), row.holdsSecret()));
+    join(row);
+    return false;
   }
 
-  private long leftMillis(Order.Settle sale, long nowMillis) {
-    return context.headroom().expiryMillis(sale.scope(), sale.deadline()) - nowMillis;
+  private void join(PartyRow row) {
+    lane(row.route()).line().add(row.slot(), places.millis(row), row.number());
   }
 
-  private boolean wouldExpire(long leftMillis, long waitMillis) {
-    return leftMillis
-        < Math.min(LAGS_A_TRADE * waitMillis, context.ladder().longestAttemptMillis() / 2);
-  }
-
-  /** A sale counts whether or not it is funded. */
-  void accepted(PartyRow party) {
-    if (context.nowMillis() < queueUntilMillis && isPaced(party)) {
-      openNewer++;
-      filled |= openNewer + openOlder >= window() - window() / 8;
+  void leaveLine(PartyRow row) {
+    if (places.waits(row)) {
+      lane(row.route()).line().remove(row.slot(), places.millis(row));
+      places.clear(row);
     }
   }
 
-  void ended(PartyRow party, boolean settled) {
-    if (!isPaced(party)) {
-      return;
-    }
-    settledThisSecond += settled ? 1 : 0;
-    long acceptedMillis = party.instructedMillis();
-    if (context.nowMillis() < queueUntilMillis && acceptedMillis >= queueSinceMillis) {
-      long age = period(context.nowMillis()) - period(acceptedMillis);
-      openNewer -= age == 0 ? 1 : 0;
-      openOlder -= age == 1 ? 1 : 0;
+  /** Its lock has been up the route and back, so it now waits for its counterparty. */
+  void refunded(PartyRow row) {
+    if (places.hasBegun(row)) {
+      lane(row.route()).window().giveBack(places.millis(row), false);
+      places.noteBegun(row, LONG_AGO_MILLIS);
     }
   }
 
-  private static boolean isPaced(PartyRow party) {
-    return party.isNetworkSale() && !party.isDeferred();
+  /** {@code done} is whether the network has done what the party took its place for. */
+  void leave(PartyRow row, boolean done) {
+    leaveLine(row);
+    if (places.hasBegun(row)) {
+      lane(row.route()).window().giveBack(places.millis(row), done);
+      places.clear(row);
+      if (done && row.isByName() && row.route() == Route.TRADE && calmMillis() == 0) {
+        ranks.settled(Ranks.of(row.order()));
+      }
+    }
   }
 
-  void write(ByteWriter out) {
-    out.writeLong(advancedMillis).writeLong(queueSinceMillis).writeLong(queueUntilMillis);
-    out.writeLong(earned).writeInt(settledThisSecond).writeInt(openNewer).writeInt(openOlder);
-    out.writeBoolean(filled);
+  /** When it got its place: now, if it still waits for one, and 0 if it has asked for none. */
+  long begunMillis(PartyRow row) {
+    return places.waits(row) ? context.nowMillis() : places.millis(row);
   }
 
-  void restore(ByteReader in) {
+  /** For how long trades have met no queue. */
+  long calmMillis() {
+    return lane(Route.TRADE).window().calmMillis();
+  }
+
+  boolean hasLine(Route route) {
+    return !lane(route).line().isEmpty();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // They were listed in that order.
+  private Lane lane(Route route) {
+    return lanes.get(route.ordinal());
+  }
+
+  /** Before anything else happens to a party at this time. */
+  void advance() {
+    if (context.nowMillis() > advancedMillis) {
+      if (!hasLine(Route.TRADE) && lane(Route.TRADE).window().isShort(lag.millis(Route.TRADE))) {
+        ranks.fade(context.nowMillis() - advancedMillis);
+      }
+      advancedMillis = context.nowMillis();
+      for (Lane lane : lanes) {
+        lane.window().advance(advancedMillis, lag.millis(lane.route()), lane.line().size());
+      }
+    }
+  }
+
+  void callNext(BooleanSupplier hasPace, LongConsumer resume) {
+    for (Lane lane : lanes) {
+      while (!lane.line().isEmpty()
+          && (lane.window().hasRoom() || isLastCall(lane))
+          && hasPace.getAsBoolean()) {
+        PartyRow row = table.at(lane.line().first());
+        leaveLine(row);
+        called = table.enrol(row);
+        resume.accept(called);
+      }
+    }
+    called = 0;
+  }
+
+  /** It was taken, so it gets its chance, unless the queue is so long that it would only lapse. */
+  private boolean isLastCall(Lane lane) {
+    Ladder ladder = context.ladder();
+    PartyRow first = table.at(lane.line().first());
+    long leftMillis =
+        context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
+    return leftMillis < ladder.longestAttemptMillis() / 3
+        && lag.millis(lane.route()) < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
+  }
+
+  long nextTimerMillis() {
+    for (Lane lane : lanes) {
+      if (!lane.line().isEmpty()) {
+        return context.nowMillis() + TURN_MILLIS;
+      }
+    }
+    return Timers.NEVER;
+  }
+
+  Section section() {
+    return new Section("windows", this::freeze, this::restore);
+  }
+
+  private Frozen freeze() {
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> ranks.write(out.writeLong(advancedMillis))),
+        Frozen.copyOf(out -> lanes.forEach(lane -> lane.window().write(out))),
+        places.freeze());
+  }
+
+  private void restore(ByteReader in) {
     advancedMillis = in.readLong();
-    queueSinceMillis = in.readLong();
-    queueUntilMillis = in.readLong();
-    earned = in.readLong();
-    settledThisSecond = in.readInt();
-    openNewer = in.readInt();
-    openOlder = in.readInt();
-    filled = in.readBoolean();
+    ranks.restore(in);
+    lanes.forEach(lane -> lane.window().restore(in));
+    places.restore(
+        in,
+        row -> {
+          if (places.waits(row)) {
+            join(row);
+          } else if (places.hasBegun(row)) {
+            lane(row.route()).window().take(places.millis(row));
+          }
+        });
   }
 }

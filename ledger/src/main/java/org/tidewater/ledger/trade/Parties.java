@@ -65,7 +65,6 @@ public final class Parties {
   private final Allocator allocator;
   private final Readiness readiness;
   private final StartGate gate;
-  private final Pacer pacer;
   private final Naming naming;
 
   private final PartyTimers timers;
@@ -105,7 +104,6 @@ public final class Parties {
             number -> party(table.get(number)).resume(),
             row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
-    this.pacer = new Pacer(context, () -> lag.millis(Route.TRADE));
     this.naming = new Naming(context, this, archive, lag, counterparties);
   }
 
@@ -130,9 +128,6 @@ public final class Parties {
     timers.paceStart(row);
     lostWork().claim(row);
     party(row).setHold(hold);
-    if (!row.isFinished()) {
-      pacer.accepted(row);
-    }
     return row;
   }
 
@@ -183,7 +178,6 @@ public final class Parties {
     dues.finished(row);
     row.become(PartyRow.Course.FINISHED);
     table.finish(row);
-    pacer.ended(row, settled);
     gate.ended(row, settled);
     if (row.hasListing()) {
       naming.matching().close(row.number());
@@ -348,7 +342,7 @@ public final class Parties {
   }
 
   Pacer pacer() {
-    return pacer;
+    return gate.pacer();
   }
 
   StartGate gate() {
@@ -409,7 +403,6 @@ public final class Parties {
   }
 
   public void runTimers() {
-    pacer.runTimers();
     gate.runCrowds(size());
     timers.fire(row -> party(row).advance());
     readiness.runTimers();
@@ -432,7 +425,6 @@ public final class Parties {
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
-    sections.add(Section.flat("pacer", pacer::write, pacer::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.add(naming.matching().section());

@@ -201,7 +201,7 @@ final class Party implements Holder.Owner {
       if (row.isGuessing()) {
         parties.naming().guesses().refunded(row);
       }
-      gate().refunded(row);
+      parties.pacer().refunded(row);
       readiness().refunded(row);
       allocator().refunded(row);
       withdraw();
@@ -218,7 +218,6 @@ final class Party implements Holder.Owner {
   void forgetRecords() {
     if (row.giving() == Giving.LOCKED) {
       row.become(Giving.OPEN);
-      gate().refunded(row);
       allocator().refunded(row);
     }
     if (row.getting() != Getting.RECEIVED) {

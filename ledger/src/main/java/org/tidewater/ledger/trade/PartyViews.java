@@ -75,7 +75,7 @@ final class PartyViews {
       case SHORT -> shortOf(row);
       case RESTING -> isKeptOut(row) ? shortOf(row) : READY;
       case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis());
-      case STALLED, NO_ROOM, IN_CROWD, IN_PAYER_LINE -> STRANDED;
+      case STALLED, NO_ROOM, IN_CROWD, IN_LINE -> STRANDED;
       case ENDING -> row.getting() == PartyRow.Getting.EXPECTING ? READY : SOUGHT;
       case DUE, SHADOWED, ASKING -> READY;
     };

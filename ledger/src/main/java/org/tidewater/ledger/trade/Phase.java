@@ -21,8 +21,8 @@ enum Phase {
   RESTING,
   /** It fell due with others, and waits for its turn in their {@link Crowd}. */
   IN_CROWD,
-  /** Its route has a queue, and it waits in the {@link PayerLine}. */
-  IN_PAYER_LINE,
+  /** Its route has a queue, and it waits in the {@link StartLine}. */
+  IN_LINE,
   /** Its EXPECT is out, and it waits for its counterparty. */
   ASKING,
   LOCKED,

@@ -67,7 +67,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
       case SCHEDULED -> isEarly() ? standBy(row.notBeforeMillis()) : Phase.DUE;
       case SHORT -> waitWhile(row.claim() == Claim.WAITING);
       case PAUSED -> waitWhile(row.claim() == Claim.PAUSED);
-      case STALLED, NO_ROOM, IN_CROWD, IN_PAYER_LINE -> waitWhile(true);
+      case STALLED, NO_ROOM, IN_CROWD, IN_LINE -> waitWhile(true);
       case SHADOWED -> waitWhile(row.isShadowed());
       case RESTING -> resting();
       case ASKING -> waitWhile(row.getting() == Getting.EXPECTING && !isWithoutFunds());
@@ -118,7 +118,10 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   }
 
   private Phase unmatched() {
-    if (!row.hasListing() && row.getting() == Getting.OPEN && parties.lostWork().mayMatch(row)) {
+    if (!row.hasListing()
+        && row.getting() == Getting.OPEN
+        && parties.lostWork().mayMatch(row)
+        && parties.pacer().takeTurn(row)) {
       parties.allocator().leave(row);
       parties.naming().list(row);
     }

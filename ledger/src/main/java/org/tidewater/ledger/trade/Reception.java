@@ -275,8 +275,8 @@ public final class Reception implements Clerk {
         place++) {
       if (Pacer.paces(requests.get(place), nowMillis)) {
         Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
-        if (parties.pacer().hasRoom((Order.Settle) sale.order(), ahead, nowMillis)) {
-          ahead = new Pacer.Ahead(ahead.sales() + 1, ahead.queuedMillis());
+        if (parties.pacer().admits((Order.Settle) sale.order(), ahead, nowMillis)) {
+          ahead = new Pacer.Ahead(ahead.trades() + 1, ahead.queuedMillis());
         } else if (lookUpBriefly(sale.client(), sale.reference()) == null) {
           places.set(place);
         }

@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Lag;
@@ -20,7 +19,6 @@ import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Tree;
 
 /**
@@ -40,7 +38,8 @@ final class StartGate {
   /** One for each route, so that a queue on one holds back nobody on another. */
   private final Map<Route, Crowd> crowds = new EnumMap<>(Route.class);
 
-  private final Map<Route, PayerLine> payers = new EnumMap<>(Route.class);
+  private final Pacer pacer;
+  private final Lag lag;
   private final Consumer<PartyRow> withdraw;
 
   /** Of all who start again after being set aside. */
@@ -61,11 +60,12 @@ final class StartGate {
     this.relays = relays;
     this.resume = resume;
     this.withdraw = withdraw;
+    this.lag = lag;
+    this.pacer = new Pacer(context, table, lag);
     LongUnaryOperator expiryMillis =
         number -> context.ladder().expiryMillis(table.get(number).deadline());
     for (Route route : Route.values()) {
       crowds.put(route, new Crowd(context, () -> lag.millis(route), expiryMillis));
-      payers.put(route, new PayerLine(context, () -> lag.millis(route)));
     }
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
     this.noRoomInSecurities = new CrowdedOut(context, table);
@@ -125,9 +125,7 @@ final class StartGate {
       // The room is a window too, and the crowd's would undo the order that both sides share.
       return null;
     } else if (!row.isDeferred()) {
-      return !isInLine(row) || row.failures() > 0 || takePayersTurn(row)
-          ? null
-          : Phase.IN_PAYER_LINE;
+      return !isPaced(row) || row.failures() > 0 || takeTurn(row) ? null : Phase.IN_LINE;
     } else if (crowd(row.route()).takeTurn(table.enrol(row))) {
       return null;
     }
@@ -136,48 +134,27 @@ final class StartGate {
     return Phase.IN_CROWD;
   }
 
-  private boolean takePayersTurn(PartyRow row) {
-    PayerLine line = payers(row.route());
-    if (line.takeTurn(row.number())) {
-      if (wouldBidFail()) {
-        row.dropTag();
-      }
-      return true;
+  private boolean takeTurn(PartyRow row) {
+    boolean begins = pacer.takeTurn(row);
+    if (begins && pacer.calmMillis() == 0 && wouldBidFail()) {
+      row.dropTag();
     }
-    line.add(table.enrol(row));
-    return false;
+    return begins;
   }
 
   /** The securities root waits only a margin for an EXPECT that its bid has outrun. */
   private boolean wouldBidFail() {
-    return payers(Route.SECURITIES_TRANSFER).peakLagMillis()
-        > 2 * payers(Route.CASH_TRANSFER).peakLagMillis() + context.ladder().hopMillis();
+    return lag.millis(Route.SECURITIES_TRANSFER)
+        > 2 * lag.millis(Route.CASH_TRANSFER) + context.ladder().hopMillis();
   }
 
-  /** Whether its first attempt goes through a {@link PayerLine}. */
-  private static boolean isInLine(PartyRow row) {
-    return !row.holdsSecret() && !row.scope().isInternal() && !row.isDeferred();
+  /** A transfer's receiver sends only an EXPECT, without which its payer's lock would fail. */
+  private static boolean isPaced(PartyRow row) {
+    return row.has(OUT) && !row.scope().isInternal();
   }
 
-  /** False for a buyer or payer that would start at once, but whose turn would come too late. */
-  boolean hasTimeFor(Order.Settle order) {
-    return order.holdsSecret()
-        || order.scope().isInternal()
-        || order.held()
-        || order.notBeforeMillis() > context.nowMillis()
-        || payers(routeOf(order))
-            .admits(context.headroom().expiryMillis(order.scope(), order.deadline()));
-  }
-
-  private static Route routeOf(Order.Settle order) {
-    return order.kind() == Kind.TRADE
-        ? Route.TRADE
-        : Route.ofTransferIn(order.cash() == null ? Tree.SECURITIES : Tree.CASH);
-  }
-
-  /** A party's own lock has come back. */
-  void refunded(PartyRow row) {
-    payers(row.route()).refunded(row.number());
+  Pacer pacer() {
+    return pacer;
   }
 
   /** A party has its outcome. */
@@ -185,9 +162,7 @@ final class StartGate {
     if (settled && row.isDeferred()) {
       crowd(row.route()).settled();
     }
-    if (!row.holdsSecret() && !row.scope().isInternal()) {
-      payers(row.route()).ended(row.number(), settled);
-    }
+    pacer.leave(row, settled);
   }
 
   /** Takes a party out of whichever queue it is in. */
@@ -196,7 +171,7 @@ final class StartGate {
       case STALLED -> stranded.remove(row.number());
       case NO_ROOM -> crowdedOut(row.tree(IN)).remove(row);
       case IN_CROWD -> crowd(row.route()).remove(row.number());
-      case IN_PAYER_LINE -> payers(row.route()).remove(row.number());
+      case IN_LINE, UNMATCHED -> pacer.leaveLine(row);
       default -> {}
     }
   }
@@ -205,22 +180,17 @@ final class StartGate {
     return requireNonNull(crowds.get(route));
   }
 
-  private PayerLine payers(Route route) {
-    return requireNonNull(payers.get(route));
-  }
-
   boolean hasCrowd(Route route) {
-    return !crowd(route).isEmpty() || !payers(route).isEmpty();
+    return !crowd(route).isEmpty() || pacer.hasLine(route);
   }
 
   /** The crowds' timers are apart, since they run before the parties' own. */
   void runCrowds(int parties) {
+    pacer.advance();
     for (Crowd crowd : crowds.values()) {
       crowd.runTimers(this::hasPace, this::resume, parties);
     }
-    for (PayerLine line : payers.values()) {
-      line.runTimers(this::hasPace, this::resume);
-    }
+    pacer.callNext(this::hasPace, this::resume);
   }
 
   void runTimers() {
@@ -260,12 +230,9 @@ final class StartGate {
     boolean canResume = stranded.canResume() || canAdmit(Tree.SECURITIES) || canAdmit(Tree.CASH);
     long roundMillis =
         Math.min(noRoomInSecurities.nextRoundMillis(), noRoomInCash.nextRoundMillis());
-    long turnMillis = Timers.NEVER;
+    long turnMillis = pacer.nextTimerMillis();
     for (Crowd crowd : crowds.values()) {
       turnMillis = Math.min(turnMillis, crowd.nextTimerMillis());
-    }
-    for (PayerLine line : payers.values()) {
-      turnMillis = Math.min(turnMillis, line.nextTimerMillis());
     }
     return Math.min(
         Math.min(canResume ? pace.nextMillis(nowMillis, nowMillis) : Timers.NEVER, roundMillis),
@@ -283,10 +250,7 @@ final class StartGate {
             out -> crowds.values().forEach(crowd -> crowd.write(out)),
             in -> crowds.values().forEach(crowd -> crowd.restore(in))),
         Section.flat("starting-pace", pace::write, pace::restore),
-        Section.flat(
-            "payers",
-            out -> payers.values().forEach(line -> line.write(out)),
-            in -> payers.values().forEach(line -> line.restore(in))));
+        pacer.section());
   }
 
   private Relay relay(Tree tree) {

@@ -151,8 +151,7 @@ final class Vetting {
   private Optional<Refused> checkRoom(Order.Settle order) {
     return unless(
         parties.weight() < context.limits().openInstructions()
-            && parties.pacer().admits(order)
-            && parties.gate().hasTimeFor(order)
+            && parties.pacer().admits(order, Pacer.Ahead.NOTHING, context.nowMillis())
             && parties.hasRoomToExpect(order),
         Refusal.OVERLOADED,
         Field.NONE);

@@ -41,7 +41,7 @@ public final class OverloadFilter {
   private final Group group;
 
   /** The books know nothing of these, so by the books alone each batch would get the same room. */
-  private int salesAhead;
+  private int tradesAhead;
 
   public OverloadFilter(Group group) {
     this.group = group;
@@ -54,7 +54,7 @@ public final class OverloadFilter {
       List<? extends Command.Request> requests,
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
-    Pacer.Ahead ahead = new Pacer.Ahead(salesAhead, queuedMillis);
+    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, queuedMillis);
     split(
         group.books().wouldPutOff(requests, wallMillis, ahead),
         requests,
@@ -62,13 +62,13 @@ public final class OverloadFilter {
         done,
         group::catchUp,
         (rest, answered) -> {
-          int sales = (int) rest.stream().filter(one -> Pacer.paces(one, wallMillis)).count();
-          salesAhead += sales;
+          int trades = (int) rest.stream().filter(one -> Pacer.paces(one, wallMillis)).count();
+          tradesAhead += trades;
           group.log(
               rest,
               awaited,
               answer -> {
-                salesAhead -= sales;
+                tradesAhead -= trades;
                 answered.accept(answer);
               });
         });

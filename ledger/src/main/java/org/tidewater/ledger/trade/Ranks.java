@@ -1,0 +1,52 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNull;
+
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Two ledgers that each refused half of their trades by name would leave a quarter whole. So a
+ * trade has a rank, from terms that both sides have, and each ledger refuses the highest first. The
+ * ranks of what settles then show a ledger which trades its counterparties are refusing.
+ */
+final class Ranks {
+  /** Ranks are spread evenly below this. */
+  static final long LIMIT = 1 << 20;
+
+  private static final long SMOOTHING = 48;
+  private static final long FADING_MILLIS = 3_000;
+
+  private long mean = LIMIT / 2;
+
+  static long of(Order.Settle trade) {
+    CommonId id = requireNonNull(trade.byName()).commonId();
+    long terms = requireNonNull(trade.securities()).units();
+    terms += id == null ? 0 : id.value().hashCode();
+    return Math.unsignedMultiplyHigh(terms * 0x9e3779b97f4a7c15L, LIMIT);
+  }
+
+  void settled(long rank) {
+    mean += (rank - mean) / SMOOTHING;
+  }
+
+  /** It allows a fifth more than has lately settled, to find out when there is room again. */
+  boolean maySettle(long rank) {
+    return rank < 2 * (mean + mean / 5);
+  }
+
+  /** The route has had room to spare for so long. */
+  void fade(long millis) {
+    mean += (LIMIT / 2 - mean) * Math.min(millis, FADING_MILLIS) / FADING_MILLIS;
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(mean);
+  }
+
+  void restore(ByteReader in) {
+    mean = in.readVarint();
+  }
+}
