@@ -60,6 +60,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Matching by name](matching-by-name.md) | Which ledger decides a match, and how does a due trade need no note? |
 | [Four eyes](four-eyes.md) | Where does something wait for a second person, and where is who did what kept? |
 | [What a user says to trade by name](choosing-by-name.md) | What selects matching, without breaking programs that wait for a ticket? |
+| [Business days, fails and instruments](business-days.md) | How does every ledger learn a calendar, and how is a failed trade tried again? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
 | [A flat ledger](flat-ledger.md) | How are open records and parties laid out, and what does loading ahead gain? |
 | [Checksums by runs](checksums-by-runs.md) | Why was an outbox's checksum dear, and how far are hubs and roots from their floor? |

@@ -21,7 +21,7 @@ A secret is HMAC-SHA256 of a purpose byte and these fields. "Terms" are the kind
 | Every instruction's own | The ledger's | Client, reference, side, terms, D, the amendment's number |
 | A trade that is matched by notes | | Half of the issuer's own, and [a mark of each side](bugs/copy-buys-twice.md) |
 | A guess: a due trade by name with a common id | The pair's, from the seller | The id, terms, D, both dates |
-| A reissue, for a recycled fail or a slice. Not built yet | The ledger's | The first hash, the quantity delivered so far, the slice, D |
+| A reissue, for a slice. Not built: [a fail keeps its hash](business-days.md) | The ledger's | The first hash, the quantity delivered so far, the slice, D |
 
 The replica that takes a request derives the first, so the key is never logged. A reissue happens on a timer, and will need a logged key of its own.
 

@@ -59,6 +59,7 @@ Root roots[2];
 #define root(tree)      roots[tree - 1]
 #define passed(tree, t) (root(tree).clock >= t)
 #define pastDeadline    passed(SECURITIES, CUTOFFS)
+#define FIRST_DEADLINE  (DAYS -> 1 : CUTOFFS)
 
 /* An honest buyer's tags are 1 and 2. Nobody can guess them, so the cheater has one of its own. */
 #define FORGED_TAG 3

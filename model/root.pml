@@ -225,7 +225,7 @@ active proctype M() {
   rootHears(SECURITIES, BUYER)
   rootHears(SECURITIES, RELAY)
   eachCutoff(refundAtM)
-  :: d_step { at(SECURITIES, ROOT).expect && pastDeadline -> dropExpect(SECURITIES) }
+  :: d_step { at(SECURITIES, ROOT).expect && passed(SECURITIES, FIRST_DEADLINE) -> dropExpect(SECURITIES) }
   :: d_step { nempty(toM) ->
        receive(toM);
        if
@@ -262,7 +262,7 @@ active proctype C() {
   rootHears(CASH, RELAY)
   eachCutoff(openAttempt)
   eachCutoff(refundAtC)
-  :: d_step { at(CASH, ROOT).expect && passed(CASH, (bound -> bound : CUTOFFS)) -> dropExpect(CASH) }
+  :: d_step { at(CASH, ROOT).expect && passed(CASH, (bound -> bound : FIRST_DEADLINE)) -> dropExpect(CASH) }
   :: d_step { nempty(toC) ->
        receive(toC);
        if

@@ -27,6 +27,14 @@
 #define CUTOFFS 2
 #endif
 
+/*
+ * Each cut-off ends a business day. The roots may then end any EXPECT, and the parties go on under the
+ * same hash, each whenever it gets there. A late CLAIM has shown the secret by then.
+ */
+#ifndef DAYS
+#define DAYS 0
+#endif
+
 /* A one-leg transfer in this tree, in place of a trade. */
 #ifndef TRANSFER
 #define TRANSFER NO

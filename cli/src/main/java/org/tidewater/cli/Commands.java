@@ -69,6 +69,10 @@ import org.tidewater.cli.oversight.ApprovalsCommand;
 import org.tidewater.cli.oversight.DecideCommand;
 import org.tidewater.cli.oversight.FourEyesCommand;
 import org.tidewater.cli.release.PackageCommand;
+import org.tidewater.cli.rulebook.CalendarCommand;
+import org.tidewater.cli.rulebook.FailsCommand;
+import org.tidewater.cli.rulebook.InstrumentsCommand;
+import org.tidewater.cli.rulebook.TolerancesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.UsageMessageSpec;
@@ -119,7 +123,11 @@ final class Commands {
                   ApprovalsCommand.class,
                   DecideCommand.Approve.class,
                   DecideCommand.Reject.class,
-                  ActionsCommand.class)),
+                  ActionsCommand.class,
+                  FailsCommand.class,
+                  CalendarCommand.class,
+                  InstrumentsCommand.class,
+                  TolerancesCommand.class)),
           new Group(
               "Read the books",
               List.of(

@@ -85,6 +85,7 @@ final class Applier {
     parts.context.runErrands();
     if (!(command instanceof Command.Recovering) && !idle) {
       parts.succession.tellNeighbours();
+      parts.gazette.tellReaders();
       parts.lag.pingIfDue(parts.parties::hasCrowd);
     }
     parts.journal.upkeep();
@@ -103,7 +104,9 @@ final class Applier {
     for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
       parts.context.setMessagePosition(++position);
       Message message = inputs.message(first + i);
-      if (!parts.rebuild.receive(link, message)) {
+      if (message instanceof Message.Published piece) {
+        parts.gazette.receive(link, piece);
+      } else if (!parts.rebuild.receive(link, message)) {
         parts.trees.receive(link, message);
       }
       parts.context.runErrands();

@@ -40,6 +40,7 @@ import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.FrozenTape;
@@ -303,6 +304,11 @@ public final class Ledger implements StateMachine {
   @Override
   public Proposals proposals() {
     return parts.reception.proposals();
+  }
+
+  @Override
+  public Rulebook rulebook() {
+    return parts.context.rulebook();
   }
 
   @Override

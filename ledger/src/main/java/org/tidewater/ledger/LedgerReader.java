@@ -33,6 +33,7 @@ import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
@@ -165,6 +166,9 @@ public interface LedgerReader {
   List<Allegement> allegements(long after, int limit);
 
   PausePolicies pausePolicies();
+
+  /** Any thread may ask. */
+  Rulebook rulebook();
 
   Credentials credentials();
 

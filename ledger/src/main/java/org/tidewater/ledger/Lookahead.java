@@ -131,6 +131,7 @@ final class Lookahead {
       case Message.Refunded _, Message.Decline _, Message.Unwanted _ -> {} // Too rare to pay.
       case Message.Allowance _,
           Message.Speaks _,
+          Message.Published _,
           Message.Probe _,
           Message.Watermark _,
           Message.Hold _,

@@ -9,6 +9,8 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.gazette.Gazette;
+import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.operate.Recovery;
@@ -27,6 +29,7 @@ import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Parties;
 import org.tidewater.ledger.trade.Reception;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
 
 /** A ledger's parts, wired together. Every role has the same, and some stay empty. */
 final class Parts {
@@ -39,6 +42,7 @@ final class Parts {
   final Book book;
   final Trees trees;
   final Roster roster;
+  final Gazette gazette;
   final Shelf shelf;
   final Journal journal;
   final Archive archive;
@@ -60,8 +64,10 @@ final class Parts {
     trees = new Trees(context, links, lag, counterparties.mailbox(), book, this::owner);
     archive = new Archive(context, book, shelf);
     parties =
-        new Parties(context, book, archive, trees::relay, lag, counterparties, this::hasDesks);
+        new Parties(
+            context, book, archive, journal, trees::relay, lag, counterparties, this::hasDesks);
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
+    gazette = new Gazette(context, links, child -> roster.hasChild(Tree.SECURITIES, child));
     recovery = new Recovery(context, links, trees, roster, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     suspense = new Suspense(context, book);
@@ -76,6 +82,7 @@ final class Parts {
             roster,
             counterparties,
             journal,
+            new Publisher(context, book, gazette),
             rebuild);
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
@@ -87,6 +94,7 @@ final class Parts {
         + parties.heapBytes()
         + trees.heapBytes()
         + links.heapBytes()
+        + gazette.heapBytes()
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
         + archive.heapBytes();
@@ -104,7 +112,7 @@ final class Parts {
       return context.nowMillis();
     }
     return Math.min(
-        counterparties.nextTimerMillis(),
+        Math.min(counterparties.nextTimerMillis(), gazette.nextTimerMillis()),
         Math.min(trees.nextTimerMillis(), parties.nextTimerMillis()));
   }
 
@@ -121,6 +129,7 @@ final class Parts {
             links.sections(),
             lag.sections(),
             succession.sections(),
+            List.of(gazette.section()),
             counterparties.sections(),
             book.sections(),
             parties.sections(),

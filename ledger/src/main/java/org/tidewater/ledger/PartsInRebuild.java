@@ -37,6 +37,7 @@ record PartsInRebuild(Parts parts) implements Workings {
   public void reopened(Link link) {
     relays().forEach(relay -> relay.forgetAllowance(link));
     parts.context.levels().forget(link.neighbour());
+    parts.gazette.forget(link.neighbour());
     parts.counterparties.mailbox().reopened(link);
   }
 

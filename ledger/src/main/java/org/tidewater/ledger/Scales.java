@@ -72,6 +72,7 @@ public final class Scales {
           Message.Seek _,
           Message.Unseen _,
           Message.Speaks _,
+          Message.Published _,
           Message.Probe _,
           Message.Mail _ ->
           null;

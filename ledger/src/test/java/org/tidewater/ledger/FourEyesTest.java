@@ -30,6 +30,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
@@ -185,8 +186,8 @@ class FourEyesTest {
     ApprovalRule rule =
         new ApprovalRule(
             true, false, false, List.of(new ApprovalRule.Ceiling(EURO, new Amount(1_000_00))));
-    assertThat(rule.covers(purchaseByName(998_00))).isFalse();
-    assertThat(rule.covers(purchaseByName(998_01))).isTrue();
+    assertThat(rule.covers(purchaseByName(998_00), Rulebook.UNPUBLISHED)).isFalse();
+    assertThat(rule.covers(purchaseByName(998_01), Rulebook.UNPUBLISHED)).isTrue();
   }
 
   @Test

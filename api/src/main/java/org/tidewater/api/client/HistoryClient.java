@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Statement;
 
 /**
  * Statements and audit exports. Each is a stream that blocks, so read it on a thread of your own,
@@ -56,6 +57,17 @@ public final class HistoryClient {
     Query query = new Query("actions");
     options.forEach(query::with);
     return Download.start(session, query.toString());
+  }
+
+  /**
+   * The fails of the business days from one date to another, as a {@code SettlementFail.Listing} or
+   * as CSV.
+   */
+  public CompletableFuture<InputStream> fails(
+      @Nullable String from, @Nullable String to, Statement.Format format) {
+    return Download.start(
+        session,
+        new Query("fails").with("from", from).with("to", to).with("format", format).toString());
   }
 
   /** Needs an operator's token. */

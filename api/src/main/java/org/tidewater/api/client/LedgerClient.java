@@ -139,6 +139,10 @@ public final class LedgerClient implements AutoCloseable {
     return new CounterpartyClient(this);
   }
 
+  public RulebookClient rulebook() {
+    return new RulebookClient(this);
+  }
+
   public ApprovalClient approvals() {
     return new ApprovalClient(this);
   }

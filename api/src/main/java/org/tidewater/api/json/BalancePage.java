@@ -3,7 +3,6 @@ package org.tidewater.api.json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.text.Decimals;
-import org.tidewater.protocol.value.Asset;
 
 /**
  * One snapshot of one ledger.
@@ -44,11 +43,11 @@ public record BalancePage(
       String promised,
       @Nullable Long since) {
     public long balanceUnits() {
-      return Decimals.parse(Asset.of(asset), balance).units();
+      return Decimals.parse(Decimals.assetAsWritten(asset, balance), balance).units();
     }
 
     public long lockedUnits() {
-      return Decimals.parse(Asset.of(asset), locked).units();
+      return Decimals.parse(Decimals.assetAsWritten(asset, locked), locked).units();
     }
   }
 

@@ -29,7 +29,7 @@ public enum InstructionField {
   DEADLINE(
       Form.TIME,
       InstructionRequest::deadline,
-      "Required, unless it is to be the ticket's, or else the settlement date's cut-off, 23:59:59 UTC."),
+      "Required, unless it is to be the ticket's, or else the settlement date's cut-off. 23:59:59Z on that date stands for the cut-off."),
   SECURITIES_ACCOUNT(
       Form.ACCOUNT, InstructionRequest::securitiesAccount, "The securities account."),
   CASH_ACCOUNT(
@@ -56,7 +56,7 @@ public enum InstructionField {
   SETTLEMENT_DATE(
       Form.DATE,
       InstructionRequest::settlementDate,
-      "It does not settle before this UTC day, such as 2030-01-31, or this date and time. If both sides state one, the days must agree."),
+      "It does not settle before this business day, such as 2030-01-31, or this date and time. If both sides state one, the days must agree."),
   HOLD(Form.FLAG, InstructionRequest::hold, "Starts it on hold."),
   PARTY(
       Form.NAME,
@@ -85,7 +85,11 @@ public enum InstructionField {
   AMENDMENT(
       Form.NUMBER,
       InstructionRequest::amendment,
-      "By name: 1 replaces the terms of the unmatched instruction with this reference, 2 replaces those, and so on.");
+      "By name: 1 replaces the terms of the unmatched instruction with this reference, 2 replaces those, and so on."),
+  ACCRUED_INTEREST(
+      Form.DECIMAL,
+      InstructionRequest::accruedInterest,
+      "The part of the amount that is accrued interest. It is shown in your own advices, and is not matched.");
 
   /** What kind of value a field has. */
   public enum Form {

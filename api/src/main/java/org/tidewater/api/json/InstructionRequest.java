@@ -39,7 +39,8 @@ public record InstructionRequest(
     @Nullable String commonId,
     @Nullable String tradeDate,
     @Nullable String allegement,
-    @Nullable Integer amendment) {
+    @Nullable Integer amendment,
+    @Nullable String accruedInterest) {
 
   /** Which way the securities go, or a cash payment's cash. */
   public enum Side {
@@ -76,7 +77,8 @@ public record InstructionRequest(
         (String) values.apply(InstructionField.COMMON_ID),
         (String) values.apply(InstructionField.TRADE_DATE),
         (String) values.apply(InstructionField.ALLEGEMENT),
-        (Integer) values.apply(InstructionField.AMENDMENT));
+        (Integer) values.apply(InstructionField.AMENDMENT),
+        (String) values.apply(InstructionField.ACCRUED_INTEREST));
   }
 
   public InstructionRequest with(InstructionField changed, @Nullable Object value) {
@@ -139,6 +141,7 @@ public record InstructionRequest(
     private @Nullable String tradeDate;
     private @Nullable String allegement;
     private int amendment;
+    private @Nullable String accruedInterest;
 
     private Builder(String reference, Side side, Instant deadline) {
       this.reference = reference;
@@ -227,6 +230,12 @@ public record InstructionRequest(
       return this;
     }
 
+    /** The part of the cash leg that is accrued interest. */
+    public Builder accruedInterest(Asset currency, long units) {
+      this.accruedInterest = units == 0 ? null : Decimals.format(currency, units);
+      return this;
+    }
+
     public InstructionRequest build() {
       return new InstructionRequest(
           reference,
@@ -251,7 +260,8 @@ public record InstructionRequest(
           commonId,
           tradeDate,
           allegement,
-          amendment == 0 ? null : amendment);
+          amendment == 0 ? null : amendment,
+          accruedInterest);
     }
 
     private Builder set(Asset asset, Part part) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param event the number of its outcome, once it has one, if the caller may read that client's
  *     events
  * @param consistency of a look-up or the answer to a control; a listing has one for its whole page
- * @param matching only for a trade by name, as are the rest
+ * @param matching only for a trade by name, as are the next three
  * @param matchedAmount once it is matched, the cash that settles, which is the seller's figure
  * @param nearMiss in a look-up or a listing, if it is unmatched and an allegement comes near it
  */
@@ -48,7 +48,8 @@ public record InstructionState(
     @Nullable Matching matching,
     @Nullable String matchedAmount,
     @Nullable Boolean counterpartyCancelRequested,
-    @Nullable NearMiss nearMiss) {
+    @Nullable NearMiss nearMiss,
+    @Nullable BusinessDay businessDay) {
 
   /** Its terms as their next amendment, with the priority that it has now. */
   public InstructionRequest nextAmendment() {

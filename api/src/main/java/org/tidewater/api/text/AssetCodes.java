@@ -47,9 +47,11 @@ public final class AssetCodes {
     return asset;
   }
 
-  /** How many decimals the asset's amounts have: ISO 4217's for a currency, and none otherwise. */
+  /**
+   * How many decimals the asset's amounts have: ISO 4217's, or those that its ISIN is listed with.
+   */
   public static int scale(Asset asset) {
-    return asset.tree() == Tree.CASH ? CURRENCY_SCALES.getOrDefault(asset, 0) : 0;
+    return asset.tree() == Tree.CASH ? CURRENCY_SCALES.getOrDefault(asset, 0) : asset.decimals();
   }
 
   private static Asset shaped(String code, int length, String rule) {

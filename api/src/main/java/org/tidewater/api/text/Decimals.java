@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
 
 /** Amounts as decimal strings at their asset's scale. Nothing is ever rounded. */
 public final class Decimals {
@@ -19,6 +20,15 @@ public final class Decimals {
   /** For a sum that can pass 63 bits. */
   public static String format(Asset asset, BigInteger units) {
     return new BigDecimal(units, AssetCodes.scale(asset)).toPlainString();
+  }
+
+  /** A ledger writes every decimal, so its text shows how many an ISIN is listed with. */
+  public static Asset assetAsWritten(String code, String amount) {
+    Asset asset = Asset.of(code);
+    int point = amount.indexOf('.');
+    return asset.tree() == Tree.CASH || point < 0
+        ? asset
+        : asset.withDecimals(amount.length() - point - 1);
   }
 
   /** Reads plain digits with an optional point. Zeros past the scale change nothing, and pass. */

@@ -75,10 +75,16 @@ final class StatementFile implements Closeable {
     Map<Asset, Long> balances = new TreeMap<>();
     for (Statement.Balance held : listed) {
       Asset asset =
-          Asset.of(present(present(held, "a balance is null").asset(), "a balance has no asset"));
+          asset(
+              present(present(held, "a balance is null").asset(), "a balance has no asset"),
+              held.balance());
       balances.merge(asset, units(asset, held.balance()), Long::sum);
     }
     return balances;
+  }
+
+  private static Asset asset(String code, @Nullable String amount) {
+    return Decimals.assetAsWritten(code, present(amount, "an amount is missing"));
   }
 
   private static long units(Asset asset, @Nullable String amount) {
@@ -120,7 +126,7 @@ final class StatementFile implements Closeable {
       expect(parser.currentToken() == JsonToken.START_OBJECT, "a movement is not an object");
       Statement.Movement movement = reader.readValue(parser);
       parser.nextToken();
-      Asset asset = Asset.of(present(movement.asset(), "a movement has no asset"));
+      Asset asset = asset(present(movement.asset(), "a movement has no asset"), movement.amount());
       String hash = present(movement.hash(), "a movement has no hash");
       // The report quotes it, and must not be given lines by the parent.
       expect(HASH.matcher(hash).matches(), "a hash is 64 hexadecimal digits");

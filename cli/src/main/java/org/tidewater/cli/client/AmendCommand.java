@@ -12,6 +12,7 @@ import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.ListedInstrument;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.server.translate.FileRules;
 import picocli.CommandLine.Command;
@@ -55,7 +56,8 @@ public final class AmendCommand extends LedgerCommand {
       return false;
     }
     // A second run finds its own change made, and only repeats it.
-    InstructionRequest wanted = new FileRules().plainest(fromNow(terms.over(current)));
+    InstructionRequest typed = fromNow(terms.over(current));
+    InstructionRequest wanted = rulesFor(typed, client).plainest(typed);
     InstructionRequest request =
         wanted.equals(current)
             ? current
@@ -71,5 +73,13 @@ public final class AmendCommand extends LedgerCommand {
     return term == null
         ? request
         : request.with(InstructionField.DEADLINE, term.from(Instant.now()).toString());
+  }
+
+  private static FileRules rulesFor(InstructionRequest request, LedgerClient client) {
+    List<ListedInstrument> listed =
+        request.isin() == null
+            ? List.of()
+            : client.rulebook().instrument(request.isin()).join().instruments();
+    return new FileRules(InstrumentFile.asList(listed));
   }
 }

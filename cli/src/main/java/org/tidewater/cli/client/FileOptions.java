@@ -20,6 +20,7 @@ import org.tidewater.files.instruct.DecimalMark;
 import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.FileRules;
 import picocli.CommandLine.Option;
@@ -31,6 +32,7 @@ final class FileOptions {
           "--check",
           "--dry-run",
           "--out",
+          "--instruments",
           "--decimal-mark",
           "--date-order",
           "--zone",
@@ -120,6 +122,13 @@ final class FileOptions {
       description = "Likewise, its quantities.")
   private @Nullable String quantityTotal;
 
+  @Option(
+      names = "--instruments",
+      order = AFTER_ONE_INSTRUCTION,
+      paramLabel = "CSV",
+      description = "With --check: what 'instruments --out' wrote, for face amounts and fractions.")
+  @Nullable Path instruments;
+
   /** From the option that it shares with a single instruction. */
   boolean byName;
 
@@ -144,12 +153,19 @@ final class FileOptions {
   }
 
   List<InstructionRow> read(Path file, byte[] bytes) {
+    return read(
+        file,
+        bytes,
+        instruments == null ? InstrumentList.NONE : InstrumentFile.readAsList(instruments));
+  }
+
+  List<InstructionRow> read(Path file, byte[] bytes, InstrumentList listed) {
     return InstructionFile.read(
         file.toString(),
         bytes,
         conventions(),
         new Declared(totals(), null, false),
-        new FileRules(),
+        new FileRules(listed),
         InstructionFile.MAX_ROWS);
   }
 

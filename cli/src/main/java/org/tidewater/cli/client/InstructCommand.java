@@ -17,6 +17,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.Json;
+import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 import picocli.CommandLine;
@@ -79,6 +80,9 @@ public final class InstructCommand extends SettlingCommand {
       var _ = options.totals();
     } catch (ApiException e) {
       throw misuse(e.error().toString());
+    }
+    if (!options.check) {
+      refuseIdle("without --check, since a ledger has the list", "--instruments");
     }
     if (options.check) {
       refuseIdle(
@@ -176,10 +180,29 @@ public final class InstructCommand extends SettlingCommand {
       return client.files().offer(bytes, options.parameters()).join();
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      if (error != null && (error.code() == ErrorCode.MALFORMED_REQUEST || error.isInDoubt())) {
-        var _ = options.read(path, bytes); // Throws with every problem, where the error has one.
+      if (error != null && error.code() == ErrorCode.MALFORMED_REQUEST) {
+        // Throws with every problem, where the error has one.
+        var _ =
+            options.read(
+                path,
+                bytes,
+                InstrumentFile.asList(client.rulebook().allInstruments().join().instruments()));
+      } else if (error != null && error.isInDoubt()) {
+        refuseIfNoLedgerWouldRead(path, bytes);
       }
       throw e;
+    }
+  }
+
+  /** A quantity may be right by a list of instruments that cannot be had now. */
+  private void refuseIfNoLedgerWouldRead(Path path, byte[] bytes) {
+    try {
+      var _ = options.read(path, bytes);
+    } catch (FileException e) {
+      if (e.problems().stream()
+          .noneMatch(problem -> String.valueOf(problem.field()).startsWith("quantity"))) {
+        throw e;
+      }
     }
   }
 }

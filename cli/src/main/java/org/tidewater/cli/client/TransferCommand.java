@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import java.time.Instant;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +7,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
-import org.tidewater.api.text.Decimals;
-import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,17 +38,23 @@ public final class TransferCommand extends SettlingCommand {
       throw misuse(
           "give --to as the receiver, or --from as the payer; between two accounts of one ledger, use move");
     }
-    Asset asset = Fields.required("asset", quantity.asset, AssetCodes::parse);
-    long units =
-        Fields.required("amount", quantity.amount, text -> Decimals.parse(asset, text)).units();
-    // Only its side and its leg are used.
-    InstructionRequest leg =
-        (to == null
-                ? InstructionRequest.deliver(reference(), Instant.EPOCH)
-                : InstructionRequest.receive(reference(), Instant.EPOCH))
-            .leg(asset, units, account)
-            .build();
-    return settle(client, field -> field.of(leg));
+    boolean isCash =
+        Fields.required("asset", quantity.asset, AssetCodes::parse).tree() == Tree.CASH;
+    // Only the ledger knows an ISIN's decimals, so the amount goes as it was typed.
+    return settle(
+        client,
+        field ->
+            switch (field) {
+              case SIDE ->
+                  to == null ? InstructionRequest.Side.DELIVER : InstructionRequest.Side.RECEIVE;
+              case ISIN -> isCash ? null : quantity.asset;
+              case QUANTITY -> isCash ? null : quantity.amount;
+              case SECURITIES_ACCOUNT -> isCash ? null : account;
+              case CURRENCY -> isCash ? quantity.asset : null;
+              case AMOUNT -> isCash ? quantity.amount : null;
+              case CASH_ACCOUNT -> isCash ? account : null;
+              default -> null;
+            });
   }
 
   @Override

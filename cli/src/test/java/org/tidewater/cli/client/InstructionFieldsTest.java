@@ -82,7 +82,8 @@ class InstructionFieldsTest {
         .commonId("EXEC-1")
         .tradeDate("2031-03-17")
         .allegement("12")
-        .amendment(3);
+        .amendment(3)
+        .accruedInterest(CASH, 12_34);
   }
 
   @Test
@@ -156,7 +157,8 @@ class InstructionFieldsTest {
               .with(InstructionField.SECURITIES_ACCOUNT, shares.account())
               .with(InstructionField.QUANTITY, shares.amount())
               .with(InstructionField.CASH_ACCOUNT, cash.account())
-              .with(InstructionField.AMOUNT, cash.amount());
+              .with(InstructionField.AMOUNT, cash.amount())
+              .with(InstructionField.ACCRUED_INTEREST, "6.17");
       block.append(row(share)).append(",true\n");
     }
     assertThat(read(block.toString())).isEqualTo(BLOCK);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.text.SettlementDay;
 import org.tidewater.cli.live.LiveNetwork;
 
 /** Trades by name in the console. Birch's side is played by its order system. */
@@ -89,6 +90,40 @@ class ConsoleMatchingTest extends ConsoleFixture {
     browser.sees("#instructions", "Matched", "They ask to cancel");
     cancel();
     browser.sees("#detail", "Cancelled");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void theDepositoryPublishesAndADeskSeesItsFail() throws IOException, InterruptedException {
+    String fund = "LU0274208692";
+    introduce();
+    signIn(LiveNetwork.MERIDIAN, live.network().profile(LiveNetwork.MERIDIAN).token());
+    browser.click("header", "Calendar");
+    browser.sees("#calendar", "The business day is");
+    browser.fill("#calendar", "holidays", "2099-12-25");
+    browser.photograph("calendar");
+    browser.click("#calendar", "Publish");
+    browser.eventually(() -> assertThat(browser.find("#calendar").isDisplayed()).isFalse());
+    browser.click("header", "Instruments");
+    browser.sees("#instruments", "Nothing is listed");
+    browser.fill("#instruments", "isin", fund, "decimals", "3");
+    browser.click("#instruments", "List it");
+    browser.driver.switchTo().alert().accept();
+    browser.sees("#instruments tbody", fund, "Units", "3");
+    browser.photograph("instruments");
+    LiveNetwork.await(
+        "alder has heard", () -> live.client(ALDER).rulebook().instrument(fund).join().enforced());
+    assertThat(live.succeed("calendar --ledger alder")).contains("2099-12-25");
+
+    live.succeed(
+        "instruct --ledger alder --reference late --side buy --counterparty birch --quantity 1.125 --currency USD --amount 9 --isin %s --account %s --settlement-date %s"
+            .formatted(fund, LiveNetwork.ACCOUNT, SettlementDay.of(Instant.now()).minusDays(1)));
+    signIn(ALDER, live.network().profile(ALDER).token());
+    browser.sees("#instructions", "Failed on", "late", "1.125");
+    browser.photograph("fail");
+    browser.click("header", "Calendar");
+    browser.click("#calendar", "Download");
+    assertThat(browser.downloaded("fails-alder.csv")).contains("late_instruction");
   }
 
   @Test

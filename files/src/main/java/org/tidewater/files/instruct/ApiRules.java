@@ -1,6 +1,7 @@
 package org.tidewater.files.instruct;
 
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.protocol.value.Asset;
 
 /**
  * What a ledger's API demands of any instruction, however it arrives. Several threads may ask at
@@ -12,6 +13,13 @@ public interface ApiRules {
 
   /** Refuses with an IllegalArgumentException that states the rule. */
   void checkAccount(String text);
+
+  /**
+   * With the decimals that it is listed with. Refuses a bad code with an IllegalArgumentException.
+   */
+  Asset security(String isin);
+
+  boolean isFaceAmount(String isin);
 
   /** The instruction in its plainest spelling. Refuses with an ApiException. */
   InstructionRequest plainest(InstructionRequest instruction);

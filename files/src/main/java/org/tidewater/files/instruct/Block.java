@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.files.Problem;
@@ -19,12 +20,15 @@ final class Block {
       Set.of(
           Column.QUANTITY.title(),
           Column.AMOUNT.title(),
+          Column.ACCRUED_INTEREST.title(),
           Column.SECURITIES_ACCOUNT.title(),
           Column.CASH_ACCOUNT.title());
 
   private final InstructionRow first;
   private final Map<String, BigDecimal> securities = new LinkedHashMap<>();
   private final Map<String, BigDecimal> cash = new LinkedHashMap<>();
+
+  private BigDecimal accrued = BigDecimal.ZERO;
 
   Block(InstructionRow first) {
     this.first = first;
@@ -65,7 +69,15 @@ final class Block {
       return first.with(
           rules.plainest(
               NamedAccounts.with(
-                  first.instruction(), null, null, shares(securities), shares(cash))));
+                  first
+                      .instruction()
+                      .with(
+                          InstructionField.ACCRUED_INTEREST,
+                          accrued.signum() == 0 ? null : accrued.toPlainString()),
+                  null,
+                  null,
+                  shares(securities),
+                  shares(cash))));
     } catch (ApiException e) {
       problems.add(new Problem(first.number(), Column.BLOCK.title(), e.error().message()));
       return null;
@@ -75,6 +87,7 @@ final class Block {
   private void allocate(InstructionRequest share) {
     add(securities, share.securitiesAccount(), share.quantity());
     add(cash, share.cashAccount(), share.amount());
+    accrued = accrued.add(new BigDecimal(Objects.requireNonNullElse(share.accruedInterest(), "0")));
   }
 
   private static void add(

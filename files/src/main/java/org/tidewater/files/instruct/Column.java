@@ -29,6 +29,7 @@ enum Column {
   TRADE_DATE,
   ALLEGEMENT,
   AMENDMENT,
+  ACCRUED_INTEREST,
   BLOCK;
 
   private final String title = Json.name(this);

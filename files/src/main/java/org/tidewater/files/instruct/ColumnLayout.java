@@ -42,7 +42,8 @@ final class ColumnLayout {
           Column.TICKET);
 
   private static final Set<Column> TIMES = EnumSet.of(Column.DEADLINE, Column.SETTLEMENT_DATE);
-  private static final Set<Column> NUMBERS = EnumSet.of(Column.QUANTITY, Column.AMOUNT);
+  private static final Set<Column> NUMBERS =
+      EnumSet.of(Column.QUANTITY, Column.AMOUNT, Column.ACCRUED_INTEREST);
   private static final Pattern DIGIT = Pattern.compile("\\d");
   private static final Pattern WHOLE = Pattern.compile("\\d+");
 
@@ -64,6 +65,7 @@ final class ColumnLayout {
   private final Set<Integer> reported = new HashSet<>();
   private final Twins twins;
   private final int lastRead;
+  private final boolean statesFaceAmounts;
   private final int tradeDatePosition;
 
   ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
@@ -87,6 +89,9 @@ final class ColumnLayout {
     if (!positions.containsKey(Column.DEADLINE) && !positions.containsKey(Column.SETTLEMENT_DATE)) {
       throw problems.stop(header.line(), "the header lacks deadline, or settlement_date");
     }
+    statesFaceAmounts =
+        has(Column.QUANTITY)
+            && ColumnSynonyms.isFaceAmount(name(positions.getOrDefault(Column.QUANTITY, 0)));
     lastRead = Collections.max(positions.values());
     tradeDatePosition =
         IntStream.range(0, header.width())
@@ -120,6 +125,10 @@ final class ColumnLayout {
 
   boolean has(Column column) {
     return positions.containsKey(column);
+  }
+
+  boolean statesFaceAmounts() {
+    return statesFaceAmounts;
   }
 
   int tradeDatePosition() {

@@ -15,6 +15,8 @@ import org.tidewater.files.csv.Titles;
  * quantity of units, and "Status" or "Fees" may change what is to settle.
  */
 final class ColumnSynonyms {
+  private static final String FACE_AMOUNTS = "face amount, FaceAmt";
+
   private static final Pattern COMMA = Pattern.compile(",");
   private static final Pattern SERIAL =
       Pattern.compile(".*(id|no|number|ref|reference)|row|line|index");
@@ -64,6 +66,10 @@ final class ColumnSynonyms {
     return SERIAL.matcher(Titles.key(title)).matches();
   }
 
+  static boolean isFaceAmount(String title) {
+    return keys(FACE_AMOUNTS).contains(Titles.key(title));
+  }
+
   static boolean isTradeDate(String title) {
     return TRADE_DATES.contains(Titles.key(title));
   }
@@ -81,7 +87,7 @@ final class ColumnSynonyms {
           """;
       case SIDE -> "direction, buy/sell, deliver/receive, movement type";
       case ISIN -> "isin code, security isin";
-      case QUANTITY -> "qty, shares, units, settlement quantity";
+      case QUANTITY -> "qty, shares, units, settlement quantity, " + FACE_AMOUNTS;
       case AMOUNT -> "settlement amount, net amount, cash amount, consideration, net consideration";
       case CURRENCY -> "ccy, currency code, settlement currency, settlement ccy";
       case DEADLINE -> "cut-off, settlement deadline";
@@ -102,7 +108,8 @@ final class ColumnSynonyms {
       case PARTY -> "own party, our name, our bic, our lei";
       // A plain "Trade ID" is as often the desk's own, which would stop every match.
       case COMMON_ID -> "common trade id, common ref, common reference, CmonId";
-      case TICKET, INTERNAL, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, BLOCK -> "";
+      case TICKET, INTERNAL, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, ACCRUED_INTEREST, BLOCK ->
+          "";
     };
   }
 

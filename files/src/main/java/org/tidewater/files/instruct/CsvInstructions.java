@@ -58,6 +58,7 @@ final class CsvInstructions {
   private final Set<Total> totalled = EnumSet.noneOf(Total.class);
   private final List<Stated> stated = new ArrayList<>();
   private int largestScale;
+  private int mostDecimals;
   private @Nullable Ending ending;
 
   // Most rows have the deadline of the row before, and reading a time is the costliest step.
@@ -141,7 +142,10 @@ final class CsvInstructions {
   }
 
   private void claim(Stated each, Problems problems, Consumer<Claim> claims) {
-    int scale = each.total == Total.CONTROL_TOTAL ? largestScale : 0;
+    int scale =
+        each.total == Total.CONTROL_TOTAL
+            ? largestScale
+            : each.total == Total.QUANTITY_TOTAL ? mostDecimals : 0;
     BigDecimal figure;
     try {
       figure = new BigDecimal(numbers.plainTotal(each.text, scale, each.separator));
@@ -160,6 +164,7 @@ final class CsvInstructions {
       runOns.observe(row);
       numbers.observe(layout.text(row, Column.QUANTITY));
       numbers.observe(layout.text(row, Column.AMOUNT));
+      numbers.observe(layout.text(row, Column.ACCRUED_INTEREST));
       observeTime(layout.text(row, Column.DEADLINE));
       observeTime(layout.text(row, Column.SETTLEMENT_DATE));
     };
@@ -171,6 +176,10 @@ final class CsvInstructions {
       long number = row.getStartingLineNumber();
       InstructionDraft draft = draft(layout, number, row.getFields(), numbers::plain);
       largestScale = Math.max(largestScale, scale(layout.text(row, Column.CURRENCY)));
+      mostDecimals =
+          Math.max(
+              mostDecimals,
+              decimalsOf(layout.text(row, Column.ISIN), layout.text(row, Column.QUANTITY)));
       runOns.check(
           row,
           quoted,
@@ -201,6 +210,9 @@ final class CsvInstructions {
     for (Column column : Column.values()) {
       draft.set(column, layout.text(row, column), spelling(layout, row, column, draft, reader));
     }
+    if (layout.statesFaceAmounts()) {
+      draft.statesFaceAmount(true);
+    }
     // Or the sales that happen to lack an id would get tickets, among others that match.
     if (layout.has(Column.COMMON_ID) && draft.get(Column.COUNTERPARTY) != null) {
       draft.goByName();
@@ -228,8 +240,9 @@ final class CsvInstructions {
       case SIDE -> word -> Words.side(word).name();
       case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET, ALLEGEMENT ->
           UnaryOperator.identity();
-      case QUANTITY -> text -> reader.plain(text, 0, separator);
-      case AMOUNT ->
+      case QUANTITY ->
+          text -> reader.plain(text, decimalsOf(layout.text(row, Column.ISIN), text), separator);
+      case AMOUNT, ACCRUED_INTEREST ->
           text -> reader.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
       case DEADLINE -> this::deadline;
       case SETTLEMENT_DATE -> text -> times.parseDayOrMoment(text, draft.get(Column.DEADLINE));
@@ -254,6 +267,17 @@ final class CsvInstructions {
           "a spreadsheet or an export has changed this; write the reference itself, as text");
     }
     return reference;
+  }
+
+  /** It matters only to a quantity with a point or a comma, and most have none. */
+  private int decimalsOf(String isin, String quantity) {
+    try {
+      return NumberSpelling.decimals(quantity) == 0
+          ? 0
+          : rules.security(Words.code(isin)).decimals();
+    } catch (IllegalArgumentException _) {
+      return 0; // The ISIN gets an error of its own.
+    }
   }
 
   static int scale(String currency) {

@@ -95,6 +95,10 @@ final class Ending {
       case SIDE, TICKET -> false; // No part of one passes, and a ledger refuses a lack of one.
       case ISIN, CURRENCY, QUANTITY -> isShort;
       case AMOUNT -> isShort || mayLackDecimals(row, cell);
+      case ACCRUED_INTEREST ->
+          hasCash
+              && NumberSpelling.decimals(cell)
+                  != CsvInstructions.scale(layout.text(row, Column.CURRENCY));
       case DEADLINE -> isShort || cell.isEmpty() || (!hasTicket(row) && deadlineMayGoOn(cell));
       case REFERENCE, COMMON_ID -> true;
       case PARTY, COUNTERPARTY -> cell.isEmpty(); // Part of a name differs from the other side's.

@@ -72,7 +72,7 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     return (int) all.stream().filter(which).count();
   }
 
-  public void write(FileReport.Format format, OutputStream bytes) {
+  public void write(FileReport.Format format, OutputStream bytes, Predicate<String> isFaceAmount) {
     switch (format) {
       case JSON ->
           Json.MAPPER.writeValue(
@@ -85,7 +85,8 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
                   inDoubt() == 0 ? null : FileReport.doubt(inDoubt()),
                   all.stream().map(FileAnswers::line).toList()));
       case CSV -> writeCsv(bytes);
-      case SESE024 -> Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict)));
+      case SESE024 ->
+          Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict, isFaceAmount)));
     }
   }
 
@@ -146,10 +147,10 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     };
   }
 
-  private void advise(Writer out, RowVerdict verdict) {
+  private void advise(Writer out, RowVerdict verdict, Predicate<String> isFaceAmount) {
     String reference = verdict.row().instruction().reference();
     switch (verdict) {
-      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state(), now);
+      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state(), now, isFaceAmount);
       case RowVerdict.Acceptable _ -> Sese024.writeChecked(out, reference);
       case RowVerdict.Refused refused -> Sese024.writeRefused(out, reference, refused.error());
     }

@@ -37,6 +37,9 @@ final class InstructionDraft {
   private final List<Problem> otherFaults = new ArrayList<>();
   private Runnable whenByName = () -> {};
 
+  /** Null if the file does not say what its quantity counts. */
+  private @Nullable Boolean isFaceAmount;
+
   /** {@code places} says where the format keeps a field, if its name does not. */
   InstructionDraft(long number, Function<Column, String> places) {
     this.number = number;
@@ -86,6 +89,10 @@ final class InstructionDraft {
     }
   }
 
+  void statesFaceAmount(boolean does) {
+    isFaceAmount = does;
+  }
+
   /** For what is a term of a trade by name, and only describes a trade by ticket. */
   void readIfByName(Runnable reading) {
     whenByName = reading;
@@ -104,7 +111,8 @@ final class InstructionDraft {
     check(Column.COMMON_ID, Encoding::refuseGarbled);
     check(Column.TICKET, Ticket::parse);
     check(Column.SETTLEMENT_DATE, SettlementDay::parse);
-    checkLeg(Column.ISIN, AssetCodes::isin, Column.QUANTITY);
+    checkLeg(Column.ISIN, rules::security, Column.QUANTITY);
+    checkKindOfQuantity(rules);
     checkLeg(Column.CURRENCY, AssetCodes::currency, Column.AMOUNT);
     if (has(Column.ISIN) || has(Column.QUANTITY)) {
       require(Column.SECURITIES_ACCOUNT);
@@ -155,7 +163,7 @@ final class InstructionDraft {
     require(code, amount);
     set(code, values.getOrDefault(code, ""), text -> assets.apply(Words.code(text)).code());
     if (!faults.containsKey(code)) {
-      Asset asset = Asset.of(requireNonNull(values.get(code)));
+      Asset asset = assets.apply(requireNonNull(values.get(code)));
       check(
           amount,
           text -> {
@@ -163,6 +171,20 @@ final class InstructionDraft {
               throw new IllegalArgumentException("must be more than zero");
             }
           });
+    }
+  }
+
+  private void checkKindOfQuantity(ApiRules rules) {
+    String isin = faults.containsKey(Column.ISIN) ? null : get(Column.ISIN);
+    if (isFaceAmount != null
+        && isin != null
+        && !faults.containsKey(Column.QUANTITY)
+        && isFaceAmount != rules.isFaceAmount(isin)) {
+      refuse(
+          Column.QUANTITY.title(),
+          isFaceAmount
+              ? "only a number of units can settle, since this ISIN is not listed by face amount"
+              : "this ISIN is listed by face amount, so give FaceAmt and not a number of units");
     }
   }
 

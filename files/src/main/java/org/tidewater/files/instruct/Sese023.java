@@ -30,6 +30,9 @@ final class Sese023 {
   private static final String PAYMENT = "SttlmTpAndAddtlParams/Pmt";
   private static final String DIRECTION = "SttlmAmt/CdtDbtInd";
   private static final String VALUE_DATE = "SttlmAmt/ValDt";
+  private static final String UNITS = "QtyAndAcctDtls/SttlmQty/Qty/Unit";
+  private static final String FACE_AMOUNT = "QtyAndAcctDtls/SttlmQty/Qty/FaceAmt";
+  private static final String INTEREST = "OthrAmts/AcrdIntrstAmt";
   private static final String NOTES = "TradDtls/SttlmInstrPrcgAddtlDtls";
 
   /** Where each field is. The first path is the usual one, and the rest are other versions'. */
@@ -38,7 +41,8 @@ final class Sese023 {
           entry(Column.REFERENCE, List.of("TxId", "Id/Id")),
           entry(Column.SIDE, List.of("SttlmTpAndAddtlParams/SctiesMvmntTp")),
           entry(Column.ISIN, List.of("FinInstrmId/ISIN", "FinInstrmId/Id/ISIN")),
-          entry(Column.QUANTITY, List.of("QtyAndAcctDtls/SttlmQty/Qty/Unit")),
+          entry(Column.QUANTITY, List.of(UNITS, FACE_AMOUNT)),
+          entry(Column.ACCRUED_INTEREST, List.of(INTEREST + "/Amt")),
           entry(Column.AMOUNT, List.of("SttlmAmt/Amt")),
           entry(Column.CURRENCY, List.of("SttlmAmt/Amt/@Ccy")),
           entry(
@@ -118,7 +122,14 @@ final class Sese023 {
     set(Column.SETTLEMENT_DATE, Sese023::date);
     set(Column.HOLD, Words::flag);
     set(Column.PRIORITY, Sese023::priority);
-    refuseOther(Column.QUANTITY, "QtyAndAcctDtls/SttlmQty", "only a number of units can settle");
+    refuseOther(
+        Column.QUANTITY,
+        "QtyAndAcctDtls/SttlmQty",
+        "only a number of units or a face amount can settle");
+    draft.statesFaceAmount(isOfABond());
+    if (isOfABond() && !message.all(UNITS).isEmpty()) {
+      draft.refuse(FACE_AMOUNT, "stands beside a number of units");
+    }
     refuseOther(Column.SETTLEMENT_DATE, "TradDtls/SttlmDt", "only a stated date can be kept to");
     refuseOther(Column.HOLD, "SttlmParams/HldInd", "say true or false");
     if ("false".equals(draft.get(Column.HOLD))
@@ -155,6 +166,7 @@ final class Sese023 {
       readCashParties();
       draft.require(Column.AMOUNT, Column.CURRENCY);
       checkDirection();
+      readInterest();
     } else if (!payment.equals(List.of("FREE"))) {
       draft.refuse("payment", PAYMENT + " must be there once, as APMT or FREE");
     } else if (!message.texts("SttlmAmt/Amt").stream().allMatch(text -> text.matches("[0.]+"))) {
@@ -196,6 +208,19 @@ final class Sese023 {
       } catch (IllegalArgumentException e) {
         draft.refuse(VALUE_DATE, Problems.quote(value) + ": " + e.getMessage());
       }
+    }
+  }
+
+  private boolean isOfABond() {
+    return !message.all(FACE_AMOUNT).isEmpty();
+  }
+
+  /** Interest that is owed the other way, or is in another currency, is no part of the amount. */
+  private void readInterest() {
+    if (isOfABond()
+        && message.texts(INTEREST + "/Amt/@Ccy").equals(message.texts("SttlmAmt/Amt/@Ccy"))
+        && !message.texts(INTEREST + "/CdtDbtInd").contains(delivers() ? "DBIT" : "CRDT")) {
+      set(Column.ACCRUED_INTEREST, Sese023::decimal);
     }
   }
 

@@ -16,7 +16,7 @@ final class Sese023Elements {
               TxId Id/Id SttlmTpAndAddtlParams/SctiesMvmntTp,Pmt
               TradDtls/SttlmDt/Dt/Dt,DtTm TradDtls/SttlmInstrPrcgAddtlDtls
               FinInstrmId/ISIN FinInstrmId/Id/ISIN
-              QtyAndAcctDtls/SttlmQty/Qty/Unit QtyAndAcctDtls/SfkpgAcct/Id
+              QtyAndAcctDtls/SttlmQty/Qty/Unit,FaceAmt QtyAndAcctDtls/SfkpgAcct/Id
               QtyAndAcctDtls/CshAcct/Prtry,IBAN CshPties/Dbtr,Cdtr/CshAcct/Prtry,IBAN
               SttlmParams/HldInd SttlmParams/HldInd/Ind SttlmParams/Prty/Nmrc
               SttlmAmt/Amt,CdtDbtInd SttlmAmt/Amt/@Ccy SttlmAmt/ValDt/Dt,DtTm

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.BusinessDay;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
@@ -18,10 +20,11 @@ import org.tidewater.api.text.SettlementDay;
  *
  * @param settlementDate null while only the other side can know it
  */
-record Details(InstructionRequest instruction, @Nullable String settlementDate) {
+record Details(
+    InstructionRequest instruction, @Nullable String settlementDate, @Nullable BusinessDay day) {
   /** Only for a trade or a transfer. */
   Details(InstructionState state) {
-    this(asMatched(state), settlementDate(state));
+    this(asMatched(state), settlementDate(state), state.businessDay());
   }
 
   /** Within the tolerance, a buyer pays the seller's figure and not its own. */
@@ -59,11 +62,17 @@ record Details(InstructionRequest instruction, @Nullable String settlementDate) 
 
   /** A settlement time's day is taken to start with it. */
   boolean isPastItsDate(Instant now) {
+    if (day != null) {
+      return day.failedOn() != null || !now.isBefore(day.cutOffAt());
+    }
     return settlementDate != null
         && !now.isBefore(SettlementDay.parse(settlementDate).plus(Duration.ofDays(1)));
   }
 
   boolean isBeforeItsDate(Instant now) {
+    if (day != null) {
+      return day.failedOn() == null && now.isBefore(day.opensAt());
+    }
     return settlementDate != null && now.isBefore(SettlementDay.parse(settlementDate));
   }
 
@@ -83,9 +92,18 @@ record Details(InstructionRequest instruction, @Nullable String settlementDate) 
     return state.ticket() != null && last.isAfter(first) ? null : first.toString();
   }
 
+  void writeQuantity(Writer out, String path, Predicate<String> isFaceAmount) {
+    out.quantity(
+        path, isFaceAmount.test(requireNonNull(instruction.isin())), instruction.quantity());
+  }
+
   void writeCash(Writer out, String path) {
-    if (instruction.currency() != null && instruction.amount() != null) {
-      out.amount(path + "/Amt", instruction.currency(), instruction.amount());
+    writeCash(out, path, instruction.amount());
+  }
+
+  void writeCash(Writer out, String path, @Nullable String amount) {
+    if (instruction.currency() != null && amount != null) {
+      out.amount(path + "/Amt", instruction.currency(), amount);
       out.put(path + "/CdtDbtInd", instruction.side() == Side.DELIVER ? "CRDT" : "DBIT");
     }
   }

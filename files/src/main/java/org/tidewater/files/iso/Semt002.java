@@ -2,6 +2,7 @@ package org.tidewater.files.iso;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.BalancePage.Account;
 import org.tidewater.api.json.BalancePage.Holding;
@@ -18,7 +19,12 @@ public final class Semt002 {
    * @param account a leaf, a group, or the ledger's name for all its accounts
    * @param page with every account, at every level
    */
-  public static void write(Writer out, String account, BalancePage page, Instant readAt) {
+  public static void write(
+      Writer out,
+      String account,
+      BalancePage page,
+      Instant readAt,
+      Predicate<String> isFaceAmount) {
     // A page lists what lies below the account, so a leaf has only its totals.
     boolean isLeaf = page.accounts().isEmpty();
     boolean holdsAny = !held(page.totals()).isEmpty();
@@ -36,35 +42,37 @@ public final class Semt002 {
           out.put("StmtGnlDtls/SubAcctInd", !isLeaf && holdsAny);
           out.account("SfkpgAcct", account);
           if (isLeaf) {
-            balances(out, "BalForAcct", page.totals());
+            balances(out, "BalForAcct", page.totals(), isFaceAmount);
           } else {
             page.accounts().stream()
                 .filter(row -> row.leaf() && !held(row.holdings()).isEmpty())
-                .forEach(leaf -> subAccount(out, leaf));
+                .forEach(leaf -> subAccount(out, leaf, isFaceAmount));
           }
         });
   }
 
-  private static void subAccount(Writer out, Account leaf) {
+  private static void subAccount(Writer out, Account leaf, Predicate<String> isFaceAmount) {
     out.group(
         "SubAcctDtls",
         () -> {
           out.account("SfkpgAcct", leaf.account());
           out.put("ActvtyInd", true);
-          balances(out, "BalForSubAcct", leaf.holdings());
+          balances(out, "BalForSubAcct", leaf.holdings(), isFaceAmount);
         });
   }
 
-  private static void balances(Writer out, String element, List<Holding> holdings) {
+  private static void balances(
+      Writer out, String element, List<Holding> holdings, Predicate<String> isFaceAmount) {
     for (Holding holding : held(holdings)) {
+      boolean isBond = isFaceAmount.test(holding.asset());
       out.group(
           element,
           () -> {
             out.put("FinInstrmId/ISIN", holding.asset());
             out.put("AggtBal/ShrtLngInd", "LONG");
-            out.put("AggtBal/Qty/Qty/Qty/Unit", holding.balance());
-            out.put("AvlblBal/Qty/Qty/Unit", holding.available());
-            out.put("NotAvlblBal/Qty/Unit", holding.locked());
+            out.quantity("AggtBal/Qty/Qty/Qty", isBond, holding.balance());
+            out.quantity("AvlblBal/Qty/Qty", isBond, holding.available());
+            out.quantity("NotAvlblBal/Qty", isBond, holding.locked());
           });
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
@@ -13,6 +14,7 @@ import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.NearMiss;
+import org.tidewater.api.json.SettlementFail;
 import org.tidewater.api.json.Waiting;
 
 /**
@@ -28,7 +30,8 @@ public final class Sese024 {
   private Sese024() {}
 
   /** Only for a trade or a transfer. */
-  public static void write(Writer out, InstructionState state, Instant now) {
+  public static void write(
+      Writer out, InstructionState state, Instant now, Predicate<String> isFaceAmount) {
     InstructionRequest instruction = requireNonNull(state.instruction());
     String ticket = state.ticket() == null ? null : "TICKET/" + state.ticket();
     advice(
@@ -40,7 +43,7 @@ public final class Sese024 {
           matching(out, state, instruction);
           settlement(out, state, now);
           if (instruction.isin() != null) {
-            out.group("TxDtls", () -> details(out, new Details(state), ticket));
+            out.group("TxDtls", () -> details(out, new Details(state), ticket, isFaceAmount));
           }
         });
   }
@@ -156,30 +159,45 @@ public final class Sese024 {
       out.put("SttlmSts/Prtry/PrtryRsn/AddtlRsnInf", waiting == null ? null : waiting.text());
     } else if (waiting != null) {
       Details details = new Details(state);
+      SettlementFail.Cause lastFail =
+          state.businessDay() == null ? null : state.businessDay().failCause();
       String code =
           switch (waiting.cause()) {
             case OWN_SECURITIES -> "LACK";
             case OWN_CASH -> "MONY";
             case HOLD, APPROVAL -> "PREA";
-            case SETTLEMENT_DATE -> "FUTU";
+            case SETTLEMENT_DATE -> lastFail == null ? "FUTU" : overnight(lastFail);
             case OTHER_SIDE, NETWORK, REBUILD -> details.isBeforeItsDate(now) ? "FUTU" : OTHER;
           };
       String mark = state.consistency() == Consistency.AS_IT_STANDS ? "As it stands: " : "";
       boolean failing =
-          waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && details.isPastItsDate(now);
+          lastFail != null
+              || (waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && details.isPastItsDate(now));
       status(out, failing ? "SttlmSts/Flng" : "SttlmSts/Pdg", code, mark + waiting.text());
     }
+  }
+
+  /**
+   * Until the next business day, one that has failed keeps the reason that it had at the cut-off.
+   */
+  private static String overnight(SettlementFail.Cause cause) {
+    return switch (cause) {
+      case OWN_SECURITIES -> "LACK";
+      case OWN_CASH -> "MONY";
+      case OTHER_SIDE, UNMATCHED, HOLD, LATE_INSTRUCTION -> "CYCL";
+    };
   }
 
   private static boolean hasSettled(InstructionState state) {
     return state.status() == InstructionStatus.SETTLED || state.isDecided();
   }
 
-  private static void details(Writer out, Details details, @Nullable String ticket) {
+  private static void details(
+      Writer out, Details details, @Nullable String ticket, Predicate<String> isFaceAmount) {
     InstructionRequest instruction = details.instruction();
     out.account("SfkpgAcct", instruction.securitiesAccount());
     out.put("FinInstrmId/ISIN", instruction.isin());
-    out.put("SttlmQty/Qty/Unit", instruction.quantity());
+    details.writeQuantity(out, "SttlmQty/Qty", isFaceAmount);
     details.writeCash(out, "SttlmAmt");
     details.writeSettlementDate(out, "SttlmDt");
     out.put("SctiesMvmntTp", details.movement());

@@ -2,6 +2,7 @@ package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
@@ -19,7 +20,7 @@ public final class Sese025 {
   }
 
   /** Only for what it {@link #confirms}. */
-  public static void write(Writer out, InstructionState state) {
+  public static void write(Writer out, InstructionState state, Predicate<String> isFaceAmount) {
     InstructionRequest instruction = requireNonNull(state.instruction());
     Details details = new Details(state);
     String cashAccount = instruction.cashAccount();
@@ -33,13 +34,14 @@ public final class Sese025 {
           details.writeSettlementDate(out, "TradDtls/SttlmDt");
           out.put("TradDtls/FctvSttlmDt/Dt/DtTm", state.finishedAt());
           out.put("FinInstrmId/ISIN", instruction.isin());
-          out.put("QtyAndAcctDtls/SttldQty/Qty/Unit", instruction.quantity());
+          details.writeQuantity(out, "QtyAndAcctDtls/SttldQty/Qty", isFaceAmount);
           out.account("QtyAndAcctDtls/SfkpgAcct", instruction.securitiesAccount());
           out.put(
               "QtyAndAcctDtls/CshAcct/Prtry",
               cashAccount == null ? null : Aliases.id(cashAccount, Aliases.MAX_CASH_ID_LENGTH));
           Details.writeTransactionType(out);
           details.writeCash(out, "SttldAmt");
+          details.writeCash(out, "OthrAmts/AcrdIntrstAmt", instruction.accruedInterest());
         });
   }
 }

@@ -116,6 +116,11 @@ public final class Writer {
     }
   }
 
+  /** {@code path} ends in the choice between a number of units and a face amount. */
+  void quantity(String path, boolean isFaceAmount, @Nullable String quantity) {
+    put(path + (isFaceAmount ? "/FaceAmt" : "/Unit"), quantity);
+  }
+
   void amount(String path, String currency, String amount) {
     run(() -> {
       start(path);

@@ -215,6 +215,7 @@ final class Story {
             null,
             null,
             null,
+            null,
             null));
   }
 

@@ -1,11 +1,13 @@
 package org.tidewater.ledger.archive;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.LedgerName;
@@ -25,6 +27,16 @@ public record Subject(int kind, String owner, String text) {
         ? reference(request.client(), request.reference())
         : new Subject(
             9, request.client().value(), amendment + "\n" + request.reference().composed());
+  }
+
+  /** Its reference on its settlement date. Null unless it could be taken after that date. */
+  public static @Nullable Subject date(Command.Instruct request) {
+    return request.order() instanceof Order.Settle order && order.isRecycled()
+        ? new Subject(
+            12,
+            request.client().value(),
+            order.date().epochDay() + "\n" + request.reference().composed())
+        : null;
   }
 
   /** One client's controls of another's instruction. */

@@ -178,7 +178,7 @@ final class Reconciler {
 
   private boolean isCovered(Asset asset) {
     return links.stream().anyMatch(link -> link.tree() == asset.tree())
-        && (statement.asset() == null || statement.asset().equals(asset));
+        && (statement.asset() == null || statement.asset().code().equals(asset.code()));
   }
 
   private static @Nullable Settlement book(

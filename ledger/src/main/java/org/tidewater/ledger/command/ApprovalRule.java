@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Tolerance;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -24,13 +24,13 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Ceiling> tradesAbove) {
   /** Unlike a leg, it may be of nothing. */
   public record Ceiling(Asset asset, Amount amount) {
-    boolean admits(Leg cash, boolean mayRise) {
+    boolean admits(Leg cash, boolean mayRise, Rulebook rulebook) {
       long units = cash.amount().units();
       return asset.equals(cash.asset())
           && units <= amount.units()
           && !(mayRise
               && amount.units() < Long.MAX_VALUE
-              && Tolerance.allows(asset, units, amount.units() + 1));
+              && rulebook.toleranceOf(asset).allows(units, amount.units() + 1));
     }
 
     void write(ByteWriter out) {
@@ -53,7 +53,7 @@ public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Cei
     }
   }
 
-  public boolean covers(Order order) {
+  public boolean covers(Order order, Rulebook rulebook) {
     if (!(order instanceof Order.Settle settle)) {
       return moves;
     } else if (moves && settle.scope().isInternal() && settle.gives() != null) {
@@ -66,7 +66,7 @@ public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Cei
     Leg cash = requireNonNull(settle.cash()).leg();
     // A buyer by name pays the seller's figure, which may be higher by the tolerance.
     boolean mayRise = settle.byName() != null && settle.side() == Side.RECEIVE;
-    return tradesAbove.stream().noneMatch(limit -> limit.admits(cash, mayRise));
+    return tradesAbove.stream().noneMatch(limit -> limit.admits(cash, mayRise, rulebook));
   }
 
   public void write(ByteWriter out) {

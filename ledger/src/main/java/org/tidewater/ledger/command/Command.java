@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
@@ -30,6 +31,7 @@ public sealed interface Command {
           Command.RequireTotals,
           Command.SetPause,
           Command.Shipped,
+          Command.Publish,
           Command.Squeeze,
           Command.ClearAlarms {}
 
@@ -132,6 +134,13 @@ public sealed interface Command {
    * @param tag in the objects' names, since restored books use the numbers of pages again
    */
   record Shipped(long tag, long firstPage, long endPage) implements Request {}
+
+  /**
+   * The depository's operator publishes something for the whole network.
+   *
+   * @param edition of the calendar or the tolerances that it replaces, as the sender last saw it
+   */
+  record Publish(Bulletin bulletin, Revision edition) implements Request {}
 
   /** An operator says whether a file of instructions must state its totals. */
   record RequireTotals(boolean required, Revision revision) implements Request {}

@@ -2,6 +2,7 @@ package org.tidewater.ledger.command;
 
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
@@ -71,6 +72,10 @@ public final class CommandCodec {
           out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
       case Command.Squeeze squeeze -> out.writeByte(26).writeEnum(squeeze.shortage());
       case Command.Stop stop -> stop.write(out.writeByte(70));
+      case Command.Publish(var bulletin, var edition) -> {
+        bulletin.write(out.writeByte(90));
+        edition.write(out);
+      }
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
         out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
@@ -135,6 +140,7 @@ public final class CommandCodec {
               LedgerName.read(in), in.readLong(), MessageRun.readInPlace(in), in.readLong());
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
+      case 90 -> new Command.Publish(Bulletin.read(in), Revision.read(in));
       case 70 -> Command.Stop.read(in);
       case 80 -> Approving.read(in);
       case 65 -> Carding.read(in);

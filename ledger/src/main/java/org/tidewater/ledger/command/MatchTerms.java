@@ -15,6 +15,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * All that a counterparty is told of an instruction by name.
  *
  * @param side of the party that instructed it
+ * @param deadline its {@link Order.Settle#latestDeadline}, so that one which the other side states
+ *     is the earlier
  * @param tradeDay as in {@link ByName}
  * @param commonId its {@link CommonId#digest}, or {@link CommonId#NONE}
  */
@@ -51,10 +53,17 @@ public record MatchTerms(
         order.side(),
         order.securities() == null ? null : order.securities().leg(),
         order.cash() == null ? null : order.cash().leg(),
-        order.deadline(),
+        order.latestDeadline(),
         order.date(),
         byName.tradeDay(),
         byName.commonId() == null ? CommonId.NONE : byName.commonId().digest(hasher));
+  }
+
+  /** The deadline that its instruction has. */
+  public Deadline statedDeadline() {
+    return date.isDayThatEndsAt(deadline.epochMillis() - Order.Settle.MOST_LATE_MILLIS)
+        ? date.nominalDeadline()
+        : deadline;
   }
 
   /** 0 if no cash moves. */

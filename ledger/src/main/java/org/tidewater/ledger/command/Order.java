@@ -38,6 +38,8 @@ public sealed interface Order {
    * @param held whether it starts on hold
    * @param level the {@link Ticket#level} at which it was instructed, so that its ticket never
    *     changes
+   * @param accruedUnits the part of a trade's cash that is accrued interest, or 0. It stays in this
+   *     ledger
    */
   record Settle(
       Side side,
@@ -50,8 +52,15 @@ public sealed interface Order {
       SettlementDate date,
       boolean held,
       PartyNames names,
-      int level)
+      int level,
+      long accruedUnits)
       implements Order {
+    /** No calendar carries an instruction further past its date. */
+    public static final int MOST_DAYS_LATE = 180;
+
+    /** With a day more, for the calendar's time zone. */
+    static final long MOST_LATE_MILLIS = (MOST_DAYS_LATE + 1) * SettlementDate.DAY_MILLIS;
+
     public static final int MAX_PRIORITY = 9;
     static final int ALLOCATIONS_PER_WEIGHT = 10;
     public static final int MAX_WEIGHT = 2 * Split.MAX_ALLOCATIONS / ALLOCATIONS_PER_WEIGHT;
@@ -63,11 +72,34 @@ public sealed interface Order {
         throw new IllegalArgumentException(
             "an instruction has a securities leg, a cash leg or both");
       }
+      if (accruedUnits != 0
+          && (securities == null
+              || cash == null
+              || accruedUnits < 0
+              || accruedUnits >= cash.units())) {
+        throw new IllegalArgumentException("accrued interest is a part of a trade's amount");
+      }
       checkPriority(priority);
       boolean isBare = names.equals(PartyNames.NONE) && (ticket == null || ticket.level() == 0);
       if (level < 0 || level > Dialect.LAST_LEVEL || (level == 0 && !isBare)) {
         throw new IllegalArgumentException("no instruction of level " + level + " has these terms");
       }
+    }
+
+    /** One with no accrued interest. */
+    public Settle(
+        Side side,
+        @Nullable Split securities,
+        @Nullable Split cash,
+        Deadline deadline,
+        Scope scope,
+        int priority,
+        @Nullable Ticket ticket,
+        SettlementDate date,
+        boolean held,
+        PartyNames names,
+        int level) {
+      this(side, securities, cash, deadline, scope, priority, ticket, date, held, names, level, 0);
     }
 
     /** One that is to settle as soon as it can. */
@@ -104,17 +136,98 @@ public sealed interface Order {
 
     public Settle deferred(SettlementDate until, boolean onHold) {
       return new Settle(
-          side, securities, cash, deadline, scope, priority, ticket, until, onHold, names, level);
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          until,
+          onHold,
+          names,
+          level,
+          accruedUnits);
+    }
+
+    public Settle withAccrued(long units) {
+      return new Settle(
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          date,
+          held,
+          names,
+          level,
+          units);
+    }
+
+    public Settle withDeadline(Deadline other) {
+      return new Settle(
+          side,
+          securities,
+          cash,
+          other,
+          scope,
+          priority,
+          ticket,
+          date,
+          held,
+          names,
+          level,
+          accruedUnits);
+    }
+
+    /** Whether its deadline is the calendar's cut-off on the day that it or its ticket names. */
+    public boolean isByTheDay() {
+      return (ticket == null ? date : ticket.date()).isDayThatEndsAt(deadline.epochMillis())
+          && level > 0;
+    }
+
+    /** Whether it is carried over to the next business day if it fails. */
+    public boolean isRecycled() {
+      return isByTheDay() && byName() != null;
+    }
+
+    /** By which it has ended, under any calendar. */
+    public Deadline latestDeadline() {
+      return isByTheDay() ? new Deadline(deadline.epochMillis() + MOST_LATE_MILLIS) : deadline;
     }
 
     public Settle named(PartyNames parties) {
       return new Settle(
-          side, securities, cash, deadline, scope, priority, ticket, date, held, parties, level);
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          date,
+          held,
+          parties,
+          level,
+          accruedUnits);
     }
 
     public Settle withTicket(@Nullable Ticket other) {
       return new Settle(
-          side, securities, cash, deadline, scope, priority, other, date, held, names, level);
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          other,
+          date,
+          held,
+          names,
+          level,
+          accruedUnits);
     }
 
     /**
@@ -140,7 +253,18 @@ public sealed interface Order {
 
     Settle atLevel(int other) {
       return new Settle(
-          side, securities, cash, deadline, scope, priority, ticket, date, held, names, other);
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          date,
+          held,
+          names,
+          other,
+          accruedUnits);
     }
 
     /** The later of its own settlement date and its ticket's. */

@@ -46,28 +46,43 @@ public final class OrderCodec {
 
   /** The terms that most orders leave out. */
   private record Options(
-      Scope scope, int priority, boolean held, SettlementDate date, PartyNames names) {
+      Scope scope,
+      int priority,
+      boolean held,
+      SettlementDate date,
+      PartyNames names,
+      long accruedUnits) {
+    private static final int HELD = 1;
+    private static final int ACCRUES = 2;
+
     static final Options USUAL =
-        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE);
+        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE, 0);
 
     void write(int level, ByteWriter out) {
       scope.write(out);
-      out.writeByte(priority).writeBoolean(held);
+      out.writeByte(priority).writeByte((held ? HELD : 0) | (accruedUnits == 0 ? 0 : ACCRUES));
       if (level > 0) {
         date.write(out);
         names.write(out);
       } else {
         Compact.writeNumber(date.notBeforeMillis(), out);
       }
+      if (accruedUnits != 0) {
+        out.writeVarint(accruedUnits);
+      }
     }
 
     static Options read(int level, ByteReader in) {
+      Scope scope = Scope.read(in);
+      int priority = in.readByte();
+      int flags = in.readByte();
       return new Options(
-          Scope.read(in),
-          in.readByte(),
-          in.readBoolean(),
+          scope,
+          priority,
+          has(flags, HELD),
           level > 0 ? SettlementDate.read(in) : SettlementDate.utc(Compact.readNumber(in)),
-          level > 0 ? PartyNames.read(in) : PartyNames.NONE);
+          level > 0 ? PartyNames.read(in) : PartyNames.NONE,
+          has(flags, ACCRUES) ? in.readVarint() : 0);
     }
   }
 
@@ -107,8 +122,9 @@ public final class OrderCodec {
               var date,
               var held,
               var names,
-              var level) -> {
-        Options options = new Options(scope, priority, held, date, names);
+              var level,
+              var accruedUnits) -> {
+        Options options = new Options(scope, priority, held, date, names, accruedUnits);
         int flags =
             SETTLE
                 | (side == Side.RECEIVE ? RECEIVES : 0)
@@ -212,7 +228,8 @@ public final class OrderCodec {
             options.date,
             options.held,
             options.names,
-            level);
+            level,
+            options.accruedUnits);
     return has(flags, MATCHING_TICKET)
         ? order.withTicket(order.ticketFor(HashLock.read(in)))
         : order;

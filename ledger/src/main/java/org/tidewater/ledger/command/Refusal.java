@@ -127,6 +127,17 @@ public enum Refusal {
       "the ticket names its counterparty, and with no card for the issuer this ledger cannot tell whether that is this side; give your own name, BIC or LEI as party, or exchange cards that list the BICs"),
   TOKEN_DRAWN_BEFORE(
       "nothing was issued: the ledger has drawn a token for this very request before, and this may be a late copy of it; draw the token yourself, and give its token_sha256"),
+  NOT_THE_DEPOSITORY(
+      "only the depository publishes the calendar, the tolerances and the instruments"),
+  NOT_A_BUSINESS_DAY("the network's calendar is closed on this day"),
+  REFERENCE_USED_FOR_DATE(
+      "this reference was used for this settlement date, by an instruction that has finished and is no longer kept"),
+  UNKNOWN_INSTRUMENT("the depository has not listed this ISIN"),
+  /** Worth retrying. */
+  JUST_LISTED("this ISIN was listed while the request was on its way; send it again"),
+  INSTRUMENT_CONFLICT(
+      "nothing was listed: an ISIN that is listed or in issue keeps its decimals, and a face amount never becomes units"),
+  TOO_MANY_INSTRUMENTS("the list would pass its limit of 200,000 instruments"),
   REFERENCE_REFUSED(
       "this reference was used up when a different request was refused under it; use a new one, or for an instruction send after_refusal"),
   REFERENCE_CONTROLLED(
@@ -172,6 +183,7 @@ public enum Refusal {
           HISTORY_FULL,
           OUT_OF_TURN,
           TOO_MANY_PROPOSALS,
+          JUST_LISTED,
           ATTEMPT_UNDER_WAY,
           DRAINING,
           WITHHELD,

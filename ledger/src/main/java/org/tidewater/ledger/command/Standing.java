@@ -19,7 +19,8 @@ public record Standing(
     Revision priorityRevision,
     @Nullable Tree legToCome,
     long pausedUntilMillis,
-    @Nullable Shortfall shortfall) {
+    @Nullable Shortfall shortfall,
+    @Nullable Schedule schedule) {
   public Standing(
       Cause cause,
       boolean held,
@@ -28,12 +29,44 @@ public record Standing(
       Revision priorityRevision,
       @Nullable Tree legToCome,
       long pausedUntilMillis) {
-    this(cause, held, holdRevision, priority, priorityRevision, legToCome, pausedUntilMillis, null);
+    this(
+        cause,
+        held,
+        holdRevision,
+        priority,
+        priorityRevision,
+        legToCome,
+        pausedUntilMillis,
+        null,
+        null);
   }
 
   Standing with(@Nullable Shortfall found) {
     return new Standing(
-        cause, held, holdRevision, priority, priorityRevision, legToCome, pausedUntilMillis, found);
+        cause,
+        held,
+        holdRevision,
+        priority,
+        priorityRevision,
+        legToCome,
+        pausedUntilMillis,
+        found,
+        schedule);
+  }
+
+  public Standing on(@Nullable Schedule days) {
+    return days == null
+        ? this
+        : new Standing(
+            cause,
+            held,
+            holdRevision,
+            priority,
+            priorityRevision,
+            legToCome,
+            pausedUntilMillis,
+            shortfall,
+            days);
   }
 
   /** Only this side's reasons have names. Why the other side is late is not known here. */

@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Salt;
@@ -39,6 +40,11 @@ public final class Context {
   private Revision alarmRevision = Revision.FIRST;
   private TotalsRule totalsRule = TotalsRule.NEVER_SET;
   private Runnable onRaise = () -> {};
+  private Runnable onNewCalendar = () -> {};
+
+  /** Requests are read beside the ledger's thread, and need the instruments' decimals. */
+  private volatile Rulebook rulebook = Rulebook.UNPUBLISHED;
+
   private long nowMillis;
   private long upgradedMillis;
   private long messagePosition;
@@ -66,6 +72,22 @@ public final class Context {
 
   public Levels levels() {
     return levels;
+  }
+
+  public Rulebook rulebook() {
+    return rulebook;
+  }
+
+  public void follow(Rulebook next) {
+    boolean isNewCalendar = next.calendarEdition() != rulebook.calendarEdition();
+    rulebook = next;
+    if (isNewCalendar) {
+      onNewCalendar.run();
+    }
+  }
+
+  public void whenTheCalendarChanges(Runnable listener) {
+    onNewCalendar = listener;
   }
 
   public Headroom headroom() {

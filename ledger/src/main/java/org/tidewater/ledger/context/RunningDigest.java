@@ -86,6 +86,8 @@ public final class RunningDigest {
               case Message.Reopen _ -> 33;
               case Message.Seek m -> 64 + m.leg().amount().units();
               case Message.Unseen m -> 65 + m.sought().leg().amount().units();
+              case Message.Published m ->
+                  45 + (m.edition() + m.piece()) * ODD + m.words().hashCode();
               case Message.Restated m -> 63 + of(m.attempt()) + m.leg().amount().units();
               case Message.Resumed _ -> 62;
               case Message.Hold m -> 60 + of(m.attempt());

@@ -40,6 +40,7 @@ public final class VenueLookahead {
           Message.Mail _,
           Message.Allowance _,
           Message.Speaks _,
+          Message.Published _,
           Message.Watermark _,
           Message.Hold _,
           Message.Resumed _,

@@ -2,17 +2,18 @@ package org.tidewater.ledger.matching;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Tolerance;
 
 /** Whether two instructions are the two sides of one trade. */
-record Fit(Ladder ladder) {
+record Fit(Ladder ladder, Supplier<Rulebook> rulebook) {
   /** The terms that keep them apart. One that either side leaves out does not. */
   List<Field> differences(MatchTerms one, MatchTerms other) {
     List<Field> found = new ArrayList<>();
@@ -55,7 +56,7 @@ record Fit(Ladder ladder) {
     return stated != 0 && other != 0 && stated != other;
   }
 
-  private static void compare(
+  private void compare(
       @Nullable Leg one,
       @Nullable Leg other,
       boolean tolerates,
@@ -73,7 +74,8 @@ record Fit(Ladder ladder) {
     }
     long own = one.amount().units();
     long theirs = other.amount().units();
-    if (own != theirs && !(tolerates && Tolerance.allows(one.asset(), own, theirs))) {
+    if (own != theirs
+        && !(tolerates && rulebook.get().toleranceOf(one.asset()).allows(own, theirs))) {
       found.add(units);
     }
   }

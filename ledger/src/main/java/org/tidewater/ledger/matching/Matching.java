@@ -52,7 +52,7 @@ public final class Matching {
     this.principals = principals;
     listings = new Listings(context);
     outgoing = new Outgoing(counterparties, listings);
-    fit = new Fit(context.ladder());
+    fit = new Fit(context.ladder(), context::rulebook);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
   }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.link.Link;
@@ -64,6 +65,13 @@ public final class Roster {
     }
     enrol(child);
     return Result.DONE;
+  }
+
+  public boolean hasChild(Tree tree, LedgerName name) {
+    Branch branch = config.branch(tree);
+    return (branch != null && branch.children().contains(name))
+        || joined.stream()
+            .anyMatch(one -> one.name().equals(name) && one.depths().containsKey(tree));
   }
 
   private int depthIn(Tree tree) {

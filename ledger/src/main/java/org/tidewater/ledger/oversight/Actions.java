@@ -18,6 +18,8 @@ import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.Action.Verb;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.Card;
 
 /** How each request reads in the record of who did what. */
@@ -78,6 +80,7 @@ public final class Actions {
               Verb.ALLOCATE, hash.toString(), (asset == null ? "" : asset + " ") + "to " + account);
       case Clearing.Decide(var hash, var settled) ->
           plain(Verb.DECIDE_HELD, hash.toString(), settled ? "settled" : "refunded");
+      case Command.Publish change -> publish(change.bulletin());
       case Command.ClearAlarms _ -> plain(Verb.CLEAR_ALARMS, "", "");
       case Approving.SetRule change -> plain(Verb.SET_APPROVAL_RULE, "", text(change.rule()));
       default -> null;
@@ -89,6 +92,26 @@ public final class Actions {
         Verb.ISSUE_CREDENTIAL,
         grant.name().value(),
         lower(grant.rights()) + " of " + name(grant.subtree()) + ", as client " + grant.client());
+  }
+
+  private Action publish(Bulletin bulletin) {
+    return switch (bulletin) {
+      case BusinessCalendar calendar ->
+          plain(
+              Verb.PUBLISH,
+              "calendar",
+              calendar.zone() + ", with " + calendar.holidays().size() + " holidays");
+      case Bulletin.Tolerances(var all) ->
+          plain(
+              Verb.PUBLISH,
+              "tolerances",
+              all.stream().map(one -> one.currency().code()).collect(joining(" ")));
+      case Bulletin.Listed(var all, _) ->
+          plain(
+              Verb.PUBLISH,
+              "instruments",
+              all.size() == 1 ? all.getFirst().asset() : all.size() + " ISINs");
+    };
   }
 
   private Action add(Card card) {

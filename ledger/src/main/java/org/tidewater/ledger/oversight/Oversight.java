@@ -72,7 +72,7 @@ public final class Oversight {
 
   /** Whether a trade or a transfer must start on hold. No amendment ends the need for approval. */
   public boolean stops(Command.Instruct request) {
-    return proposals.rule().covers(request.order())
+    return proposals.rule().covers(request.order(), context.rulebook())
         || proposals.stopping(request.client(), request.reference(), context.nowMillis()) != null;
   }
 
@@ -87,7 +87,7 @@ public final class Oversight {
           Proposal.idOf(request),
           sender,
           new Command.Cancel(request.client(), request.reference()),
-          order.deadline().epochMillis());
+          order.latestDeadline().epochMillis());
     }
     return result;
   }
@@ -129,7 +129,8 @@ public final class Oversight {
     ApprovalRule rule = proposals.rule();
     return rule.on()
         && switch (request) {
-          case Command.Instruct sent -> rule.covers(sent.order()) && isNew(sent);
+          case Command.Instruct sent ->
+              rule.covers(sent.order(), context.rulebook()) && isNew(sent);
           case Access.Issue _, Carding.Add _ -> !isSoAlready.test(request);
           case Approving.SetRule change ->
               !change.rule().equals(rule)

@@ -42,6 +42,9 @@ public record Action(
     APPROVE,
     REJECT,
     /** What was just approved could not be carried out. */
-    FAIL
+    FAIL,
+    PUBLISH,
+    /** Nobody's doing: an instruction was still open at a business day's cut-off. */
+    MISS_CUT_OFF
   }
 }

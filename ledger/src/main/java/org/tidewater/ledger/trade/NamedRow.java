@@ -19,7 +19,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** The part of a {@link PartyRow} that only an instruction by name uses. */
-abstract sealed class NamedRow extends OrderRow permits PartyRow {
+abstract sealed class NamedRow extends DatedRow permits PartyRow {
   /** How it finds its counterparty. Snapshots store one by its place here. */
   enum Pairing {
     BY_TICKET,
@@ -38,7 +38,7 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
 
   private static final Pairing[] PAIRINGS = Pairing.values();
 
-  private static final RowLayout LAYOUT = new RowLayout(OrderRow.WORDS);
+  private static final RowLayout LAYOUT = new RowLayout(DATED_WORDS);
   private static final Field GUESS_END = LAYOUT.moment();
   private static final Field PAIR = LAYOUT.bits(16);
   private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
@@ -122,7 +122,11 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
 
   /** A match may bring {@link #deadline} forward, but never this. */
   long instructedDeadlineMillis() {
-    return isByName() ? get(INSTRUCTED_DEADLINE) : deadline().epochMillis();
+    if (isByName()) {
+      return get(INSTRUCTED_DEADLINE);
+    }
+    return (dueDay() == 0 ? deadline() : SettlementDate.ofDay(day()).nominalDeadline())
+        .epochMillis();
   }
 
   void agreeOn(Deadline deadline, SettlementDate date) {
@@ -148,7 +152,11 @@ abstract sealed class NamedRow extends OrderRow permits PartyRow {
 
   private Match.Agreed agreed() {
     return new Match.Agreed(
-        cashUnits(), deadline(), new SettlementDate(notBeforeMillis(), (short) get(OFFSET)));
+        cashUnits(),
+        deadline(),
+        day() != 0
+            ? SettlementDate.ofDay(day())
+            : new SettlementDate(notBeforeMillis(), (short) get(OFFSET)));
   }
 
   /** Its client has cancelled, and its counterparty has a say. */

@@ -79,7 +79,7 @@ public final class Naming implements Principals {
     Counterparty other = requireNonNull(counterpartyOf(order));
     unlisted.oneBegins();
     row.name(other.number(), requireNonNull(request.secret()), order, original);
-    if (isGuessable(order) && !order.held() && order.notBeforeMillis() <= context.nowMillis()) {
+    if (isGuessable(order) && !order.held() && row.notBeforeMillis() <= context.nowMillis()) {
       MatchTerms terms = MatchTerms.of(order, context.hasher());
       Secret guess = guess(other, order.holdsSecret(), terms);
       HashLock hash = context.hasher().hash(guess);
@@ -176,6 +176,7 @@ public final class Naming implements Principals {
     Order.Settle order = row.order();
     parties.setTimer(row, Timers.NEVER);
     row.agreeOn(order.deadline(), order.date());
+    parties.days().begin(row, order);
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
@@ -216,6 +217,7 @@ public final class Naming implements Principals {
     parties.setTimer(row, Timers.NEVER);
     table.rehash(row, hash);
     row.agreeOn(agreed.deadline(), agreed.date());
+    parties.days().matched(row, agreed);
     agreeOn(row, agreed.cashUnits());
     row.setBackoff(0, 0);
     row.setAnswered(false);

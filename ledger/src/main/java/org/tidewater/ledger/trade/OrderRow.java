@@ -34,7 +34,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** The part of a {@link PartyRow} that its instruction gave it. */
-abstract sealed class OrderRow extends Claimant permits NamedRow {
+abstract sealed class OrderRow extends Claimant permits DatedRow {
   /** One leg. A transfer's missing one has no units, and a block's accounts are in its details. */
   private record LegFields(Field asset, Field units, Field account, Field block) {
     static LegFields next() {

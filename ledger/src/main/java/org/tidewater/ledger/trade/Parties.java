@@ -33,6 +33,7 @@ import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.liquidity.Claimant;
 import org.tidewater.ledger.liquidity.Claimants;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
@@ -66,6 +67,7 @@ public final class Parties {
   private final Readiness readiness;
   private final StartGate gate;
   private final Naming naming;
+  private final Days days;
 
   private final PartyTimers timers;
 
@@ -82,6 +84,7 @@ public final class Parties {
       Context context,
       Book book,
       Archive archive,
+      Journal journal,
       Function<Tree, Relay> relays,
       Lag lag,
       Counterparties counterparties,
@@ -92,6 +95,7 @@ public final class Parties {
     this.relays = relays;
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
+    this.days = new Days(context, this, journal);
     this.dues = new Dues(table, book);
     this.allocator = new Allocator(context, book, new AsClaimants(), hasDesks);
     this.readiness = new Readiness(context, lag, allocator);
@@ -142,6 +146,7 @@ public final class Parties {
     ClientId client = clients.computeIfAbsent(request.client(), Function.identity());
     row.fill(number, client, request, book, scratch);
     row.begin(((Order.Settle) request.order()).priority());
+    days.begin(row, (Order.Settle) request.order());
     return row;
   }
 
@@ -298,6 +303,10 @@ public final class Parties {
 
   PartyTable table() {
     return table;
+  }
+
+  Days days() {
+    return days;
   }
 
   Dues dues() {

@@ -274,6 +274,14 @@ final class Party implements Holder.Owner {
     }
   }
 
+  /** The root ends expired EXPECTs by itself, at a pace that a crowd of WITHDRAWs would undo. */
+  void withdrawUnlessItLapses() {
+    if (row.getting() == Getting.EXPECTING
+        && (context.nowMillis() < expiryMillis() || !parties.relay(row.tree(IN)).hasCrowd())) {
+      withdraw();
+    }
+  }
+
   /** Counts a failed attempt when its last record ends. */
   private void backOff() {
     if (row.getting() != Getting.EXPECTING && !row.hasLock()) {
@@ -284,12 +292,10 @@ final class Party implements Holder.Owner {
   void end() {
     boolean paid = row.isBooked(OUT);
     boolean expecting = row.getting() == Getting.EXPECTING;
-    // The root ends expired EXPECTs by itself, at a pace that a crowd of WITHDRAWs would undo.
     // A bid is paid only once its EXPECT is matched, so there is none left to withdraw.
-    if (expecting
-        && (paid
-            ? row.holdsSecret()
-            : context.nowMillis() < expiryMillis() || !parties.relay(row.tree(IN)).hasCrowd())) {
+    if (!paid) {
+      withdrawUnlessItLapses();
+    } else if (row.holdsSecret()) {
       withdraw();
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.

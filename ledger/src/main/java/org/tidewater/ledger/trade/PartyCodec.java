@@ -35,7 +35,8 @@ final class PartyCodec {
   static void write(PartyRow row, Ladder ladder, ByteWriter out) {
     row.client().write(out.writeLong(row.number()));
     row.reference().write(out);
-    OrderCodec.write(row.order(), out);
+    Order.Settle order = row.order();
+    OrderCodec.write(order, out);
     row.hash().write(out);
     out.writeNullable(row.holdsSecret() ? row.secret() : null, Secret::write);
     row.tag().write(out);
@@ -58,6 +59,9 @@ final class PartyCodec {
     row.writeClaim(out);
     if (row.isByName()) {
       row.writeNaming(out);
+    }
+    if (Days.mayConcern(order)) {
+      row.writeDays(out);
     }
   }
 
@@ -99,6 +103,9 @@ final class PartyCodec {
     row.readClaim(in);
     if (order.byName() != null) {
       row.readNaming(in, order, book);
+    }
+    if (Days.mayConcern(order)) {
+      row.readDays(in);
     }
     return row;
   }

@@ -75,7 +75,7 @@ final class PartyViews {
       case SHORT -> shortOf(row);
       case RESTING -> isKeptOut(row) ? shortOf(row) : READY;
       case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis());
-      case STALLED, NO_ROOM, IN_CROWD, IN_LINE -> STRANDED;
+      case CHANGING_DAY, STALLED, NO_ROOM, IN_CROWD, IN_LINE -> STRANDED;
       case ENDING -> row.getting() == PartyRow.Getting.EXPECTING ? READY : SOUGHT;
       case DUE, SHADOWED, ASKING -> READY;
     };
@@ -114,13 +114,14 @@ final class PartyViews {
   Instruction of(PartyRow row, Reference reference, Order order, Wait wait) {
     Standing standing =
         new Standing(
-            wait.cause(),
-            row.isHeld(),
-            row.hold().revision(),
-            row.priority(),
-            row.priorityRevision(),
-            legToCome(row),
-            wait.pausedUntilMillis());
+                wait.cause(),
+                row.isHeld(),
+                row.hold().revision(),
+                row.priority(),
+                row.priorityRevision(),
+                legToCome(row),
+                wait.pausedUntilMillis())
+            .on(parties.days().scheduleOf(row));
     return new Instruction(
         reference,
         order,

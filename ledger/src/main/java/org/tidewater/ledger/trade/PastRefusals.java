@@ -38,7 +38,8 @@ final class PastRefusals {
   Result.@Nullable Refused binding(Command.Instruct request) {
     StoredRefusal latest = archive.latestRefusal(Subject.of(request));
     if (latest == null || isNewTry(request, latest)) {
-      return null;
+      Subject date = request.order().amendment() == 0 ? Subject.date(request) : null;
+      return date == null ? null : binding(date);
     }
     if (latest.answer().equals(USED_BY_CONTROL)) {
       return USED_BY_CONTROL;
@@ -46,6 +47,16 @@ final class PastRefusals {
     return latest.content() == contentOf(request.order())
         ? latest.answer().again()
         : USED_BY_REFUSAL;
+  }
+
+  /**
+   * One that may come after its date has no deadline to stop a copy, once it has been forgotten.
+   */
+  void noteDate(Command.Instruct accepted) {
+    Subject date = Subject.date(accepted);
+    if (date != null) {
+      keep(date, new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE));
+    }
   }
 
   /** A number that was never given out shows nothing of when its request was sent. */

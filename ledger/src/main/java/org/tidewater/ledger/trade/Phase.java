@@ -29,5 +29,7 @@ enum Phase {
   /** It will start no more attempts, and waits for its last record to end. */
   ENDING,
   /** It goes by name, and has no hash to try until matching finds its other side. */
-  UNMATCHED
+  UNMATCHED,
+  /** Its hours have changed, and it takes the new ones once its EXPECT has ended. */
+  CHANGING_DAY
 }

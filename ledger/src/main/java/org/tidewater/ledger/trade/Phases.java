@@ -36,6 +36,8 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   private Phase imposed() {
     if (row.hasLock()) {
       return Phase.LOCKED;
+    } else if (row.day() != 0 && row.isOpen() && !parties.days().review(row).isOf(row)) {
+      return Phase.CHANGING_DAY;
     } else if (!row.isOpen() || context.nowMillis() >= expiryMillis()) {
       return Phase.ENDING;
     } else if (row.awaitsMatch()) {
@@ -73,6 +75,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
       case ASKING -> waitWhile(row.getting() == Getting.EXPECTING && !isWithoutFunds());
       case LOCKED -> row.hasLock() ? locked() : Phase.DUE;
       case ENDING -> ending();
+      case CHANGING_DAY -> changeDay();
     };
   }
 
@@ -126,6 +129,28 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
       parties.naming().list(row);
     }
     return standBy(Timers.NEVER);
+  }
+
+  /** An EXPECT bears the deadline, so that changes only with none open. */
+  private Phase changeDay() {
+    Days.Window next = parties.days().review(row);
+    parties.allocator().leave(row);
+    parties.readiness().forget(row);
+    parties.setTimer(row, Timers.NEVER);
+    long untilMillis = context.headroom().expiryMillis(row.scope(), next.deadline());
+    if (row.getting() == Getting.EXPECTING && context.nowMillis() < untilMillis) {
+      parties.setTimer(row, untilMillis);
+      party.withdrawUnlessItLapses();
+      return Phase.CHANGING_DAY;
+    }
+    parties.gate().answered(row);
+    next.giveTo(row);
+    row.setBackoff(0, 0);
+    if (row.isGuessing() && isEarly()) {
+      row.become(NamedRow.Pairing.UNLISTED);
+    }
+    Phase imposed = imposed();
+    return imposed == Phase.CHANGING_DAY ? Phase.DUE : imposed;
   }
 
   private Phase becomeShort() {

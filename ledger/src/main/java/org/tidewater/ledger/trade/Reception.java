@@ -35,6 +35,7 @@ import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.oversight.Clerk;
@@ -67,6 +68,7 @@ public final class Reception implements Clerk {
   private final Vetting vetting;
   private final Restrictions restrictions;
   private final Roster roster;
+  private final Publisher publisher;
   private final Rebuild rebuild;
   private final LostWork lostWork;
   private final Counterparties counterparties;
@@ -90,9 +92,11 @@ public final class Reception implements Clerk {
       Roster roster,
       Counterparties counterparties,
       Journal journal,
+      Publisher publisher,
       Rebuild rebuild) {
     this.counterparties = counterparties;
     this.roster = roster;
+    this.publisher = publisher;
     this.rebuild = rebuild;
     this.lostWork = new LostWork(context, parties, rebuild);
     this.context = context;
@@ -149,6 +153,7 @@ public final class Reception implements Clerk {
       case Command.Open open -> book.whyUnusable(open.account()) == null;
       case Access.Issue issue -> credentials.findByToken(issue.grant().tokenSha256()) != null;
       case Carding.Add add -> counterparties.trusts(add.card());
+      case Command.Publish change -> context.rulebook().has(change.bulletin());
       default -> false;
     };
   }
@@ -176,6 +181,7 @@ public final class Reception implements Clerk {
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
       case Command.Shipped pages -> journal.note(pages);
+      case Command.Publish change -> publisher.publish(change);
       case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
@@ -428,6 +434,7 @@ public final class Reception implements Clerk {
   private Instruction start(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     parties.allocator().pauses().stir(request.entropy());
+    refusals.noteDate(request);
     PartyRow row = startParty(request, order, drawn);
     context.runErrands();
     return row.isFinished()

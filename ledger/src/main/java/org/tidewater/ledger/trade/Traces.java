@@ -14,7 +14,6 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tolerance;
 import org.tidewater.protocol.value.Tree;
 
 /** Finds what an instruction that is sent again had done in the books that were lost. */
@@ -67,7 +66,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
   }
 
   /** A buyer by name paid the seller's amount. */
-  private static boolean isLegOf(Order.Settle order, Settlement one) {
+  private boolean isLegOf(Order.Settle order, Settlement one) {
     Split own = one.isDebit() ? order.gives() : order.gets();
     if (own == null || !own.asset().equals(one.leg().asset()) || one.kind() != order.kind()) {
       return false;
@@ -78,7 +77,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
             && order.mayBid()
             && one.isDebit()
             && units >= own.leastTotal()
-            && Tolerance.allows(own.asset(), own.units(), units));
+            && context.rulebook().toleranceOf(own.asset()).allows(own.units(), units));
   }
 
   /** Whether one by name has settled with other terms, and its reference is not yet free again. */

@@ -25,6 +25,9 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -71,13 +74,12 @@ final class Vetting {
                       Field.INTERNAL))
               .or(() -> checkOtherSide(client, settle, drawn))
               .or(() -> checkRoutes(settle))
-              .or(() -> checkDeadline(settle, nowMillis))
               .or(() ->
                   unless(
-                      settle.notBeforeMillis() < expiryMillis(settle),
-                      Refusal.DATE_TOO_LATE,
+                      !parties.days().namesAClosedDay(settle),
+                      Refusal.NOT_A_BUSINESS_DAY,
                       Field.SETTLEMENT_DATE))
-              .or(() -> checkRoom(settle));
+              .or(() -> checkTimes(parties.days().timed(settle, nowMillis), nowMillis));
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -85,6 +87,7 @@ final class Vetting {
               .or(() -> checkFunds(move.from(), move.leg()));
       case Order.Issue issue ->
           checkRoot(issue.account(), issue.leg())
+              .or(() -> checkListed(issue.leg().asset(), Field.ASSET))
               .or(() -> unless(book.hasRoomFor(issue.leg()), Refusal.TOO_LARGE, Field.AMOUNT));
       case Order.Redeem redeem ->
           checkRoot(redeem.account(), redeem.leg())
@@ -107,7 +110,7 @@ final class Vetting {
         return Optional.of(Refused.inSplit(reason, accountField, split, i));
       }
     }
-    return PASSED;
+    return checkListed(split.asset(), assetField);
   }
 
   private Optional<Refused> checkAccount(AccountPath account, Field field) {
@@ -115,10 +118,12 @@ final class Vetting {
   }
 
   private Optional<Refused> checkFunds(AccountPath account, Leg leg) {
-    return unless(
-        ResolvedLeg.of(book.get(account), leg).isFunded(),
-        Refusal.INSUFFICIENT_BALANCE,
-        Field.AMOUNT);
+    return checkListed(leg.asset(), Field.ASSET)
+        .or(() ->
+            unless(
+                ResolvedLeg.of(book.get(account), leg).isFunded(),
+                Refusal.INSUFFICIENT_BALANCE,
+                Field.AMOUNT));
   }
 
   private Optional<Refused> checkRoot(AccountPath account, Leg leg) {
@@ -134,6 +139,27 @@ final class Vetting {
     return reason == null
         ? PASSED
         : refuse(reason, reason == Refusal.THEIR_ROUTE_TOO_OLD ? Field.TICKET : Field.NONE);
+  }
+
+  private Optional<Refused> checkTimes(Order.Settle order, long nowMillis) {
+    return checkDeadline(order, nowMillis)
+        .or(() ->
+            unless(
+                order.notBeforeMillis() < expiryMillis(order),
+                Refusal.DATE_TOO_LATE,
+                Field.SETTLEMENT_DATE))
+        .or(() -> checkRoom(order));
+  }
+
+  private Optional<Refused> checkListed(Asset asset, Field field) {
+    InstrumentList list = context.rulebook().instruments();
+    if (!list.isWhole() || asset.tree() == Tree.CASH) {
+      return PASSED;
+    }
+    Instrument listed = list.find(asset);
+    return listed == null
+        ? refuse(Refusal.UNKNOWN_INSTRUMENT, field)
+        : unless(listed.asset().equals(asset), Refusal.JUST_LISTED, Field.NONE);
   }
 
   private Optional<Refused> checkDeadline(Order.Settle order, long nowMillis) {

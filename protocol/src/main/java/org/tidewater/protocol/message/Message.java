@@ -1,5 +1,6 @@
 package org.tidewater.protocol.message;
 
+import java.util.List;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
@@ -221,6 +222,22 @@ public sealed interface Message {
    * @param isLast whether every leg in that tree has been placed, so that no more need be sought
    */
   record Unseen(Seek sought, boolean isLast) implements Message {}
+
+  /**
+   * A piece of something that the depository has published, on its way down to every ledger.
+   *
+   * @param edition greater for a later one
+   * @param piece from 0, of so many {@code pieces}
+   */
+  record Published(long edition, int piece, int pieces, List<Long> words) implements Message {
+    public static final int WORDS = 8;
+
+    public Published {
+      if (edition <= 0 || piece < 0 || piece >= pieces || words.size() != WORDS) {
+        throw new IllegalArgumentException("nothing that is published has such a piece");
+      }
+    }
+  }
 
   /** Measures the queues on one link. It ends no record. */
   sealed interface Probe extends Message {}

@@ -1,5 +1,6 @@
 package org.tidewater.protocol.message;
 
+import java.util.stream.Stream;
 import org.tidewater.protocol.message.Message.Claim;
 import org.tidewater.protocol.message.Message.Decided;
 import org.tidewater.protocol.message.Message.Decline;
@@ -45,7 +46,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54
+    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
@@ -144,6 +145,10 @@ public final class MessageCodec {
         m.envelope().write(out);
       }
       case Message.Reopen _ -> out.writeByte(33);
+      case Message.Published m -> {
+        out.writeByte(45).writeLong(m.edition()).writeInt(m.piece()).writeInt(m.pieces());
+        m.words().forEach(out::writeLong);
+      }
       case Message.Restated m -> {
         m.attempt().cutoff().write(out.writeByte(38));
         m.secret().write(out);
@@ -272,6 +277,12 @@ public final class MessageCodec {
       case 31 -> new Message.Shut(Address.read(in));
       case 32 -> new Message.Note(Address.read(in), Envelope.read(in));
       case 33 -> new Message.Reopen();
+      case 45 ->
+          new Message.Published(
+              in.readLong(),
+              in.readInt(),
+              in.readInt(),
+              Stream.generate(in::readLong).limit(Message.Published.WORDS).toList());
       case 22 -> new Message.Speaks(in.readByte(), in.readByte());
       case 35 -> new Message.Hold(Attempt.read(in));
       case 38 -> {

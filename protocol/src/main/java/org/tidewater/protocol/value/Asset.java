@@ -3,13 +3,19 @@ package org.tidewater.protocol.value;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** An ISIN or a currency code, packed as a base-36 number so that every asset has one size. */
+/**
+ * An ISIN or a currency code, packed as a base-36 number so that every asset has one size. An ISIN
+ * whose quantities have decimals has their number in place of its check digit, so a stored quantity
+ * needs no list to be read.
+ */
 public record Asset(long packed) implements Comparable<Asset> {
+  public static final int MOST_DECIMALS = 9;
+
   private static final int RADIX = 36;
   private static final long FIRST_CURRENCY = Long.parseLong("AAA", RADIX);
   private static final long LAST_CURRENCY = Long.parseLong("ZZZ", RADIX);
   private static final long FIRST_ISIN = Long.parseLong("AA0000000000", RADIX);
-  private static final long LAST_ISIN = Long.parseLong("ZZZZZZZZZZZ9", RADIX);
+  private static final long LAST_ISIN = Long.parseLong("ZZZZZZZZZZZ9", RADIX) + MOST_DECIMALS;
   private static final int CURRENCY_LENGTH = 3;
   private static final int ISIN_LENGTH = 12;
   private static final String DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
@@ -49,7 +55,49 @@ public record Asset(long packed) implements Comparable<Asset> {
     for (int i = code.length - 1; i >= 0; i--, rest /= RADIX) {
       code[i] = DIGITS.charAt((int) (rest % RADIX));
     }
+    if (decimals() > 0) {
+      code[ISIN_LENGTH - 1] = DIGITS.charAt(checkDigit());
+    }
     return new String(code);
+  }
+
+  /**
+   * Of a security's quantities. It is 0 for a currency, whose scale is in {@link CurrencyScales}.
+   */
+  public int decimals() {
+    int mark = (int) (packed % RADIX) - 9;
+    return tree() == Tree.CASH || mark < 0 || mark > MOST_DECIMALS ? 0 : mark;
+  }
+
+  /** The same ISIN, counted in units of which ten to this power make one. */
+  public Asset withDecimals(int decimals) {
+    if (tree() == Tree.CASH || decimals < 0 || decimals > MOST_DECIMALS) {
+      throw new IllegalArgumentException("an ISIN has 0 to " + MOST_DECIMALS + " decimals");
+    }
+    return decimals == decimals()
+        ? this
+        : new Asset(stem() * RADIX + (decimals == 0 ? checkDigit() : 9 + decimals));
+  }
+
+  /** The same for one ISIN, whatever its decimals. */
+  public long stem() {
+    return packed / RADIX;
+  }
+
+  /** ISO 6166: Luhn's sum over the decimal digits of each character's number. */
+  private int checkDigit() {
+    int sum = 0;
+    boolean doubles = true;
+    for (long rest = stem(); rest > 0; rest /= RADIX) {
+      int number = (int) (rest % RADIX);
+      do {
+        int term = number % 10 * (doubles ? 2 : 1);
+        sum += term / 10 + term % 10;
+        doubles = !doubles;
+        number /= 10;
+      } while (number > 0);
+    }
+    return (10 - sum % 10) % 10;
   }
 
   public void write(ByteWriter out) {

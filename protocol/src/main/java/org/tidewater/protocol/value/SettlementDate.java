@@ -12,8 +12,11 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record SettlementDate(long notBeforeMillis, int offsetMinutes) {
   public static final SettlementDate NONE = new SettlementDate(0, 0);
 
+  /** In the year 2147. With the days for which it may be carried over, it fits 16 bits. */
+  private static final int LAST_DAY = 65_000;
+
   private static final long MINUTE_MILLIS = 60_000;
-  private static final long DAY_MILLIS = 86_400_000;
+  public static final long DAY_MILLIS = 86_400_000;
   private static final int MAX_OFFSET_MINUTES = 18 * 60;
 
   public SettlementDate {
@@ -28,6 +31,27 @@ public record SettlementDate(long notBeforeMillis, int offsetMinutes) {
 
   public static SettlementDate utc(long notBeforeMillis) {
     return notBeforeMillis == 0 ? NONE : new SettlementDate(notBeforeMillis, 0);
+  }
+
+  public static SettlementDate ofDay(long epochDay) {
+    return utc(epochDay * DAY_MILLIS);
+  }
+
+  /** Whether it names a day and no time, and so leaves the hours to the network's calendar. */
+  public boolean isDay() {
+    return notBeforeMillis > 0
+        && notBeforeMillis <= LAST_DAY * DAY_MILLIS
+        && offsetMinutes == 0
+        && notBeforeMillis % DAY_MILLIS == 0;
+  }
+
+  /** 23:59:59 UTC, which as a deadline stands for this day's cut-off, whenever that is. */
+  public Deadline nominalDeadline() {
+    return new Deadline((epochDay() + 1) * DAY_MILLIS - 1_000);
+  }
+
+  public boolean isDayThatEndsAt(long deadlineMillis) {
+    return isDay() && deadlineMillis - notBeforeMillis == DAY_MILLIS - 1_000;
   }
 
   public boolean isStated() {

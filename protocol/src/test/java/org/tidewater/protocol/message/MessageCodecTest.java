@@ -201,4 +201,14 @@ class MessageCodecTest {
       assertThat(thrown == null || thrown instanceof MalformedException).as("%s", thrown).isTrue();
     }
   }
+
+  @Property
+  void aPieceOfABulletinComesBack(@ForAll long word) {
+    Message piece =
+        new Message.Published(7, 1, 2, Collections.nCopies(Message.Published.WORDS, word));
+    ByteWriter out = new ByteWriter();
+    MessageCodec.write(piece, out);
+    assertThat(out.size()).isEqualTo(MessageCodec.bytesOf(out.toArray()[0]));
+    assertThat(MessageCodec.read(new ByteReader(out.toArray()))).isEqualTo(piece);
+  }
 }

@@ -6,15 +6,17 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.RecordedAction;
+import org.tidewater.api.json.SettlementFail;
 import org.tidewater.files.csv.Cells;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.JournalLine;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.SerializationFeature;
 
-/** Writes who did what, in constant memory. {@code source} gives the actions to its argument. */
+/** Writes actions or fails, in constant memory. {@code source} gives them to its argument. */
 public final class ActionWriter {
   private ActionWriter() {}
 
@@ -46,15 +48,39 @@ public final class ActionWriter {
     out.flush();
   }
 
-  public static void writeJson(Consumer<Consumer<JournalLine.Acted>> source, OutputStream bytes) {
+  public static void writeFailsCsv(Consumer<Consumer<SettlementFail>> source, OutputStream bytes)
+      throws IOException {
+    CsvWriter out = CsvWriter.builder().build(bytes);
+    out.writeRecord(
+        "date,client,reference,settlement_date,own,cause,side,isin,quantity,currency,amount,counterparty"
+            .split(",", -1));
+    source.accept(row ->
+        out.writeRecord(
+            row.date(),
+            row.client(),
+            Cells.text(row.reference()),
+            row.settlementDate(),
+            String.valueOf(row.own()),
+            Json.name(row.cause()),
+            Json.name(row.side()),
+            row.isin(),
+            row.quantity(),
+            row.currency(),
+            row.amount(),
+            Cells.text(row.counterparty())));
+    out.flush();
+  }
+
+  public static <T> void writeJson(
+      String name, Consumer<Consumer<T>> source, Function<T, ?> view, OutputStream bytes) {
     // Not closed, since that would end the document even after a failure.
     JsonGenerator out =
         Json.MAPPER
             .writer()
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
             .createGenerator(bytes);
-    out.writeStartObject().writeArrayPropertyStart("actions");
-    source.accept(acted -> out.writePOJO(view(acted)));
+    out.writeStartObject().writeArrayPropertyStart(name);
+    source.accept(one -> out.writePOJO(view.apply(one)));
     out.writeEndArray().writeEndObject().writeRaw('\n').flush();
   }
 }

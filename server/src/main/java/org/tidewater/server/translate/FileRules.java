@@ -1,13 +1,37 @@
 package org.tidewater.server.translate;
 
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.protocol.value.Asset;
 
 /** Holds a file's rows to the same rules as the API's JSON. */
 public final class FileRules implements ApiRules {
+  private final InstrumentList listed;
+
+  /** As on a network that has listed nothing. */
+  public FileRules() {
+    this(InstrumentList.NONE);
+  }
+
+  public FileRules(InstrumentList listed) {
+    this.listed = listed;
+  }
+
+  @Override
+  public Asset security(String isin) {
+    return listed.resolve(AssetCodes.isin(isin));
+  }
+
+  @Override
+  public boolean isFaceAmount(String isin) {
+    return listed.isFaceAmount(isin);
+  }
+
   @Override
   public void checkReference(String text) {
     if (!new Reference(text).isClear()) {
@@ -22,6 +46,6 @@ public final class FileRules implements ApiRules {
 
   @Override
   public InstructionRequest plainest(InstructionRequest instruction) {
-    return InstructionViews.request(instruction.reference(), Orders.settle(instruction));
+    return InstructionViews.request(instruction.reference(), Orders.settle(instruction, listed));
   }
 }

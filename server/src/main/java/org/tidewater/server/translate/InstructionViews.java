@@ -102,7 +102,8 @@ public final class InstructionViews {
         MatchViews.matching(instruction.match()),
         MatchViews.matchedAmount(instruction),
         instruction.match() == null ? null : instruction.match().counterpartyCancels(),
-        MatchViews.nearMiss(instruction));
+        MatchViews.nearMiss(instruction),
+        FailViews.businessDay(standing == null ? null : standing.schedule()));
   }
 
   /** The request that would make this order, with every value in its plainest spelling. */
@@ -114,6 +115,9 @@ public final class InstructionViews {
             : InstructionRequest.receive(reference, deadline);
     addLeg(request, order.securities());
     addLeg(request, order.cash());
+    if (order.cash() != null) {
+      request.accruedInterest(order.cash().asset(), order.accruedUnits());
+    }
     ByName terms = order.byName();
     if (terms != null) {
       request

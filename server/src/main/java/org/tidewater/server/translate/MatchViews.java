@@ -54,7 +54,7 @@ public final class MatchViews {
         code(terms.cash()),
         tradeDate(terms.tradeDay()),
         InstructionViews.date(terms.date()),
-        Times.format(terms.deadline()),
+        Times.format(terms.statedDeadline()),
         terms.commonId() != CommonId.NONE,
         Instant.ofEpochMilli(theirs.receivedMillis()),
         theirs.resemblesOwn());
@@ -134,11 +134,11 @@ public final class MatchViews {
     return instruction.match() == null ? null : instruction.match().agreed();
   }
 
-  private static @Nullable String code(@Nullable Leg leg) {
+  static @Nullable String code(@Nullable Leg leg) {
     return leg == null ? null : leg.asset().code();
   }
 
-  private static @Nullable String units(@Nullable Leg leg) {
+  static @Nullable String units(@Nullable Leg leg) {
     return leg == null ? null : Decimals.format(leg.asset(), leg.amount().units());
   }
 }

@@ -34,6 +34,7 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
@@ -78,11 +79,17 @@ public final class Orders {
     return Fields.required(field, text, AccountPath::new);
   }
 
+  /** As on a network that has listed no instruments. */
   public static Order.Settle settle(InstructionRequest request) {
+    return settle(request, InstrumentList.NONE);
+  }
+
+  public static Order.Settle settle(InstructionRequest request, InstrumentList listed) {
     Side side = Fields.required("side", request.side(), Orders::side);
     Split securities =
         split(
             SECURITIES,
+            listed,
             request.isin(),
             request.quantity(),
             request.securitiesAccount(),
@@ -90,6 +97,7 @@ public final class Orders {
     Split cash =
         split(
             CASH,
+            InstrumentList.NONE,
             request.currency(),
             request.amount(),
             cashAccount(request),
@@ -110,14 +118,28 @@ public final class Orders {
     PartyName counterparty = name("counterparty", request.counterparty());
     PartyNames names =
         new PartyNames(name("party", request.party()), counterparty, byName(request, counterparty));
+    Order.Settle order =
+        Fields.required(
+                "priority",
+                Objects.requireNonNullElse(request.priority(), 0),
+                priority ->
+                    new Order.Settle(side, securities, cash, deadline, scope, priority, ticket))
+            .deferred(
+                Objects.requireNonNullElse(date, SettlementDate.NONE),
+                Objects.requireNonNullElse(request.hold(), false))
+            .named(names);
+    return request.accruedInterest() == null ? order : accruing(order, request.accruedInterest());
+  }
+
+  private static Order.Settle accruing(Order.Settle order, String interest) {
+    Split cash = order.cash();
+    if (cash == null) {
+      throw Fields.invalid("accrued_interest", "this is only for a trade");
+    }
     return Fields.required(
-            "priority",
-            Objects.requireNonNullElse(request.priority(), 0),
-            priority -> new Order.Settle(side, securities, cash, deadline, scope, priority, ticket))
-        .deferred(
-            Objects.requireNonNullElse(date, SettlementDate.NONE),
-            Objects.requireNonNullElse(request.hold(), false))
-        .named(names);
+        "accrued_interest",
+        interest,
+        text -> order.withAccrued(Decimals.parse(cash.asset(), text).units()));
   }
 
   /**
@@ -125,8 +147,9 @@ public final class Orders {
    * this one. Beside a BIC or an LEI it does not, as the other side would give a code for it too.
    * Nor does it between two desks of that ledger.
    */
-  public static Order.Settle settle(InstructionRequest request, LedgerName ledger) {
-    Order.Settle order = settle(request);
+  public static Order.Settle settle(
+      InstructionRequest request, LedgerName ledger, InstrumentList listed) {
+    Order.Settle order = settle(request, listed);
     PartyName other = order.names().counterparty();
     return order.byName() == null
             && order.names().party() == null
@@ -200,21 +223,21 @@ public final class Orders {
         Times::parse);
   }
 
-  public static Order.Move move(MoveRequest request) {
+  public static Order.Move move(MoveRequest request, InstrumentList listed) {
     return new Order.Move(
         account("from", request.from()),
         account("to", request.to()),
-        leg(request.asset(), request.amount()));
+        leg(request.asset(), request.amount(), listed));
   }
 
-  public static Order.Issue issue(SupplyRequest request) {
+  public static Order.Issue issue(SupplyRequest request, InstrumentList listed) {
     return new Order.Issue(
-        account("account", request.account()), leg(request.asset(), request.amount()));
+        account("account", request.account()), leg(request.asset(), request.amount(), listed));
   }
 
-  public static Order.Redeem redeem(SupplyRequest request) {
+  public static Order.Redeem redeem(SupplyRequest request, InstrumentList listed) {
     return new Order.Redeem(
-        account("account", request.account()), leg(request.asset(), request.amount()));
+        account("account", request.account()), leg(request.asset(), request.amount(), listed));
   }
 
   private static Side side(InstructionRequest.Side side) {
@@ -237,13 +260,14 @@ public final class Orders {
     return leftOut ? request.securitiesAccount() : request.cashAccount();
   }
 
-  private static Leg leg(@Nullable String code, @Nullable String amount) {
-    Asset asset = Fields.required("asset", code, AssetCodes::parse);
+  private static Leg leg(@Nullable String code, @Nullable String amount, InstrumentList listed) {
+    Asset asset = listed.resolve(Fields.required("asset", code, AssetCodes::parse));
     return Fields.required("amount", amount, text -> new Leg(asset, Decimals.parse(asset, text)));
   }
 
   private static @Nullable Split split(
       LegFields names,
+      InstrumentList listed,
       @Nullable String code,
       @Nullable String total,
       @Nullable String account,
@@ -257,7 +281,7 @@ public final class Orders {
       throw new ApiException(
           ErrorCode.MISSING_FIELD, names.asset, "this field is required with " + present);
     }
-    Asset asset = Fields.required(names.asset, code, names.assets);
+    Asset asset = listed.resolve(Fields.required(names.asset, code, names.assets));
     if (shares == null) {
       return new Split(
           asset, List.of(allocation(asset, names.account, account, names.amount, total)));

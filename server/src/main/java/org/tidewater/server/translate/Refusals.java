@@ -46,7 +46,13 @@ public final class Refusals {
     return switch (code) {
       case CREDENTIAL_CONFLICT, TOO_MANY_CREDENTIALS, MISSING_FIELD ->
           "a new token, given as token_sha256";
-      case DEADLINE_TOO_NEAR, DEADLINE_TOO_FAR, TICKET_IN_USE, UNKNOWN_ACCOUNT, ROUTE_TOO_OLD ->
+      case DEADLINE_TOO_NEAR,
+          DEADLINE_TOO_FAR,
+          TICKET_IN_USE,
+          UNKNOWN_ACCOUNT,
+          ROUTE_TOO_OLD,
+          NOT_A_BUSINESS_DAY,
+          UNKNOWN_INSTRUMENT ->
           "a new reference, or for an instruction after_refusal";
       default -> "a new reference";
     };
@@ -95,11 +101,16 @@ public final class Refusals {
       case SAME_ACCOUNT -> ErrorCode.SAME_ACCOUNT;
       case TOO_MANY_ACCOUNTS -> ErrorCode.TOO_MANY_ACCOUNTS;
       case ASSET_NOT_HELD_HERE -> ErrorCode.ASSET_NOT_HELD_HERE;
-      case NOT_A_ROOT -> ErrorCode.NOT_A_ROOT;
+      case NOT_A_BUSINESS_DAY -> ErrorCode.NOT_A_BUSINESS_DAY;
+      case UNKNOWN_INSTRUMENT -> ErrorCode.UNKNOWN_INSTRUMENT;
+      case INSTRUMENT_CONFLICT -> ErrorCode.INSTRUMENT_CONFLICT;
+      case TOO_MANY_INSTRUMENTS -> ErrorCode.TOO_MANY_INSTRUMENTS;
+      case NOT_A_ROOT, NOT_THE_DEPOSITORY -> ErrorCode.NOT_A_ROOT;
       case INSUFFICIENT_BALANCE -> ErrorCode.INSUFFICIENT_BALANCE;
       case TOO_LARGE -> ErrorCode.AMOUNT_TOO_LARGE;
       case REFERENCE_CONFLICT,
           TWIN_REFERENCE,
+          REFERENCE_USED_FOR_DATE,
           REFERENCE_REFUSED,
           REFERENCE_CONTROLLED,
           NAMES_DIFFER ->
@@ -123,7 +134,7 @@ public final class Refusals {
       case OWN_PROPOSAL -> ErrorCode.FORBIDDEN;
       case TOO_MANY_PROPOSALS -> ErrorCode.OVERLOADED;
       case ALREADY_MATCHED -> ErrorCode.ALREADY_MATCHED;
-      case ATTEMPT_UNDER_WAY -> ErrorCode.OVERLOADED;
+      case ATTEMPT_UNDER_WAY, JUST_LISTED -> ErrorCode.OVERLOADED;
       case TICKET_UNEXPECTED, TICKET_BY_NAME -> ErrorCode.TICKET_UNEXPECTED;
       case TICKET_MISMATCH, OTHER_DAY, OTHER_ISSUER, OTHER_TAKER -> ErrorCode.TICKET_MISMATCH;
       case TICKET_IN_USE -> ErrorCode.TICKET_IN_USE;

@@ -46,7 +46,9 @@ final class WaitingViews {
                     + " left.";
     return new Waiting(
         cause(standing.cause()),
-        toCome != null ? text : text + MatchViews.remarks(instruction),
+        toCome != null
+            ? text
+            : text + FailViews.remark(standing.schedule()) + MatchViews.remarks(instruction),
         Instant.ofEpochMilli(timeline.expiryMillis()),
         leftMillis,
         toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
@@ -99,7 +101,10 @@ final class WaitingViews {
       case LOST_WORK ->
           "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent";
       case SETTLEMENT_DATE ->
-          "its settlement date, " + SettlementDay.format(MatchViews.settlesFrom(instruction));
+          standing.schedule() != null
+                  && standing.schedule().dueDay() != MatchViews.settlesFrom(instruction).epochDay()
+              ? "the next business day, " + FailViews.date(standing.schedule().dueDay())
+              : "its settlement date, " + SettlementDay.format(MatchViews.settlesFrom(instruction));
       case PAUSE ->
           "its pause to end, at "
               + pausedUntil(standing)

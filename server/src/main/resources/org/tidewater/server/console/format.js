@@ -1,4 +1,4 @@
-// How amounts, times and instructions are spelt. Times are UTC, like the network's settlement day.
+// How amounts, times and instructions are spelt. Times are UTC.
 
 import { el } from './dom.js';
 

@@ -20,8 +20,11 @@ export function offerInstructForm(session) {
   const form = dialog.querySelector('form');
   // The reference changes only after an answer, so sending the form again after a time-out cannot trade twice.
   let drawn;
+  // The business day is kept with the reference, so that sending the form again after a cut-off is still a repeat.
+  let today;
   const startAfresh = () => {
     form.reset();
+    today = undefined;
     drawn = `web-${day(Date.now()).replaceAll('-', '')}-${crypto.randomUUID().slice(0, 8)}`;
     form.elements.reference.value = drawn;
     form.elements.settlement_date.type = 'date';
@@ -44,7 +47,9 @@ export function offerInstructForm(session) {
     'here or at another replica, whose form you must type it into. A new reference could trade twice.',
   ]);
   onSubmit(form, async (typed) => {
-    const terms = request(typed);
+    const needsDate = !typed.settlement_date && !typed.deadline && !typed.ticket;
+    today ??= needsDate ? (await session.ledger.get('calendar')).business_day : undefined;
+    const terms = request(needsDate ? { ...typed, settlement_date: today } : typed, await listedDecimals(session.ledger, typed));
     const { reference } = terms;
     const resent = doubts.has(reference);
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
@@ -97,7 +102,7 @@ const isUnused = (ledger, reference) => ledger.get(instructionPath(reference), {
 function fitTo(form) {
   const action = ACTIONS[form.elements.action.value];
   const name = form.elements.by_name.checked;
-  const shown = { securities: action.securities, cash: action.cash, ticket: action.ticket && !name, name, party: !name };
+  const shown = { securities: action.securities, cash: action.cash, interest: action.securities && action.cash, ticket: action.ticket && !name, name, party: !name };
   for (const [part, isShown] of Object.entries(shown)) {
     const fields = byId(`${part}-fields`);
     fields.hidden = fields.disabled = !isShown;
@@ -105,11 +110,18 @@ function fitTo(form) {
   form.elements.counterparty.required = name;
   form.elements.cash_account.required = !action.securities;
   form.elements.cash_account.placeholder = action.securities ? 'The securities account, if left empty' : '';
-  const deadline = shown.ticket ? 'the ticket’s' : 'the end of the settlement date';
-  say(byId('deadline-hint'), `Left empty, the date is today and the deadline is ${deadline}.`);
+  const deadline = shown.ticket ? 'the ticket’s' : 'that day’s cut-off';
+  say(byId('deadline-hint'), `Left empty, the date is the business day and the deadline is ${deadline}.`);
 }
 
-function request(typed) {
+/** They matter only to a quantity with a mark that could part either thousands or decimals. */
+async function listedDecimals(ledger, { isin, quantity, securities_account: block }) {
+  if (!/\d[.,]\d{3}(\s|$)/.test(`${quantity} ${block}`)) return 0;
+  const { instruments } = await ledger.get('instruments', { isin: isin.trim().toUpperCase() });
+  return instruments[0]?.decimals ?? 0;
+}
+
+function request(typed, decimals) {
   const text = (name) => typed[name]?.trim() || undefined;
   const number = (name) => text(name) && Number(text(name));
   const action = ACTIONS[typed.action];
@@ -119,12 +131,13 @@ function request(typed) {
     reference: text('reference'),
     side: action.side,
     isin,
-    quantity: plain('quantity', text('quantity'), isin),
+    quantity: plain('quantity', text('quantity'), isin, decimals),
     currency,
     amount: plain('amount', text('amount'), currency),
-    ...accounts('securities', text('securities_account'), isin),
+    accrued_interest: plain('accrued_interest', text('accrued_interest'), currency),
+    ...accounts('securities', text('securities_account'), isin, decimals),
     ...accounts('cash', text('cash_account'), currency),
-    settlement_date: text('settlement_date') ?? (text('deadline') || text('ticket') ? undefined : day(Date.now())),
+    settlement_date: text('settlement_date'),
     deadline: text('deadline') && new Date(`${text('deadline')}Z`).toISOString(),
     priority: number('priority'),
     internal: number('internal'),
@@ -144,27 +157,27 @@ function request(typed) {
 const currencyCode = (typed) => (typed === typed?.toLowerCase() ? typed?.toUpperCase() : typed);
 
 /** One account, or a block written as `fund/a=60 fund/b=40`. */
-function accounts(leg, text, asset) {
+function accounts(leg, text, asset, decimals) {
   if (!text?.includes('=')) return { [`${leg}_account`]: text };
   const shares = text.split(/\s+/).map((share) => share.split('='));
   if (shares.some((share) => share.length !== 2)) {
     throw new ApiError({ field: `${leg}_account`, message: 'write a block as ACCOUNT=AMOUNT, with spaces between the accounts' });
   }
-  return { [`${leg}_allocations`]: shares.map(([account, amount]) => ({ account, amount: plain(`${leg}_account`, amount, asset) })) };
+  return { [`${leg}_allocations`]: shares.map(([account, amount]) => ({ account, amount: plain(`${leg}_account`, amount, asset, decimals) })) };
 }
 
 /** An amount as the page prints it, such as `1,010.50 USD`, as the API takes it. No other mark is guessed at. */
-function plain(field, typed, asset) {
+function plain(field, typed, asset, decimals = decimalsOf(asset)) {
   const [, number, unit] = typed?.match(/^(\S+)\s+(\S+)$/) ?? [];
   const text = unit && currencyCode(unit) === asset ? number : typed;
-  if (/^[1-9]\d{0,2}\.\d{3}$/.test(text) && decimalsOf(asset) < 3) {
+  if (/^[1-9]\d{0,2}\.\d{3}$/.test(text) && decimals < 3) {
     throw new ApiError({ field, message: `${text} could be thousands or decimals; write thousands with a comma or with no mark, and no spare decimals` });
   }
   if (!text?.includes(',')) return text;
   if (!/^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(text)) {
     throw new ApiError({ field, message: 'a comma may only part thousands, as in 1,010.50' });
   }
-  if (/^\d+,\d+$/.test(text) && decimalsOf(asset) >= 3) {
+  if (/^\d+,\d+$/.test(text) && decimals >= 3) {
     throw new ApiError({ field, message: `${text} could be a fraction of ${asset}; write its decimals too, after a point` });
   }
   return text.replaceAll(',', '');

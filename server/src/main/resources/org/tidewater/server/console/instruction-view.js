@@ -164,7 +164,9 @@ function terms(state) {
     ['Counterparty', given.counterparty],
     ['Common id', given.common_id && quoted(given.common_id)],
     ['Settles for', state.matched_amount && state.matched_amount !== given.amount && leg({ asset: given.currency, amount: state.matched_amount })],
+    ['Accrued interest', given.accrued_interest && leg({ asset: given.currency, amount: given.accrued_interest })],
     ['Settles from', state.settles_from],
+    ['Business day', state.business_day && `${state.business_day.date}, until ${clockTime(state.business_day.cut_off_at)} UTC`],
     ['Sent by', state.client],
   ];
   return el('dl', {}, rows.filter(([, value]) => value).map(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));

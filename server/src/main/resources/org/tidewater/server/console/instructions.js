@@ -27,6 +27,8 @@ function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, sho
   return legToCome ? `Its ${legToCome} leg; it has settled` : CAUSES[cause];
 }
 
+const fail = (day) => day?.failed_on && el('div', { class: 'hint' }, `Failed on ${day.failed_on}${day.own_fail ? ', by us' : ''}`);
+
 const disputed = ({ differences }) => `Agreement on ${differences.map(({ field }) => field.replace('_', ' ')).join(', ')}`;
 
 export class Instructions {
@@ -95,7 +97,7 @@ export class Instructions {
   #row(state) {
     const { action, securities, cash, account } = summary(state);
     return el('tr', {},
-      el('td', {}, badge(shownStatus(state)), state.matching && [' ', badge(state.matching)], request(state)),
+      el('td', {}, badge(shownStatus(state)), state.matching && [' ', badge(state.matching)], request(state), fail(state.business_day)),
       el('td', { class: 'clipped' }, instructionLink(this.#session, state)),
       el('td', {}, action),
       el('td', { class: 'number' }, leg(securities)),

@@ -13,6 +13,7 @@ import { watchSuspense } from './suspense.js';
 import { offerInstructForm } from './instruct.js';
 import { Instructions } from './instructions.js';
 import { offerOversight } from './oversight.js';
+import { offerCalendar, offerInstruments } from './rulebook.js';
 import { offerUploadForm } from './upload.js';
 
 const MAX_PROFILE_BYTES = 64 * 1024;
@@ -74,6 +75,8 @@ function openDesk(ledger, me) {
   session.instruct = offerInstructForm(session);
   offerCounterparties(session);
   offerOversight(session);
+  offerCalendar(session);
+  offerInstruments(session);
   offerUploadForm(session);
   session.changed();
 

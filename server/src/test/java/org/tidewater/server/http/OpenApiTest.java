@@ -31,6 +31,9 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.BusinessDay;
+import org.tidewater.api.json.BusinessDays;
+import org.tidewater.api.json.CashTolerance;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Counterparty;
 import org.tidewater.api.json.CounterpartyCard;
@@ -46,6 +49,7 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.json.ListedInstrument;
 import org.tidewater.api.json.LockPage;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.NearMiss;
@@ -56,6 +60,7 @@ import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.RecordedAction;
+import org.tidewater.api.json.SettlementFail;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Timeline;
 import org.tidewater.api.json.UpgradeState;
@@ -136,6 +141,11 @@ class OpenApiTest {
             InstructionRequest.class,
             InstructionRequest.Share.class,
             Waiting.class,
+            BusinessDay.class,
+            BusinessDays.class,
+            CashTolerance.class,
+            ListedInstrument.class,
+            SettlementFail.class,
             Approval.class,
             FourEyes.class,
             RecordedAction.class,
@@ -303,6 +313,10 @@ class OpenApiTest {
             Endpoint.OWN_CARD,
             Endpoint.APPROVALS,
             Endpoint.APPROVAL_RULE,
+            Endpoint.CALENDAR,
+            Endpoint.TOLERANCES,
+            Endpoint.INSTRUMENTS,
+            Endpoint.FAILS,
             Endpoint.ACTIONS)) {
       call(endpoint, endpoint.path(), null);
     }

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
@@ -44,7 +45,9 @@ class NamedPartiesTest {
 
   private static PartyNames names(InstructionRequest request, String counterparty) {
     return Orders.settle(
-            request.with(InstructionField.COUNTERPARTY, counterparty), new LedgerName("alder"))
+            request.with(InstructionField.COUNTERPARTY, counterparty),
+            new LedgerName("alder"),
+            InstrumentList.NONE)
         .names();
   }
 }

@@ -136,6 +136,11 @@ public final class SeedRun {
       LostBooks lost = new LostBooks(losses);
       counts = counts.plus(runApart(lost.simulation(), "lost books", lost::run));
     }
+    Dice dates = dice.fork("dated trades");
+    if (dates.percent(30)) {
+      DatedTrades dated = new DatedTrades(dates);
+      counts = counts.plus(runApart(dated.simulation(), "dated trades", dated::run));
+    }
     Dice lateness = dice.fork("late copies");
     return lateness.percent(40) ? counts.plus(sendLateCopies(lateness)) : counts;
   }

@@ -10,6 +10,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -21,7 +22,9 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.tape.PageLostException;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -135,5 +138,16 @@ public record Caller(
       throw new ApiException(
           ErrorCode.FORBIDDEN, null, "this needs a credential for the whole ledger");
     }
+  }
+
+  /**
+   * As this replica has them. Any thread may ask, since the ledger checks again what it is sent.
+   */
+  public InstrumentList instruments() {
+    return replica().inspect().rulebook().instruments();
+  }
+
+  public Asset asset(String code) {
+    return instruments().resolve(AssetCodes.parse(code));
   }
 }

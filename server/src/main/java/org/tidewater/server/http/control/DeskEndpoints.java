@@ -12,7 +12,6 @@ import org.tidewater.api.json.LockPage;
 import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.json.Wire;
-import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -81,7 +80,7 @@ public final class DeskEndpoints {
             caller.subtree(),
             request.choices("status", Stage.values()),
             account == null ? null : caller.confine("account", account),
-            request.parameter("asset", AssetCodes::parse),
+            request.parameter("asset", caller::asset),
             request.choice("side", Side.values()),
             request.parameter("client", ClientId::new),
             request.parameter("cursor", Listings::instructionCursor),

@@ -12,7 +12,6 @@ import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Suspense;
-import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
@@ -78,7 +77,7 @@ public final class RebuildEndpoints {
         caller,
         new Clearing.Allocate(
             Fields.required("hash", asked.hash(), RebuildEndpoints::hash),
-            Fields.optional("asset", asked.asset(), AssetCodes::parse),
+            Fields.optional("asset", asked.asset(), caller::asset),
             Fields.required("account", asked.account(), AccountPath::new)),
         reply);
   }

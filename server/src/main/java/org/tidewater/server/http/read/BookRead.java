@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
-import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Field;
@@ -55,7 +54,7 @@ public record BookRead(
         request.caller(),
         request.caller().confine("account", request.parameter("account", AccountPath::new)),
         request.choice("tree", Tree.values()),
-        request.parameter("asset", AssetCodes::parse),
+        request.parameter("asset", request.caller()::asset),
         request.consistency());
   }
 
@@ -89,7 +88,15 @@ public record BookRead(
         snapshot -> next.accept(() -> page(query, snapshot.get())));
   }
 
-  public <T> void run(Function<LedgerReader, T> query, Reply reply, Consumer<T> next) {
+  public <T> void run(Function<LedgerReader, T> query, Reply reply, Consumer<T> then) {
+    Consumer<T> next =
+        answer -> {
+          // A replica that was behind looked under the wrong decimals.
+          if (asset != null && !asset.equals(caller.instruments().resolve(asset))) {
+            throw new ApiException(Refusals.of(Refusal.JUST_LISTED, Field.ASSET));
+          }
+          then.accept(answer);
+        };
     switch (consistency) {
       case FRESH -> ReadEndpoints.fresh(caller, trees(), query, reply, next);
       case AS_IT_STANDS -> ReadEndpoints.asItStands(caller, query, reply, next);

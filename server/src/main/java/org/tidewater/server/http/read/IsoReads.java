@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
@@ -45,7 +46,7 @@ public final class IsoReads {
             throw noMessage("only a trade or a transfer has a status advice");
           }
           Instant now = Instant.ofEpochMilli(request.caller().replica().agreedMillis());
-          send(reply, Writer.one(out -> Sese024.write(out, state, now)));
+          send(reply, Writer.one(out -> Sese024.write(out, state, now, faceAmounts(request))));
         });
   }
 
@@ -61,7 +62,7 @@ public final class IsoReads {
           if (!Sese025.confirms(state)) {
             throw noMessage("only securities that have settled have a confirmation");
           }
-          send(reply, Writer.one(out -> Sese025.write(out, state)));
+          send(reply, Writer.one(out -> Sese025.write(out, state, faceAmounts(request))));
         });
   }
 
@@ -77,7 +78,7 @@ public final class IsoReads {
                   .headers()
                   .set(Wire.NEXT_HEADER, outcomes.isEmpty() ? after : outcomes.getLast().event())
                   .set(Wire.NEWEST_HEADER, events.last());
-              sendLong(request, reply, () -> advise(client, outcomes));
+              sendLong(request, reply, () -> advise(client, outcomes, faceAmounts(request)));
             });
   }
 
@@ -92,16 +93,19 @@ public final class IsoReads {
         reply,
         snapshot -> {
           Instant now = Instant.ofEpochMilli(caller.replica().agreedMillis());
-          WholeListing.send(request, reply, () -> statement(name, snapshot.get(), now));
+          WholeListing.send(
+              request, reply, () -> statement(name, snapshot.get(), now, faceAmounts(request)));
         });
   }
 
-  private static WholeListing statement(String account, BalancePage balances, Instant readAt) {
+  private static WholeListing statement(
+      String account, BalancePage balances, Instant readAt, Predicate<String> isFaceAmount) {
     return new WholeListing(
         WholeListing.rowsOf(balances),
         HttpHeaderValues.APPLICATION_XML.toString(),
         "holdings.xml",
-        bytes -> Writer.one(bytes, out -> Semt002.write(out, account, balances, readAt)));
+        bytes ->
+            Writer.one(bytes, out -> Semt002.write(out, account, balances, readAt, isFaceAmount)));
   }
 
   public static void alias(Request request, Reply reply) {
@@ -111,19 +115,22 @@ public final class IsoReads {
     reply.ok(new Alias(account, Aliases.of(account)));
   }
 
-  private static byte[] advise(ClientId client, List<Instruction> outcomes) {
+  private static byte[] advise(
+      ClientId client, List<Instruction> outcomes, Predicate<String> isFaceAmount) {
     ByteChunks bytes = new ByteChunks();
-    Writer.many(bytes, out -> outcomes.forEach(outcome -> advise(out, client, outcome)));
+    Writer.many(
+        bytes, out -> outcomes.forEach(outcome -> advise(out, client, outcome, isFaceAmount)));
     return bytes.take();
   }
 
   /** Moves, issues and redemptions have no message. */
-  private static void advise(Writer out, ClientId client, Instruction outcome) {
+  private static void advise(
+      Writer out, ClientId client, Instruction outcome, Predicate<String> isFaceAmount) {
     InstructionState state = InstructionViews.state(client, outcome, outcome.finishedMillis());
     if (Sese025.confirms(state)) {
-      Sese025.write(out, state);
+      Sese025.write(out, state, isFaceAmount);
     } else if (state.instruction() != null) {
-      Sese024.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()));
+      Sese024.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()), isFaceAmount);
     }
   }
 
@@ -135,6 +142,10 @@ public final class IsoReads {
           byte[] body = writing.get();
           return () -> send(reply, body);
         });
+  }
+
+  private static Predicate<String> faceAmounts(Request request) {
+    return request.caller().instruments()::isFaceAmount;
   }
 
   private static void send(Reply reply, byte[] xml) {

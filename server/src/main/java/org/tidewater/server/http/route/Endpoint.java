@@ -38,6 +38,13 @@ public enum Endpoint {
   APPROVAL_RULE("GET", "approvals/rule"),
   SET_APPROVAL_RULE("POST", "approvals/rule"),
   ACTIONS("GET", "actions"),
+  FAILS("GET", "fails"),
+  CALENDAR("GET", "calendar"),
+  PUBLISH_CALENDAR("POST", "calendar"),
+  TOLERANCES("GET", "tolerances"),
+  PUBLISH_TOLERANCES("POST", "tolerances"),
+  INSTRUMENTS("GET", "instruments"),
+  LIST_INSTRUMENTS("POST", "instruments"),
   UPLOAD("POST", "files"),
   ADVICE("GET", "instructions/{reference}/advice"),
   CONFIRMATION("GET", "instructions/{reference}/confirmation"),
@@ -159,6 +166,7 @@ public enum Endpoint {
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
+      case PUBLISH_CALENDAR, PUBLISH_TOLERANCES, LIST_INSTRUMENTS -> true;
       case PAUSE, SET_PAUSE, SET_APPROVAL_RULE -> true;
       case REBUILD, SUSPENSE, ALLOCATE, DECIDE_HELD -> true;
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
@@ -200,6 +208,7 @@ public enum Endpoint {
         || this == ALLEGEMENTS
         || this == COUNTERPARTIES
         || this == APPROVALS
+        || this == INSTRUMENTS
         || this == LOCKS
         || this == CREDENTIALS
         || this == SUSPENSE
@@ -245,6 +254,9 @@ public enum Endpoint {
       case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "all", "consistency");
       case ALLEGEMENTS -> List.of("id", "cursor", "limit");
       case OWN_CARD -> List.of("name", "aliases");
+      case FAILS -> List.of("from", "to", "format");
+      case PUBLISH_CALENDAR, PUBLISH_TOLERANCES -> List.of("edition");
+      case INSTRUMENTS -> List.of("isin", "cursor", "limit");
       case APPROVALS -> List.of("cursor");
       case SET_APPROVAL_RULE -> List.of("rule_revision");
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");

@@ -16,6 +16,7 @@ import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.NamedAccounts;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.translate.Orders;
 
@@ -30,7 +31,10 @@ final class AliasSearch {
 
   /** An alias that fits no account stays, for the ledger to refuse. */
   static List<InstructionRow> resolve(
-      List<InstructionRow> rows, @Nullable AccountPath top, SideJob sideJob) {
+      List<InstructionRow> rows,
+      @Nullable AccountPath top,
+      InstrumentList listed,
+      SideJob sideJob) {
     Set<String> wanted =
         rows.stream()
             .flatMap(row -> NamedAccounts.of(row.instruction()))
@@ -57,18 +61,18 @@ final class AliasSearch {
     }
     Problems problems = new Problems("file");
     List<InstructionRow> resolved =
-        rows.stream().map(row -> renamed(row, paths, problems)).toList();
+        rows.stream().map(row -> renamed(row, paths, listed, problems)).toList();
     problems.throwIfAny();
     return resolved;
   }
 
   /** Checked again, as a block may name one account both by its path and by its alias. */
   private static InstructionRow renamed(
-      InstructionRow row, Map<String, String> paths, Problems problems) {
+      InstructionRow row, Map<String, String> paths, InstrumentList listed, Problems problems) {
     InstructionRequest terms =
         NamedAccounts.renamed(row.instruction(), id -> paths.getOrDefault(id, id));
     try {
-      var _ = Orders.settle(terms);
+      var _ = Orders.settle(terms, listed);
     } catch (ApiException e) {
       problems.add(
           new Problem(

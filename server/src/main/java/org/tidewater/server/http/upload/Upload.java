@@ -206,14 +206,20 @@ public final class Upload implements Body {
     List<InstructionRow> rows =
         AliasSearch.resolve(
             InstructionFile.read(
-                "file", file.take(), conventions, declared, new FileRules(), room.maxRows()),
+                "file",
+                file.take(),
+                conventions,
+                declared,
+                new FileRules(caller.instruments()),
+                room.maxRows()),
             caller.confine("account", null),
+            caller.instruments(),
             sideJob);
     FileSubmission submission =
         new FileSubmission(
             caller, sideJob, SpacedReferences.resolve(rows, caller, sideJob), commands);
     FileAnswers answers = dryRun ? submission.rehearse() : carryOut(submission);
-    answers.write(format, out);
+    answers.write(format, out, caller.instruments()::isFaceAmount);
     return new DefaultHttpHeaders()
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())
         .setInt(Wire.REFUSED_HEADER, answers.refused())

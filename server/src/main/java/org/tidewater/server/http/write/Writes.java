@@ -46,16 +46,22 @@ public final class Writes {
       instructing(
           InstructionRequest.class,
           InstructionRequest::reference,
-          (terms, caller) -> Orders.settle(terms, caller.replica().name()));
+          (terms, caller) -> Orders.settle(terms, caller.replica().name(), caller.instruments()));
   public final Write<MoveRequest> moves =
-      instructing(MoveRequest.class, MoveRequest::reference, (move, _) -> Orders.move(move));
+      instructing(
+          MoveRequest.class,
+          MoveRequest::reference,
+          (move, caller) -> Orders.move(move, caller.instruments()));
   public final Write<SupplyRequest> issues =
-      instructing(SupplyRequest.class, SupplyRequest::reference, (issue, _) -> Orders.issue(issue));
+      instructing(
+          SupplyRequest.class,
+          SupplyRequest::reference,
+          (issue, caller) -> Orders.issue(issue, caller.instruments()));
   public final Write<SupplyRequest> redemptions =
       instructing(
           SupplyRequest.class,
           SupplyRequest::reference,
-          (redemption, _) -> Orders.redeem(redemption));
+          (redemption, caller) -> Orders.redeem(redemption, caller.instruments()));
 
   public Writes(Function<LedgerName, LedgerKey> keys) {
     this.keys = keys;

@@ -1,0 +1,136 @@
+package org.tidewater.cli.rulebook;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.DayOfWeek;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.BusinessDays;
+import org.tidewater.api.json.Json;
+import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.server.translate.CalendarViews;
+import org.tidewater.server.translate.Fields;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "calendar",
+    sortOptions = false,
+    description = {
+      "Shows the network's business days and cut-offs.",
+      "At the depository, an operator's options change them for every ledger. What is left out stays as it is."
+    })
+public final class CalendarCommand extends LedgerCommand {
+  private static final int LETTERS_OF_A_DAY = 3;
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "Such as Europe/London.")
+  private @Nullable String zone;
+
+  @Option(
+      names = "--weekdays",
+      split = ",",
+      paramLabel = "DAY",
+      description = "Those that are open, such as mon,tue,wed,thu,fri.")
+  private List<String> weekdays = new ArrayList<>();
+
+  @Option(
+      names = "--holidays",
+      split = ",",
+      paramLabel = "DATE",
+      description = "Closes these days too.")
+  private List<String> closed = new ArrayList<>();
+
+  @Option(
+      names = "--reopen",
+      split = ",",
+      paramLabel = "DATE",
+      description = "Takes these off the holidays.")
+  private List<String> reopened = new ArrayList<>();
+
+  @Option(names = "--opens", paramLabel = "TIME", description = "Local time, such as 07:00.")
+  private @Nullable String opens;
+
+  @Option(
+      names = "--cut-off",
+      paramLabel = "TIME",
+      description = "For trades, and for each other kind that has had the same.")
+  private @Nullable String cutOff;
+
+  @Option(
+      names = "--free-cut-off",
+      paramLabel = "TIME",
+      description = "For deliveries free of payment.")
+  private @Nullable String freeCutOff;
+
+  @Option(names = "--payment-cut-off", paramLabel = "TIME", description = "For payments.")
+  private @Nullable String paymentCutOff;
+
+  @Override
+  protected boolean run(LedgerClient client) {
+    BusinessDays.Current current = client.rulebook().calendar().join();
+    BusinessDays wanted = over(current.calendar());
+    if (!wanted.equals(current.calendar())) {
+      client.rulebook().publishCalendar(wanted, current.edition()).join();
+      current = client.rulebook().calendar().join();
+    }
+    print(current, text(current));
+    return true;
+  }
+
+  private BusinessDays over(BusinessDays old) {
+    reopened.forEach(day -> Fields.required("reopen", day, CalendarViews::day));
+    return new BusinessDays(
+        requireNonNullElse(zone, old.zone()),
+        weekdays.isEmpty()
+            ? old.weekdays()
+            : weekdays.stream().map(CalendarCommand::inFull).toList(),
+        Stream.concat(requireNonNull(old.holidays()).stream(), closed.stream())
+            .filter(day -> !reopened.contains(day))
+            .toList(),
+        requireNonNullElse(opens, old.opens()),
+        requireNonNullElse(cutOff, old.cutOff()),
+        following(freeCutOff, old.freeCutOff(), old),
+        following(paymentCutOff, old.paymentCutOff(), old));
+  }
+
+  private @Nullable String following(
+      @Nullable String given, @Nullable String before, BusinessDays old) {
+    return given != null ? given : cutOff != null && old.cutOff().equals(before) ? cutOff : before;
+  }
+
+  private static String inFull(String day) {
+    String start = day.toLowerCase(Locale.ROOT);
+    return Stream.of(DayOfWeek.values())
+        .map(Json::name)
+        .filter(name -> start.length() >= LETTERS_OF_A_DAY && name.startsWith(start))
+        .findAny()
+        .orElse(day);
+  }
+
+  private static String text(BusinessDays.Current current) {
+    BusinessDays days = current.calendar();
+    List<String> holidays = requireNonNull(days.holidays());
+    return """
+    Open on %s, from %s %s.
+    Cut-offs: %s for trades, %s for free deliveries, %s for payments.
+    Holidays: %s.
+    The business day is %s, from %s to %s.\
+    """
+        .formatted(
+            String.join(", ", days.weekdays()),
+            days.opens(),
+            days.zone(),
+            days.cutOff(),
+            days.freeCutOff(),
+            days.paymentCutOff(),
+            holidays.isEmpty() ? "none" : String.join(", ", holidays),
+            current.businessDay(),
+            current.opensAt(),
+            current.cutOffAt());
+  }
+}

@@ -1,0 +1,20 @@
+package org.tidewater.ledger.command;
+
+/**
+ * Why an instruction was still open at a cut-off, as far as its own ledger knows. Rows store its
+ * place here.
+ */
+public enum FailCause {
+  /** It was matched and ready. Whether the other side or the network was late is not known. */
+  OTHER_SIDE,
+  UNMATCHED,
+  OWN_SECURITIES,
+  OWN_CASH,
+  HOLD,
+  /** It was instructed after that cut-off. */
+  LATE_INSTRUCTION;
+
+  public boolean isOwn() {
+    return this != OTHER_SIDE && this != UNMATCHED;
+  }
+}

@@ -1,0 +1,88 @@
+package org.tidewater.ledger.fail;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Actor;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.FailCause;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.posting.Action;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
+
+/**
+ * One instruction's failure to settle on one business day. It is kept in the journal as an action,
+ * so it lasts as long as the postings, and is exported and verified with them.
+ *
+ * @param day since 1970, as is {@code settlementDay}
+ * @param cash as it was matched
+ */
+public record Fail(
+    ClientId client,
+    String reference,
+    int day,
+    int settlementDay,
+    FailCause cause,
+    Side side,
+    @Nullable Leg securities,
+    @Nullable Leg cash,
+    String counterparty) {
+  private static final Actor NOBODY = new Actor("", false);
+  private static final String NO_LEG = "-";
+
+  public Action toAction() {
+    String detail =
+        String.join(
+            " ",
+            LocalDate.ofEpochDay(day).toString(),
+            LocalDate.ofEpochDay(settlementDay).toString(),
+            cause.name(),
+            side.name(),
+            text(securities),
+            text(cash),
+            counterparty);
+    return new Action(NOBODY, Action.Verb.MISS_CUT_OFF, client, reference, detail);
+  }
+
+  public static boolean isIn(Action action) {
+    return action.verb() == Action.Verb.MISS_CUT_OFF;
+  }
+
+  public static Fail of(Action action) {
+    String[] words = action.detail().split(" ", 7);
+    return new Fail(
+        requireNonNull(action.client()),
+        action.subject(),
+        day(words[0]),
+        day(words[1]),
+        FailCause.valueOf(words[2]),
+        Side.valueOf(words[3]),
+        leg(words[4]),
+        leg(words[5]),
+        words[6]);
+  }
+
+  private static int day(String text) {
+    return (int) LocalDate.parse(text).toEpochDay();
+  }
+
+  private static String text(@Nullable Leg leg) {
+    return leg == null
+        ? NO_LEG
+        : leg.asset().code() + "/" + leg.asset().decimals() + "/" + leg.amount().units();
+  }
+
+  private static @Nullable Leg leg(String text) {
+    if (text.equals(NO_LEG)) {
+      return null;
+    }
+    String[] parts = text.split("/", 3);
+    Asset code = Asset.of(parts[0]);
+    int decimals = Integer.parseInt(parts[1]);
+    return new Leg(
+        decimals == 0 ? code : code.withDecimals(decimals), new Amount(Long.parseLong(parts[2])));
+  }
+}

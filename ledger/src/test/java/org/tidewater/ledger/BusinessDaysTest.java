@@ -1,0 +1,269 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.FailCause;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Schedule;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.fail.Fail;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.SettlementDate;
+
+/** The network starts on a Friday at 08:00 UTC, and is open on weekdays from 07:00 to 16:00 UTC. */
+class BusinessDaysTest extends NamedDesks {
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final int FRIDAY = (int) LocalDate.parse("2027-01-15").toEpochDay();
+  private static final int MONDAY = FRIDAY + 3;
+
+  BusinessDaysTest() {
+    net.acknowledgeAll();
+    publish(17);
+  }
+
+  /** Local time is an hour ahead. Free deliveries go on for an hour after trades. */
+  private void publish(int localCutOff, Integer... holidays) {
+    int second = 3_600 * localCutOff;
+    BusinessCalendar calendar =
+        new BusinessCalendar(
+            "Europe/Paris",
+            List.of(new BusinessCalendar.Offset(0, 3_600)),
+            0x1f,
+            List.of(holidays),
+            new BusinessCalendar.Hours(8 * 3_600, second, second + 3_600, second));
+    assertThat(net.apply("M", new Command.Publish(calendar, Revision.ANY))).isEqualTo(Result.DONE);
+    net.pass(100);
+  }
+
+  private static Draft on(int day, Draft draft) {
+    draft.fromMillis = at(day, 0);
+    draft.until = SettlementDate.ofDay(day).nominalDeadline();
+    return draft;
+  }
+
+  private static long at(int day, int hour) {
+    return (24L * day + hour) * HOUR_MILLIS;
+  }
+
+  /** The seconds on either side of the hour pass as they would. */
+  private void goPast(int day, int hour) {
+    net.tickAt(at(day, hour) - 12_000);
+    net.pass(15_000);
+    talk();
+  }
+
+  private List<String> fails(String ledger) {
+    return net.ledgers
+        .get(ledger)
+        .postings()
+        .actions(0, Long.MAX_VALUE)
+        .map(JournalLine.Acted::action)
+        .filter(Fail::isIn)
+        .map(Fail::of)
+        .map(fail -> (fail.day() - FRIDAY) + " " + fail.cause())
+        .toList();
+  }
+
+  private static Schedule schedule(Handle instruction) {
+    return instruction.now().standing().schedule();
+  }
+
+  @Test
+  void aSaturdayOrAHolidayIsRefusedButAnUndatedTradeSettlesOnOne() {
+    publish(17, MONDAY);
+    for (int day : List.of(FRIDAY + 1, MONDAY)) {
+      assertThat(net.submit("alpha", on(day, sale()).order()))
+          .isEqualTo(new Result.Refused(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE));
+    }
+    goPast(FRIDAY + 1, 3);
+    Handle undated = net.buy("beta", net.sell("alpha", 1, 1));
+    talk();
+    assertAll(Status.SETTLED, undated);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "X")
+  void aFailIsTriedOnTheNextBusinessDayAndEachSideKnowsOnlyItsOwnPart(String id) {
+    Handle sale = on(FRIDAY, sale()).id(id).shares(1_001).send();
+    Handle purchase = on(FRIDAY, purchase()).id(id).shares(1_001).send();
+    net.pass(10_000);
+    goPast(FRIDAY, 16);
+    assertThat(fails("alpha")).containsExactly("0 OWN_SECURITIES");
+    assertThat(fails("beta")).containsExactly("0 OTHER_SIDE");
+    assertThat(schedule(purchase))
+        .isEqualTo(
+            new Schedule(
+                MONDAY, at(MONDAY, 7), at(MONDAY, 16), FRIDAY + 84, FRIDAY, FailCause.OTHER_SIDE));
+
+    net.fund("alpha", SHARE, 1);
+    goPast(MONDAY, 6);
+    assertAll(Status.SCHEDULED, sale, purchase);
+    goPast(MONDAY, 7);
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(sale.now().match().agreed())
+        .isEqualTo(purchase.now().match().agreed())
+        .returns(SettlementDate.ofDay(FRIDAY), Match.Agreed::date);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(1_001);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void anUnmatchedOneEndsAfterTwentyBusinessDaysAndAMatchedOneAfterSixty() {
+    Handle alone = on(FRIDAY, new Draft("gamma", Side.RECEIVE, "alpha")).send();
+    Handle sale = on(FRIDAY, sale()).send();
+    Handle purchase = on(FRIDAY, purchase()).held().send();
+    talk();
+    goPast(FRIDAY + 28, 15);
+    assertAll(Status.PENDING, alone);
+    assertThat(allegements("alpha").getFirst().terms().statedDeadline())
+        .isEqualTo(SettlementDate.ofDay(FRIDAY).nominalDeadline());
+    goPast(FRIDAY + 28, 16);
+    assertAll(Status.EXPIRED, alone);
+    assertThat(allegements("alpha")).isEmpty();
+
+    goPast(FRIDAY + 84, 15);
+    assertAll(Status.PENDING, sale);
+    goPast(FRIDAY + 84, 16);
+    assertAll(Status.EXPIRED, sale, purchase);
+    assertThat(fails("gamma")).hasSize(21).allMatch(one -> one.endsWith("UNMATCHED"));
+    assertThat(fails("beta"))
+        .hasSize(61)
+        .doesNotHaveDuplicates()
+        .allMatch(one -> one.endsWith("HOLD"));
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void yesterdaysDateIsDueTodayButNotTwiceUnderOneReference() {
+    Handle sale = on(FRIDAY - 1, sale()).send();
+    Handle purchase = on(FRIDAY - 1, purchase()).send();
+    talk();
+    talk();
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(fails("alpha")).containsExactly("-1 LATE_INSTRUCTION");
+    assertThat(net.submit("alpha", on(FRIDAY - 29, sale()).order()))
+        .isEqualTo(new Result.Refused(Refusal.DEADLINE_TOO_NEAR, Field.DEADLINE));
+
+    for (int hour = 0; hour < 30; hour++) {
+      net.tickAt(net.nowMillis + HOUR_MILLIS);
+      net.apply("alpha", new Command.Tick());
+    }
+    on(MONDAY, sale()).send();
+    assertThat(sale.now()).as("forgotten").isNull();
+    assertThat(on(FRIDAY - 1, sale()).amend(sale, 0))
+        .isEqualTo(new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE));
+  }
+
+  @Test
+  void anAmendmentRecordsNoDayTwice() {
+    Handle sale = on(FRIDAY, sale()).send();
+    goPast(FRIDAY, 16);
+    assertThat(on(FRIDAY, sale()).shares(11).amend(sale, 1)).isInstanceOf(Result.Accepted.class);
+    goPast(MONDAY, 16);
+    assertThat(fails("alpha")).containsExactly("0 UNMATCHED", "3 UNMATCHED");
+  }
+
+  @Test
+  void aDeadlineThatEitherSideStatesIsFinal() {
+    Handle sale = on(FRIDAY, sale()).held().send();
+    Handle purchase = purchase().send();
+    net.pass(60_000);
+    assertAll(Status.EXPIRED, sale, purchase);
+    assertThat(fails("alpha")).isEmpty();
+  }
+
+  @Test
+  void aTicketHasItsDaysHoursAndIsNotCarriedOver() {
+    Order.Settle order = on(MONDAY, sale()).order().named(PartyNames.NONE);
+    Handle settling = net.buy("beta", net.instruct("alpha", order));
+    Handle held = net.instruct("alpha", order.deferred(order.date(), true));
+    Handle failing = net.buy("beta", held);
+    goPast(MONDAY, 6);
+    publish(15);
+    assertAll(Status.PENDING, settling);
+    goPast(MONDAY, 7);
+    assertAll(Status.SETTLED, settling);
+    goPast(MONDAY, 14);
+    assertAll(Status.EXPIRED, held, failing);
+    assertThat(held.now().order()).isEqualTo(held.first.order());
+    assertThat(held.now().finishedMillis()).isBetween(at(MONDAY, 14) - 10_000, at(MONDAY, 14));
+  }
+
+  @Test
+  void aFreeDeliveryHasACutOffOfItsOwn() {
+    goPast(FRIDAY, 16);
+    Handle delivery = on(FRIDAY, sale()).cents(0).send();
+    on(FRIDAY, purchase()).cents(0).send();
+    Handle sale = on(FRIDAY, sale()).id("X").send();
+    on(FRIDAY, purchase()).id("X").send();
+    talk();
+    talk();
+    assertAll(Status.SETTLED, delivery);
+    assertAll(Status.SCHEDULED, sale);
+    assertThat(isMatched(sale)).isTrue();
+  }
+
+  @Test
+  void sidesThatHearOfAChangeAtDifferentTimesStillMeet() {
+    Handle sale = on(FRIDAY, sale()).held().send();
+    Handle purchase = on(FRIDAY, purchase()).send();
+    talk();
+    talk();
+    net.hold(hop -> hop.to().equals("beta") && hop.from().equals("cust2"));
+    publish(18);
+    hold(sale, false);
+    net.pass(15_000);
+    assertThat(sale.status().isFinal()).isFalse();
+
+    net.release();
+    net.pass(30_000);
+    assertAll(Status.SETTLED, sale, purchase);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aDayThatBecomesAHolidayIsNoFail() {
+    Handle sale = on(MONDAY, sale()).send();
+    on(MONDAY, purchase()).send();
+    talk();
+    publish(17, MONDAY);
+    goPast(MONDAY, 16);
+    assertAll(Status.SCHEDULED, sale);
+    goPast(MONDAY + 1, 7);
+    assertAll(Status.SETTLED, sale);
+    assertThat(fails("alpha")).isEmpty();
+  }
+
+  @Test
+  void aSideThatIsCutOffWithItsLockDoesNotTradeAgainTheNextDay() {
+    net.hold(hop -> hop.to().equals("beta") && hop.message() instanceof Message.Settled);
+    on(FRIDAY, sale()).id("X").send();
+    Handle purchase = on(FRIDAY, purchase()).id("X").send();
+    talk();
+    goPast(MONDAY, 7);
+    assertAll(Status.LOCKED, purchase);
+    net.release();
+    assertAll(Status.SETTLED, purchase);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(10);
+    assertThat(fails("beta")).isEmpty();
+  }
+}

@@ -1,0 +1,147 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.ledger.rulebook.Rulebook;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tolerance;
+import org.tidewater.protocol.wire.ByteReader;
+
+class GazetteTest extends NamedDesks {
+  private static final Asset FUND = Asset.of("LU0274208692").withDecimals(3);
+  private static final Bulletin WIDE =
+      new Bulletin.Tolerances(List.of(new Tolerance(EURO, 500, 500, 0)));
+
+  private Result publish(Bulletin bulletin) {
+    return net.apply("M", new Command.Publish(bulletin, Revision.FIRST));
+  }
+
+  private Result list(Asset asset, boolean isFaceAmount) {
+    return publish(new Bulletin.Listed(List.of(new Instrument(asset, isFaceAmount)), true));
+  }
+
+  private Rulebook rulebook(String ledger) {
+    return net.ledgers.get(ledger).rulebook();
+  }
+
+  @Test
+  void everyLedgerLearnsAToleranceAndMatchesByIt() {
+    publish(WIDE);
+    talk();
+    assertThat(net.ledgers.keySet()).allMatch(ledger -> rulebook(ledger).has(WIDE));
+    Handle sale = sale().send();
+    purchase().cents(10_500).send();
+    net.pass(7_000);
+    assertAll(Status.SETTLED, sale);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void onlyTheDepositoryPublishesAndNoLateCopyUndoesIt() {
+    assertThat(net.apply("C", new Command.Publish(WIDE, Revision.ANY)))
+        .isEqualTo(new Result.Refused(Refusal.NOT_THE_DEPOSITORY, Field.NONE));
+    assertThat(List.of(publish(WIDE), publish(WIDE))).containsOnly(Result.DONE);
+    assertThat(publish(new Bulletin.Tolerances(List.of())))
+        .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.EDITION));
+  }
+
+  @Test
+  void theFirstListingKeepsWhatIsInIssueAndShutsOutTheRest() {
+    Function<Asset, Result> buy =
+        isin ->
+            net.submit(
+                "beta",
+                purchase().with(draft -> draft.shares = TestNetwork.split(isin, 5)).order());
+    assertThat(list(SHARE.withDecimals(2), false))
+        .isEqualTo(new Result.Refused(Refusal.INSTRUMENT_CONFLICT, Field.DECIMALS));
+    assertThat(buy.apply(Orders.isin(1))).isInstanceOf(Result.Accepted.class);
+    list(FUND, false);
+    talk();
+
+    assertThat(buy.apply(Orders.isin(1)))
+        .isEqualTo(new Result.Refused(Refusal.UNKNOWN_INSTRUMENT, Field.ISIN));
+    assertThat(buy.apply(FUND.withDecimals(0)))
+        .isEqualTo(new Result.Refused(Refusal.JUST_LISTED, Field.NONE));
+    assertThat(List.of(buy.apply(SHARE), buy.apply(FUND)))
+        .hasOnlyElementsOfType(Result.Accepted.class);
+    assertThat(rulebook("bank1").instruments().size()).isZero();
+    assertThat(list(SHARE, true)).isEqualTo(Result.DONE);
+    assertThat(list(SHARE, false))
+        .isEqualTo(new Result.Refused(Refusal.INSTRUMENT_CONFLICT, Field.KIND));
+  }
+
+  @Test
+  void aLongListArrivesWholeThoughASnapshotFallsWithinIt() {
+    for (int first : List.of(2, 1)) {
+      publish(
+          new Bulletin.Listed(
+              IntStream.range(0, 1_000)
+                  .mapToObj(
+                      n -> new Instrument(Asset.of("XS%09d0".formatted(first + 2 * n)), n % 3 == 0))
+                  .toList(),
+              true));
+    }
+    net.hold(hop ->
+        hop.to().equals("alpha")
+            && hop.message() instanceof Message.Published one
+            && one.piece() == 9);
+    talk();
+    talk();
+    assertThat(rulebook("alpha").instruments().isWhole()).isFalse();
+    net.release();
+    talk();
+
+    assertThat(rulebook("fund2").instruments().after(null))
+        .hasSize(2_001)
+        .isSortedAccordingTo(Comparator.comparing(Instrument::asset))
+        .isEqualTo(rulebook("M").instruments().after(null).toList());
+    net.ledgers.keySet().forEach(net::restoreTwin);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alpha,cust1,2", "C,M,2", "M,cust1,9"})
+  void aBulletinFromBelowOrOneThatCannotBeReadOnlyRaisesAnAlarm(String from, String to, long kind) {
+    ByteReader bytes = new ByteReader(Arrays.copyOf(new byte[] {(byte) kind}, 64));
+    net.forge(
+        from,
+        to,
+        new Message.Published(1, 0, 1, Stream.generate(bytes::readLong).limit(8).toList()));
+    net.run();
+    assertThat(rulebook(to)).isEqualTo(Rulebook.UNPUBLISHED);
+    assertThat(net.ledgers.get(to).health(net.nowMillis).alarms())
+        .containsKey(Alarm.NEIGHBOUR_MISBEHAVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"US0378331005", "LU0274208692", "AU0000XVGZA3", "IE00B4L5Y983"})
+  void anIsinKeepsItsCodeWhateverItsDecimals(String isin) {
+    for (int decimals = 0; decimals <= Asset.MOST_DECIMALS; decimals++) {
+      Asset asset = Asset.of(isin).withDecimals(decimals);
+      assertThat(asset).returns(isin, Asset::code).returns(decimals, Asset::decimals);
+      assertThat(asset.withDecimals(0)).isEqualTo(Asset.of(isin));
+    }
+  }
+}
