@@ -17,6 +17,7 @@ A memo was also dropped if MATCHED bore the tag of an earlier bid.
 ## Fix
 
 No trade settles until the cash root has its MATCHED, as was already so for a bid. MATCHED takes one hop where the claim takes at least four, so a trade waits only while the roots' link is behind. It could not have been delivered then anyway.
+An attempt that an earlier release left open has no MATCHED to come, and still settles on its claim.
 Two clauses that safety used to need are now [a second line of defence](../who-decides-a-trade.md#clauses-that-the-model-can-do-without).
 
 ## Test

@@ -47,6 +47,7 @@ public final class Context {
 
   private long nowMillis;
   private long upgradedMillis;
+  private long migratedMillis;
   private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
@@ -204,6 +205,11 @@ public final class Context {
   }
 
   /** The time of the last entry that an earlier release applied, or 0. */
+  public long migratedMillis() {
+    return migratedMillis;
+  }
+
+  /** The same for a release before 0.3.0. */
   public long upgradedMillis() {
     return upgradedMillis;
   }
@@ -261,7 +267,8 @@ public final class Context {
       Map<Limit, Integer> raisedLimits,
       Revision alarmRevision,
       Map<Alarm, Long> alarms,
-      long upgradedMillis) {}
+      long upgradedMillis,
+      long migratedMillis) {}
 
   public List<Section> sections() {
     return List.of(
@@ -277,7 +284,12 @@ public final class Context {
 
   private Stored stored() {
     return new Stored(
-        nowMillis, limits.raised(), alarmRevision, new EnumMap<>(alarms), upgradedMillis);
+        nowMillis,
+        limits.raised(),
+        alarmRevision,
+        new EnumMap<>(alarms),
+        upgradedMillis,
+        migratedMillis);
   }
 
   private void restore(Stored stored) {
@@ -286,5 +298,6 @@ public final class Context {
     alarmRevision = stored.alarmRevision();
     alarms.putAll(stored.alarms());
     upgradedMillis = stored.upgradedMillis();
+    migratedMillis = stored.migratedMillis();
   }
 }

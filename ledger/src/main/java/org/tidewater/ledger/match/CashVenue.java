@@ -291,7 +291,9 @@ public final class CashVenue implements Venue {
       readied.remove(kept);
     }
     Bid trade = readied.add(attempt, Tag.NONE, attempt.cutoff().epochMillis());
-    trade.become(Bid.Stage.TAKEN);
+    // An earlier release sent no MATCHED for the attempts that it left open.
+    long lastOldMillis = context.migratedMillis() + context.ladder().longestAttemptMillis();
+    trade.become(attempt.cutoff().hasPassed(lastOldMillis) ? Bid.Stage.VOUCHED : Bid.Stage.TAKEN);
     return trade;
   }
 

@@ -66,6 +66,7 @@ final class OldSettings {
     context.putObject("alarmRevision").put("number", in.readLong());
     each(() -> context.withObjectProperty("alarms").put(constant(ALARMS), in.readLong()));
     books.sectionSince(2, "recent-credits", old -> old.list(() -> credits(old)));
+    context.put("migratedMillis", nowMillis);
     put("context", context.put("upgradedMillis", books.version < 3 ? nowMillis : in.readLong()));
     books.sectionSince(3, "shortages", old -> old.bytes(3 * Long.BYTES));
     return nowMillis;
