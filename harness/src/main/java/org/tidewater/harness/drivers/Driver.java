@@ -80,7 +80,9 @@ public final class Driver implements AutoCloseable {
     Part(Assignment assignment, DriverTrades excerpt) {
       this.assignment = assignment;
       this.excerpt = excerpt;
-      replay = new Replay(assignment.topology(), excerpt.trades, clients, this);
+      replay =
+          new Replay(assignment.topology(), excerpt.trades, clients, this)
+              .paired(assignment.pairing());
     }
 
     void take(DriverMessage signal) throws IOException {

@@ -27,7 +27,11 @@ public final class Catalogue {
   }
 
   public LedgerAccount account(long key) {
-    return accounts.values[accountNumber(key)];
+    return accountAt(accountNumber(key));
+  }
+
+  public LedgerAccount accountAt(int number) {
+    return accounts.values[number];
   }
 
   public Asset asset(long key) {

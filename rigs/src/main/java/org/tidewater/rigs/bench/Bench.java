@@ -305,7 +305,7 @@ public final class Bench {
     FutureTask<String> faults =
         new FutureTask<>(() -> local == null ? "none injected" : scenario.run(local, ended, out));
     FutureTask<List<TimedRead>> readings = new FutureTask<>(() -> reads.run(replay::now));
-    CpuMeter cpu = new CpuMeter(() -> local == null ? Duration.ZERO : local.cpuTime());
+    CpuMeter cpu = new CpuMeter(local);
     FinalAnswers answers;
     try (cpu) {
       answers =

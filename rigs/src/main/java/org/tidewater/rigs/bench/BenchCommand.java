@@ -167,7 +167,11 @@ public final class BenchCommand extends Subcommand {
     Summary summary =
         running != null
             ? runOn(new NetworkFolder(running), bench, workload)
-            : bench.runLocally(packing(workload), Settings.DEFAULT, scenario(workload), keep);
+            : bench.runLocally(
+                packing(workload),
+                Settings.DEFAULT.withLimitsAtLeast(WorkloadLimits.of(workload)),
+                scenario(workload),
+                keep);
     summary.lines().forEach(out::println);
     return summary.holds() ? 0 : 1;
   }

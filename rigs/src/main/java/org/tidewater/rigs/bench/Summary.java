@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.tidewater.harness.audit.Check;
 import org.tidewater.harness.audit.ReplayFigures;
 import org.tidewater.harness.replay.FinalAnswers;
@@ -73,6 +75,9 @@ public final class Summary {
     }
     lines.addAll(otherWaits);
     lines.add("CPU:      " + describeCpu());
+    if (figures.settled() > 0 && !cpu.byThread().isEmpty()) {
+      lines.add("Threads:  " + describeThreads());
+    }
     lines.add(holds() ? "PASSED: every check holds" : "FAILED: see the checks above");
     return lines;
   }
@@ -91,6 +96,13 @@ public final class Summary {
         aTrade(cpu.servers().plus(cpu.driver())),
         aTrade(cpu.servers()),
         aTrade(cpu.driver()));
+  }
+
+  private String describeThreads() {
+    return cpu.byThread().entrySet().stream()
+        .sorted(Map.Entry.<String, Duration>comparingByValue().reversed())
+        .map(kind -> kind.getKey() + " " + Math.round(1_000 * aTrade(kind.getValue())))
+        .collect(Collectors.joining(", ", "", " microseconds a trade"));
   }
 
   private double aTrade(Duration used) {
