@@ -36,6 +36,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 public final class RebuildJudge {
   /** An instruction as its client has it. */
   public record Paper(LedgerName ledger, Command.Instruct request) {
+    /** As its ticket shows it. No leg has that of one by name. */
     public @Nullable HashLock hash() {
       if (request.secret() != null) {
         return request.secret().hash();
@@ -64,7 +65,7 @@ public final class RebuildJudge {
       if (paper.request().order() instanceof Order.Settle order
           && isSettled(paper)
           && !victims.contains(deciderOf(paper.ledger(), order))) {
-        witnessed.add(paper.hash());
+        witnessed.add(outcomeOf(paper).hash());
       }
     }
   }
@@ -79,11 +80,18 @@ public final class RebuildJudge {
     return scope.isInternal() ? route.subList(0, scope.stepsUp() + 1) : route;
   }
 
+  private @Nullable Instruction lookUp(Paper paper) {
+    return cluster
+        .books(paper.ledger())
+        .lookUpBriefly(paper.request().client(), paper.request().reference());
+  }
+
+  private Instruction outcomeOf(Paper settled) {
+    return requireNonNull(lookUp(settled)).withOrder(settled.request().order());
+  }
+
   private boolean isSettled(Paper paper) {
-    Instruction found =
-        cluster
-            .books(paper.ledger())
-            .lookUpBriefly(paper.request().client(), paper.request().reference());
+    Instruction found = lookUp(paper);
     if (found != null && found.status() == Status.IRREGULAR) {
       throw Promise.NEVER_ONE_LEG.broken(paper.ledger() + " has " + found);
     }
@@ -96,7 +104,8 @@ public final class RebuildJudge {
     witnessed.forEach(hash -> sides.put(hash, 0));
     for (Paper paper : papers) {
       if (isSettled(paper)) {
-        Optional.ofNullable(paper.hash()).ifPresent(hash -> sides.merge(hash, 1, Integer::sum));
+        Optional.ofNullable(outcomeOf(paper).hash())
+            .ifPresent(hash -> sides.merge(hash, 1, Integer::sum));
         post(paper, (pocket, units) -> expected.merge(pocket, units, Long::sum));
       }
     }
@@ -139,7 +148,7 @@ public final class RebuildJudge {
         books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
       }
       case Order.Settle order -> {
-        post(ledger, order.scope(), order.gives(), -1, books);
+        post(ledger, order.scope(), outcomeOf(paper).gives(), -1, books);
         post(ledger, order.scope(), order.gets(), 1, books);
       }
     }

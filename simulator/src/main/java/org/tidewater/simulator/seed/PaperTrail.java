@@ -5,12 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
@@ -28,6 +32,7 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.Introductions;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.oracle.RebuildJudge;
 import org.tidewater.simulator.world.Dice;
@@ -45,6 +50,9 @@ final class PaperTrail {
   private final Dice dice;
   private final List<RebuildJudge.Paper> papers = new ArrayList<>();
   private int pending;
+
+  /** Null if every deal goes by ticket. */
+  private @Nullable Dice names;
 
   PaperTrail(Simulation simulation, Dice dice) {
     this.simulation = simulation;
@@ -83,6 +91,24 @@ final class PaperTrail {
     }
     simulation.runUntil("the funding is instructed", this::isAnswered);
     simulation.heal();
+    if (dice.fork("by name").percent(40)) {
+      exchangeCards();
+    }
+  }
+
+  private void exchangeCards() {
+    for (LedgerName one : topology.names()) {
+      topology.names().stream()
+          .filter(other -> mayGoByName(one, other))
+          .forEach(other -> simulation.clients().cards().add(one, other, 1));
+    }
+    simulation.heal();
+    names = dice.fork("names");
+  }
+
+  private boolean mayGoByName(LedgerName one, LedgerName other) {
+    return topology.names(LedgerKind.INSTITUTION).containsAll(List.of(one, other))
+        && !topology.scope(one, other).isInternal();
   }
 
   private List<LedgerName> membersOf(Tree tree) {
@@ -152,10 +178,24 @@ final class PaperTrail {
   private void deal(LedgerName maker, LedgerName taker, SideOf side) {
     Deadline deadline = simulation.deadlineIn(dice.pick(List.of(12_000, 25_000)));
     Order.Settle second = side.at(taker, topology.scope(taker, maker), deadline);
-    send(
-        maker,
-        side.at(maker, topology.scope(maker, taker), deadline),
-        first -> send(taker, second.withTicket(first.ticket()), _ -> {}));
+    Order.Settle first = side.at(maker, topology.scope(maker, taker), deadline);
+    if (names == null || !mayGoByName(maker, taker) || names.percent(30)) {
+      send(maker, first, made -> send(taker, second.withTicket(made.ticket()), _ -> {}));
+      return;
+    }
+    // A trade with an id is guessed, and any other deal is matched by notes.
+    ByName terms =
+        new ByName(
+            names.nextBoolean() ? new CommonId(Introductions.MARKER + papers.size()) : null,
+            0,
+            0,
+            0);
+    send(maker, named(first, taker, terms), _ -> {});
+    send(taker, named(second, maker, terms), _ -> {});
+  }
+
+  private static Order named(Order.Settle order, LedgerName counterparty, ByName terms) {
+    return order.named(new PartyNames(null, Introductions.nameOf(counterparty), terms));
   }
 
   private Split split(LedgerName ledger, Asset asset, long units, boolean isBlock) {
@@ -173,7 +213,7 @@ final class PaperTrail {
   private void send(LedgerName ledger, Order order, Consumer<Instruction> accepted) {
     Reference reference = new Reference(ClientHistory.marker(ledger) + papers.size());
     Secret secret =
-        order instanceof Order.Settle settle && settle.holdsSecret()
+        order instanceof Order.Settle settle && settle.needsSecret()
             ? new Secret(dice.nextLong(), dice.nextLong(), dice.nextLong(), dice.nextLong())
             : null;
     Tag tag = dice.percent(80) ? new Tag(dice.nextLong()) : Tag.NONE;
