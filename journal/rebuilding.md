@@ -61,7 +61,7 @@ That last wait is only for instructions from before `clear-alarms`, so that a go
 | An institution always passes its funds' word up | Its custodian would learn which trades were a fund's whenever the two were lost. It is needed only if the root was lost too |
 | A hub waits for every child if its root is lost | One gone client would freeze it for good |
 
-An instruction by name that has lost its match has no hash to seek. It is neither matched nor ended while a leg of the same size is unplaced above, which an operator must then hand down.
+An instruction by name that has lost its match seeks two hashes: its guess, and its offer, whose [mark](bugs/copy-buys-twice.md) is in the secret.
 
 Searches are tested in the simulator, and are not in the model. A child that knows another's hash can claim its unplaced leg, as it could by its testimony.
 

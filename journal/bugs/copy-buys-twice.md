@@ -27,9 +27,10 @@ One that finds only one leg can be neither released nor cancelled.
 | Claim by terms | An equal purchase that had not settled would be told that it had |
 | A via on every institution's LOCK | It costs every trade a message and four bytes of a posting, though a ticket and a guess need none |
 
-A mark costs only trades that go by notes. It relies on the counterparty to put it in: if that one cheats, the legs wait for an operator.
+A mark costs only trades that go by notes. It relies on the counterparty to put it in: if that one cheats, the legs wait for an operator, and the copy looks new.
+The version is the first bits of the offer's hash, so a parent that has the leg can tell it from a `SEEK` for that offer. `LostBooks` failed 3 seeds of 118 without that.
 A ticket is confirmed once, so the new hash only renames it, and the model of matching is unchanged.
 
 ## Test
 
-`RebuildTest.ByNotes`.
+`RebuildTest.ByNotes`, and the seeds of `LostBooks` that trade by name.

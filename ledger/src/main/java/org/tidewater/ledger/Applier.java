@@ -70,15 +70,8 @@ final class Applier {
       }
       case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);
-      case Rebuilding step -> parts.rebuild.apply(step);
-      case Command.Recovering finding -> {
-        boolean awaited = parts.recovery.awaitsParent();
-        parts.recovery.apply(finding);
-        if (awaited && !parts.recovery.awaitsParent()) {
-          parts.reception.lostWork().endWhatWaited();
-        }
-        parts.rebuild.concludeIfDue();
-      }
+
+      case Command.Recovering finding -> recover(finding);
       case Command.Widen widen -> parts.parties.widen(widen);
       case Command.Tick _, Command.Stop _ -> {}
     }
@@ -91,6 +84,19 @@ final class Applier {
     parts.journal.upkeep();
     parts.digest.answered(result, parts.archive.added());
     return result;
+  }
+
+  private void recover(Command.Recovering finding) {
+    boolean awaited = parts.recovery.awaitsParent();
+    if (finding instanceof Rebuilding step) {
+      parts.rebuild.apply(step);
+    } else {
+      parts.recovery.apply(finding);
+      parts.rebuild.concludeIfDue();
+    }
+    if (awaited && !parts.recovery.awaitsParent()) {
+      parts.reception.lostWork().endWhatWaited();
+    }
   }
 
   private void deliver(Command.Deliver delivery, Inputs inputs, int first) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,6 +24,7 @@ import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.rebuild.Strays.Movement;
 import org.tidewater.ledger.rebuild.Witnesses.Witness;
 import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.protocol.message.Message;
@@ -61,13 +63,13 @@ public final class Searches {
 
   private final Strays strays;
 
-  /** The searches that know no hash, by the leg that each waits to see placed. */
-  private final Map<Movement, Set<HashLock>> alike = new TreeMap<>(Movement.ORDER);
-
   /** The legs of this ledger's own open instructions that have been sought to the end. */
   private final Set<Testimony.Awaited> answered = new TreeSet<>(Evidence.BY_LEG);
 
   private final Map<HashLock, List<Search>> open = new TreeMap<>();
+
+  /** The hashes of open searches that are only offers', by their marks' versions. */
+  private final Map<Long, HashLock> offers = new TreeMap<>();
 
   Searches(
       Context context,
@@ -85,16 +87,7 @@ public final class Searches {
     this.evidence = evidence;
     this.workings = workings;
     this.strays = new Strays(suspense);
-    suspense.whenOneGoes(leg -> context.later(() -> placed(leg)));
-  }
-
-  private void placed(Settlement leg) {
-    strays.removeIfPlaced(leg);
-    Movement movement = new Movement(leg.direction(), leg.leg());
-    Set<HashLock> waited = strays.has(movement) ? null : alike.remove(movement);
-    if (waited != null) {
-      waited.forEach(this::review);
-    }
+    suspense.whenOneGoes(leg -> context.later(() -> strays.removeIfPlaced(leg)));
   }
 
   /** Whether an instruction here may have settled without this ledger's knowing. */
@@ -146,6 +139,7 @@ public final class Searches {
   /** The parents have just said whether they have placed everything. Children will ask again. */
   void startAfresh() {
     open.clear();
+    offers.clear();
     answered.clear();
     doubted.clear();
     for (Tree tree : Tree.values()) {
@@ -191,6 +185,10 @@ public final class Searches {
     heardOf(
         leg.attempt().hash(),
         seek -> seek.direction() == leg.direction() && seek.leg().equals(leg.leg()));
+    HashLock offer = offers.get(suspense.marks().markIn(leg).version());
+    if (offer != null) {
+      heardOf(offer, seek -> isLike(leg, seek));
+    }
   }
 
   private void heardOf(HashLock hash, Predicate<Message.Seek> isAnswered) {
@@ -243,7 +241,9 @@ public final class Searches {
     under(hash).removeIf(one -> isOwn(one) && tryToEnd(one));
     workings.offer(hash);
     under(hash).removeIf(this::tryToEnd);
-    open.remove(hash, List.of());
+    if (open.remove(hash, List.of())) {
+      offers.remove(Mark.of(hash, 0).version(), hash);
+    }
 
     if (!areNeeded()) {
       answered.clear();
@@ -253,13 +253,13 @@ public final class Searches {
   private boolean tryToEnd(Search search) {
     Message.Seek seek = search.seek();
     SuspenseEntry entry = entryOf(seek);
-    boolean mayBeAStray = !seek.knowsHash() && !isOwn(search) && strays.has(movementOf(seek));
-    if (entry == null && (search.awaitsParent() || mayBeAStray || mayYetBeShown(seek))) {
+
+    if (entry == null && (search.awaitsParent() || mayYetBeShown(seek))) {
       return false;
     }
     if (isOwn(search)) {
       answered.add(keyOf(seek));
-    } else if (entry != null && mayTake(search)) {
+    } else if (entry != null && mayTake(search, entry.settlement())) {
       suspense.handTo(links.get(search.asker()), entry);
     } else {
       sendIfOpen(search.asker(), new Message.Unseen(seek, !mayFindMore(seek.leg().tree())));
@@ -267,8 +267,9 @@ public final class Searches {
     return true;
   }
 
-  private boolean mayTake(Search search) {
-    return strays.mayBeOf(search.asker(), search.seek().hash(), movementOf(search.seek()))
+  private boolean mayTake(Search search, Settlement leg) {
+    return strays.mayBeOf(
+            search.asker(), leg.attempt().hash(), new Movement(leg.direction(), leg.leg()))
         && links.get(search.asker()).state() == Link.State.OPEN;
   }
 
@@ -339,8 +340,25 @@ public final class Searches {
     return branch == null ? null : branch.parent();
   }
 
+  /** The offer of one that was matched by notes has left its mark in the secret. */
   private @Nullable SuspenseEntry entryOf(Message.Seek seek) {
-    return suspense.find(seek.hash(), seek.direction(), seek.leg());
+    if (seek.knowsHash()) {
+      return suspense.find(seek.hash(), seek.direction(), seek.leg());
+    }
+    return suspense
+        .marks()
+        .withVersionOf(Mark.of(seek.hash(), 0))
+        .flatMap(hash -> suspense.legsUnder(hash).stream())
+        .filter(leg -> isLike(leg, seek))
+        .map(leg -> suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A buyer by name may have paid another amount than its own. */
+  private static boolean isLike(Settlement leg, Message.Seek seek) {
+    return leg.direction() == seek.direction() && leg.leg().asset().equals(seek.leg().asset());
   }
 
   private static Message.Seek atParent(Message.Seek seek) {
@@ -357,16 +375,11 @@ public final class Searches {
     return new Testimony.Awaited(seek.hash(), seek.leg().tree(), seek.direction());
   }
 
-  private static Movement movementOf(Message.Seek seek) {
-    return new Movement(seek.direction(), seek.leg());
-  }
-
   private void add(Search search) {
-    if (!search.seek().knowsHash() && strays.has(movementOf(search.seek()))) {
-      alike
-          .computeIfAbsent(movementOf(search.seek()), _ -> new TreeSet<>())
-          .add(search.seek().hash());
+    if (!search.seek().knowsHash()) {
+      offers.put(Mark.of(search.seek().hash(), 0).version(), search.seek().hash());
     }
+
     open.computeIfAbsent(search.seek().hash(), _ -> new ArrayList<>(2)).add(search);
   }
 

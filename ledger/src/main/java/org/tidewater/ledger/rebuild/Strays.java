@@ -53,10 +53,6 @@ final class Strays {
     }
   }
 
-  boolean has(Movement movement) {
-    return holders.containsKey(movement);
-  }
-
   boolean mayBeOf(LedgerName child, HashLock hash, Movement movement) {
     int holder = holders.getOrDefault(movement, Map.of()).getOrDefault(hash, HolderCode.OWN);
     return holder == HolderCode.UNKNOWN || holder == HolderCode.of(child);

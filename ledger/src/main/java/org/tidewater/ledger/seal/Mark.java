@@ -1,5 +1,6 @@
 package org.tidewater.ledger.seal;
 
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -10,7 +11,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * <p>The secret's first half is the issuer's own, and the ticket is the hash of that half.
  *
- * @param version bits of the instruction's own secret, which every amendment changes
+ * @param version the first bits of the hash of its offer, which every amendment changes
  * @param reference its client and reference, as {@link Seals#hide} gives them
  */
 public record Mark(long version, long reference) {
@@ -28,8 +29,8 @@ public record Mark(long version, long reference) {
     reference &= FIELD;
   }
 
-  public static Mark of(Secret own, boolean isIssuer, long reference) {
-    return new Mark(isIssuer ? own.word0() : own.word3(), reference);
+  public static Mark of(HashLock offer, long reference) {
+    return new Mark(offer.word0() >>> REST, reference);
   }
 
   /**
@@ -47,10 +48,9 @@ public record Mark(long version, long reference) {
         taker.reference | ((issuer.reference >>> REST) << BITS) | (issuersOwn.word3() & SPARE));
   }
 
-  public static Mark in(Secret settled, boolean ofIssuer) {
+  public static Mark in(Secret settled, HashLock ticket, boolean ofIssuer) {
     return ofIssuer
-        ? new Mark(
-            settled.word0(), (settled.word2() >>> BITS) | ((settled.word3() >>> BITS) << REST))
+        ? of(ticket, (settled.word2() >>> BITS) | ((settled.word3() >>> BITS) << REST))
         : new Mark(settled.word2(), settled.word3());
   }
 

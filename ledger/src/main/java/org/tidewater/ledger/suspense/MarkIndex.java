@@ -36,11 +36,16 @@ public final class MarkIndex {
     keysOf(leg).forEach(keys::remove);
   }
 
-  private List<Key> keysOf(Settlement leg) {
+  /** Its version is right at any ledger, and its reference only at its owner's. */
+  public Mark markIn(Settlement leg) {
     boolean isIssuers =
         leg.isDebit() == (leg.kind() == Kind.TRADE && leg.leg().tree() != Tree.CASH);
     HashLock ticket = context.hasher().hash(Mark.stem(leg.secret()));
-    Mark mark = context.seals().hide(Mark.in(leg.secret(), isIssuers), ticket);
+    return context.seals().hide(Mark.in(leg.secret(), ticket, isIssuers), ticket);
+  }
+
+  private List<Key> keysOf(Settlement leg) {
+    Mark mark = markIn(leg);
     HashLock hash = leg.attempt().hash();
     return List.of(new Key(mark.version(), true, hash), new Key(~mark.reference(), true, hash));
   }

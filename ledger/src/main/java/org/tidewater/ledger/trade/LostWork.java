@@ -97,6 +97,11 @@ public final class LostWork {
             .filter(Objects::nonNull)
             .toList();
     for (PartyRow row : players) {
+      Traces.Found more =
+          row.pairing() == NamedRow.Pairing.FOUND ? traces.under(hash, row.order()) : null;
+      if (more != null) {
+        parties.naming().found(row, hash, more.cashUnits());
+      }
       if (isWhole(row)) {
         parties.party(row).setHold(row.hold().heldBy(Subtree.WHOLE));
       } else if (row.phase() == Phase.ENDING || row.phase() == Phase.UNMATCHED) {
@@ -165,27 +170,44 @@ public final class LostWork {
     return seekLegs(row, false);
   }
 
-  /** True once each has an answer. */
+  /** True once each has an answer. Until then it goes by a hash of which news will come. */
   private boolean seekLegs(PartyRow row, boolean isPatient) {
-    boolean answered = true;
+    HashLock unanswered = null;
     if (searches.areNeeded()) {
       for (Message.Seek seek : seeksOf(row, isPatient)) {
-        answered &= searches.seek(seek);
+        unanswered = searches.seek(seek) ? unanswered : seek.hash();
       }
     }
-    return answered;
+    if (unanswered != null && row.awaitsMatch() && !hasRecord(row) && !isHalfFound(row)) {
+      parties.table().rehash(row, unanswered);
+    }
+    return unanswered == null;
   }
 
-  private static List<Message.Seek> seeksOf(PartyRow row, boolean isPatient) {
-    return lackingLegs(row)
-        .map(direction ->
-            new Message.Seek(
-                row.hash(),
-                direction,
-                row.terms(direction).leg(),
-                row.scope(),
-                isPatient,
-                !row.awaitsMatch()))
+  /** One by name that has no match may have settled by its guess, or through its offer. */
+  private List<Message.Seek> seeksOf(PartyRow row, boolean isPatient) {
+    Naming naming = parties.naming();
+    HashLock offer = row.awaitsMatch() ? naming.offerOf(row) : null;
+    Stream<HashLock> hashes =
+        offer == null
+            ? Stream.of(row.hash())
+            : Stream.concat(
+                naming
+                    .guessOf(row.order())
+                    .filter(guess ->
+                        guess.equals(row.hash()) || !naming.hasPlayed(guess, row.holdsSecret())),
+                Stream.of(offer));
+    return hashes
+        .flatMap(hash ->
+            lackingLegs(row)
+                .map(direction ->
+                    new Message.Seek(
+                        hash,
+                        direction,
+                        row.terms(direction).leg(),
+                        row.scope(),
+                        isPatient,
+                        !hash.equals(offer))))
         .toList();
   }
 

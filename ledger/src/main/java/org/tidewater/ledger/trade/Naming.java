@@ -100,25 +100,22 @@ public final class Naming implements Principals {
         : Stream.empty();
   }
 
-  private HashLock offerOf(PartyRow row) {
+  HashLock offerOf(PartyRow row) {
     return context.hasher().hash(Mark.stem(row.ownSecret()));
   }
 
   /** Before it is hidden. */
-  Mark markOf(ClientId client, Reference reference, Secret own, boolean isIssuer) {
+  Mark markOf(ClientId client, Reference reference, Secret own) {
     Seals seals = context.seals();
     return Mark.of(
-        own,
-        isIssuer,
+        context.hasher().hash(Mark.stem(own)),
         seals.hasKey() ? seals.digest(client, reference, context.hasher()) : own.word2());
   }
 
   @Override
   public Mark markOf(long party, HashLock ticket) {
     PartyRow row = table.get(party);
-    return context
-        .seals()
-        .hide(markOf(row.client(), row.reference(), row.ownSecret(), row.holdsSecret()), ticket);
+    return context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), ticket);
   }
 
   @Override

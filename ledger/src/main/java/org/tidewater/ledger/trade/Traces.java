@@ -42,11 +42,11 @@ record Traces(Context context, Naming naming, Suspense suspense) {
     } else if (own == null || order.byName() == null) {
       return Stream.ofNullable(own).map(context.hasher()::hash);
     }
-    Mark mark = naming.markOf(request.client(), request.reference(), own, order.holdsSecret());
+    Mark mark = naming.markOf(request.client(), request.reference(), own);
     return Stream.concat(suspense.marks().withVersionOf(mark), naming.guessOf(order));
   }
 
-  private @Nullable Found under(HashLock hash, Order.Settle order) {
+  @Nullable Found under(HashLock hash, Order.Settle order) {
     List<Settlement> legs =
         suspense.legsUnder(hash).stream().filter(one -> isLegOf(order, one)).distinct().toList();
     if (legs.isEmpty()) {
@@ -88,7 +88,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
     }
     return suspense
         .marks()
-        .withReferenceOf(naming.markOf(request.client(), request.reference(), own, true))
+        .withReferenceOf(naming.markOf(request.client(), request.reference(), own))
         .flatMap(hash -> suspense.legsUnder(hash).stream())
         .map(Settlement::attempt)
         .anyMatch(attempt ->

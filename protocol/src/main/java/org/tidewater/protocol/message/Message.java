@@ -204,8 +204,8 @@ public sealed interface Message {
    * From a rebuilt child, whose parent has legs that it could not place: is this one of them?
    *
    * @param isPatient whether the answer must wait for absent ledgers that may have seen it settle
-   * @param knowsHash false for an instruction by name that has lost its match. The answer then
-   *     waits until no leg like this one is unplaced
+   * @param knowsHash false for the offer of an instruction by name that has lost its match. Its
+   *     secret then shows which leg it is
    */
   record Seek(
       HashLock hash,
