@@ -21,6 +21,9 @@ public interface ApiRules {
 
   boolean isFaceAmount(String isin);
 
+  /** Whether a longer account starts with this one, and its sender could use both. */
+  boolean startsAnotherAccount(String account);
+
   /** The instruction in its plainest spelling. Refuses with an ApiException. */
   InstructionRequest plainest(InstructionRequest instruction);
 }

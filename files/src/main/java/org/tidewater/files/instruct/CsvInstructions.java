@@ -107,7 +107,7 @@ final class CsvInstructions {
 
   /** Keeps the rows that state totals, and hands on the others. */
   private RowAction sorting(ColumnLayout layout, RowAction action, Problems problems) {
-    Ending end = new Ending(layout, totalled.contains(Total.CONTROL_TOTAL));
+    Ending end = new Ending(layout, rules, totalled.contains(Total.CONTROL_TOTAL));
     ending = end;
     char separator = layout.header().separator();
     return new RowAction() {

@@ -29,6 +29,7 @@ final class Ending {
   private static final Pattern ENDS_IN_ONE_DIGIT = Pattern.compile("\\D\\d$");
 
   private final ColumnLayout layout;
+  private final ApiRules rules;
   private final boolean amountsAreTotalled;
   private @Nullable CsvRecord last;
   private boolean lastIsQuoted;
@@ -38,8 +39,9 @@ final class Ending {
   private int longestTime;
   private boolean datesHaveTimes;
 
-  Ending(ColumnLayout layout, boolean amountsAreTotalled) {
+  Ending(ColumnLayout layout, ApiRules rules, boolean amountsAreTotalled) {
     this.layout = layout;
+    this.rules = rules;
     this.amountsAreTotalled = amountsAreTotalled;
   }
 
@@ -101,16 +103,21 @@ final class Ending {
                   != CsvInstructions.scale(layout.text(row, Column.CURRENCY));
       case DEADLINE -> isShort || cell.isEmpty() || (!hasTicket(row) && deadlineMayGoOn(cell));
       case REFERENCE, COMMON_ID -> true;
-      case PARTY, COUNTERPARTY -> cell.isEmpty(); // Part of a name differs from the other side's.
+      // By name a lack of one is refused, and by ticket a name only guards against other mistakes.
+      case PARTY, COUNTERPARTY -> false;
       case SECURITIES_ACCOUNT ->
-          cell.isEmpty() ? layout.text(row, Column.CASH_ACCOUNT).isEmpty() : !Aliases.isAlias(cell);
-      case CASH_ACCOUNT -> cell.isEmpty() ? hasCash : !Aliases.isAlias(cell);
+          cell.isEmpty() ? layout.text(row, Column.CASH_ACCOUNT).isEmpty() : accountMayGoOn(cell);
+      case CASH_ACCOUNT -> cell.isEmpty() ? hasCash : accountMayGoOn(cell);
       case TRADE_DATE ->
           !layout.text(row, Column.COUNTERPARTY).isEmpty()
               && ENDS_IN_ONE_DIGIT.matcher(layout.tradeDate(row.getFields())).find();
       case SETTLEMENT_DATE -> cell.isEmpty() || dateMayGoOn(cell, isShort);
       case PRIORITY, INTERNAL, HOLD, BY_NAME, ALLEGEMENT, AMENDMENT, BLOCK -> cell.isEmpty();
     };
+  }
+
+  private boolean accountMayGoOn(String cell) {
+    return !Aliases.isAlias(cell) && rules.startsAnotherAccount(cell);
   }
 
   private boolean dateMayGoOn(String cell, boolean isShort) {

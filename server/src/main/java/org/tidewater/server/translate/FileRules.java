@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import java.util.function.Predicate;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.instruct.ApiRules;
@@ -12,6 +13,7 @@ import org.tidewater.protocol.value.Asset;
 /** Holds a file's rows to the same rules as the API's JSON. */
 public final class FileRules implements ApiRules {
   private final InstrumentList listed;
+  private final Predicate<AccountPath> startsAnother;
 
   /** As on a network that has listed nothing. */
   public FileRules() {
@@ -19,7 +21,23 @@ public final class FileRules implements ApiRules {
   }
 
   public FileRules(InstrumentList listed) {
+    this(listed, _ -> false);
+  }
+
+  public FileRules(InstrumentList listed, Predicate<AccountPath> startsAnother) {
     this.listed = listed;
+    this.startsAnother = startsAnother;
+  }
+
+  @Override
+  public boolean startsAnotherAccount(String account) {
+    AccountPath path;
+    try {
+      path = new AccountPath(account);
+    } catch (IllegalArgumentException _) {
+      return true;
+    }
+    return startsAnother.test(path);
   }
 
   @Override

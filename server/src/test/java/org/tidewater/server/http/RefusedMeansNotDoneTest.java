@@ -426,6 +426,16 @@ class RefusedMeansNotDoneTest extends WithClient {
         .contains("reference_conflict", "\"counterparty\"", "was accepted");
   }
 
+  @Test
+  void aFileThatEndsInAnAccountIsRefusedOnlyIfAnotherStartsSo() throws Exception {
+    client.open(List.of("fund-1", "fund-12", "fund-2")).join();
+    String file =
+        "reference,side,isin,quantity,amount,currency,deadline,account\r\nin,receive,%s,1,,,%s,"
+            .formatted(SHARES, deadline);
+    assertThat(post("files", file + "fund-1")).contains("cut off");
+    assertThat(post("files", file + "fund-12")).contains("\"accepted\":1");
+  }
+
   private String post(String path, String body) throws Exception {
     return rig.send(OPERATOR, "POST", path, body).body();
   }

@@ -23,6 +23,7 @@ import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.ledger.rulebook.InstrumentList;
 
 /** A file is held to what is declared of it, and none of it goes unread. */
 class DamagedFileTest {
@@ -383,7 +384,9 @@ class DamagedFileTest {
 
   private static List<Map<String, String>> read(
       byte[] file, Conventions conventions, Declared declared) {
-    return InstructionFile.read("f", file, conventions, declared, new FileRules(), 10).stream()
+    return InstructionFile.read(
+            "f", file, conventions, declared, new FileRules(InstrumentList.NONE, _ -> true), 10)
+        .stream()
         .map(InstructionRow::columns)
         .toList();
   }

@@ -24,6 +24,7 @@ import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.ledger.rulebook.InstrumentList;
 
 /** Random instructions, spelt as in each locale and then damaged, are read as meant or refused. */
 class RandomCsvTest {
@@ -105,7 +106,12 @@ class RandomCsvTest {
   private static @Nullable List<InstructionRow> read(String text) {
     try {
       return InstructionFile.read(
-          "f", text.getBytes(UTF_8), Conventions.DEFAULT, Declared.NOTHING, new FileRules(), 9);
+          "f",
+          text.getBytes(UTF_8),
+          Conventions.DEFAULT,
+          Declared.NOTHING,
+          new FileRules(InstrumentList.NONE, _ -> true),
+          9);
     } catch (FileException _) {
       return null;
     }
@@ -185,7 +191,7 @@ class RandomCsvTest {
           plain(false).getBytes(UTF_8),
           Conventions.DEFAULT,
           Declared.NOTHING,
-          new FileRules(),
+          new FileRules(InstrumentList.NONE, _ -> true),
           9);
     }
 

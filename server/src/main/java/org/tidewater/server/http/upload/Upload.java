@@ -43,6 +43,7 @@ import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.server.http.caller.Caller;
@@ -210,7 +211,7 @@ public final class Upload implements Body {
                 file.take(),
                 conventions,
                 declared,
-                new FileRules(caller.instruments()),
+                new FileRules(caller.instruments(), account -> startsAnother(account, sideJob)),
                 room.maxRows()),
             caller.confine("account", null),
             caller.instruments(),
@@ -287,5 +288,13 @@ public final class Upload implements Body {
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("must be a zone such as Europe/London", e);
     }
+  }
+
+  /** In their order, such an account comes next. */
+  private boolean startsAnother(AccountPath account, SideJob sideJob) {
+    return sideJob
+        .read(ledger -> ledger.accounts(caller.confine("account", null), account, 1))
+        .stream()
+        .anyMatch(next -> next.value().startsWith(account.value()));
   }
 }
