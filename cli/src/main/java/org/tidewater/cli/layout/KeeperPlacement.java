@@ -13,9 +13,11 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 
-/** Gives each operator a keeper of its own, as far from its replicas as the machines allow. */
+/** Gives each operator a keeper of its own, apart from its replicas but near its leader. */
 public final class KeeperPlacement {
   /** The one keeper of a network that is all on this machine. */
   private static final String LOCAL = "local-keeper";
@@ -25,6 +27,7 @@ public final class KeeperPlacement {
   /** By machine. All are empty if none is known. */
   private final Map<String, String> sites;
 
+  private final List<String> nearSites;
   private final Map<String, Integer> nextPort = new HashMap<>();
   private final Map<String, Integer> processes = new HashMap<>();
   private final List<String> besideReplicas = new ArrayList<>();
@@ -33,6 +36,7 @@ public final class KeeperPlacement {
   public KeeperPlacement(Plan plan, SequencedMap<String, String> sites, int firstPort) {
     this.plan = plan;
     this.sites = sites;
+    this.nearSites = Machine.nearSites(sites.values().stream());
     sites.keySet().forEach(machine -> nextPort.put(machine, firstPort));
     for (ProcessPlan process : plan.processes()) {
       processes.merge(process.machine(), 1, Integer::sum);
@@ -81,13 +85,18 @@ public final class KeeperPlacement {
     }
   }
 
-  private Address choose(List<ProcessPlan> group) {
+  Address choose(List<ProcessPlan> group) {
     List<String> own = group.stream().map(ProcessPlan::machine).toList();
+    HostId first = group.getFirst().loops().getFirst().host();
+    String leader = own.get(ReplicaConfig.preferredLeader(first, own.size()));
     String machine =
         Collections.min(
             sites.keySet(),
             Comparator.<String, Boolean>comparing(own::contains)
                 .thenComparingLong(each -> replicasInSiteOf(each, own))
+                .thenComparing(each -> !nearSites.contains(sites.get(each)))
+                // A site's loss then takes the leader or the keeper, and not both.
+                .thenComparing(each -> Objects.equals(sites.get(each), sites.get(leader)))
                 // A process that has a machine to itself is a root's.
                 .thenComparing(each -> processes.getOrDefault(each, 0) == 1)
                 .thenComparingInt(each -> processes.getOrDefault(each, 0)));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tidewater.files.csv.CsvRow;
 import org.tidewater.files.csv.CsvTable;
 import org.tidewater.server.config.Address;
@@ -42,6 +43,14 @@ public record Machine(String name, int cores, long memoryMib, String site) {
     long bytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return new Machine("localhost", Runtime.getRuntime().availableProcessors(), bytes >> 20, "");
+  }
+
+  /**
+   * The first two sites that are listed are taken to be near each other. Leaders and keepers go
+   * there, so that no commit waits for a distant third.
+   */
+  static List<String> nearSites(Stream<String> listed) {
+    return listed.distinct().limit(2).toList();
   }
 
   /** Reads a table of {@code host,cores,memory_gb} and, if it has one, {@code site}. */

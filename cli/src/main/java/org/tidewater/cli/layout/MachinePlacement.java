@@ -52,6 +52,7 @@ public final class MachinePlacement {
   private final Traffic traffic;
   private final List<Filling> fillings;
   private final long sites;
+  private final List<String> nearSites;
   private final Map<String, String> siteOfOperator = new HashMap<>();
 
   /** Each machine's ports will count up from {@code firstPort}. */
@@ -70,6 +71,7 @@ public final class MachinePlacement {
     this.packing = packing;
     this.traffic = traffic;
     sites = machines.stream().map(Machine::site).distinct().count();
+    nearSites = Machine.nearSites(machines.stream().map(Machine::site));
     fillings = machines.stream().map(machine -> new Filling(machine, firstPort)).toList();
   }
 
@@ -135,15 +137,17 @@ public final class MachinePlacement {
   /**
    * Orders an operator's machines so that the right one leads first. Most of a trade's hops are
    * between ledgers that have children, so those lead in one site, and the hops stay inside it.
-   * Otherwise leaders, which take about three times a follower's CPU, are spread evenly.
+   * Otherwise leaders, which take about three times a follower's CPU, are spread evenly over the
+   * near sites.
    */
   private void chooseLeader(Packing.Operator operator, List<Filling> own) {
     boolean relays = operator.loops().stream().flatMap(List::stream).anyMatch(traffic::hasChildren);
-    String firstSite = fillings.getFirst().machine.site();
+    List<String> sitesToLeadIn = relays ? nearSites.subList(0, 1) : nearSites;
     Filling leader =
         Collections.min(
             own,
-            comparing((Filling each) -> relays && !each.machine.site().equals(firstSite))
+            comparing((Filling each) -> !sitesToLeadIn.contains(each.machine.site()))
+                .thenComparing(each -> !nearSites.contains(each.machine.site()))
                 .thenComparingDouble(each -> each.ledWork / each.machine.cores()));
     leader.ledWork += work(operator);
     Collections.swap(own, own.indexOf(leader), packing.firstLeader(operator));

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -47,7 +49,7 @@ class MachinePlacementTest {
   }
 
   @Test
-  void ledgersWithChildrenLeadInTheFirstSiteAndTheOthersEvenly() {
+  void ledgersWithChildrenLeadInTheFirstSiteAndTheOthersEvenlyInTheFirstTwo() {
     List<ProcessPlan> leaders =
         machines(FLEET).place().processes().stream()
             .filter(MachinePlacementTest::leadsFirst)
@@ -58,7 +60,30 @@ class MachinePlacementTest {
         .hasSizeGreaterThan(67)
         .allMatch(process -> process.machine().startsWith(FLEET.getFirst().site()));
     assertThat(leaders.stream().collect(groupingBy(ProcessPlan::machine)).values())
-        .allMatch(led -> led.size() <= 7);
+        .allMatch(led -> led.size() <= 10);
+    assertThat(leaders).allMatch(process -> isNear(process.machine()));
+  }
+
+  private static boolean isNear(String machine) {
+    return FLEET.stream().map(Machine::site).distinct().limit(2).anyMatch(machine::startsWith);
+  }
+
+  @Test
+  void aKeeperGoesInTheNearSiteThatDoesNotLead() {
+    Plan plan = machines(FLEET).place();
+    SequencedMap<String, String> sites = new LinkedHashMap<>();
+    FLEET.forEach(machine -> sites.put(machine.name(), machine.site()));
+    KeeperPlacement keepers = new KeeperPlacement(plan, sites, 7000);
+
+    for (List<ProcessPlan> group : plan.byOperator().values()) {
+      String keeper = keepers.choose(group).host();
+      assertThat(isNear(keeper)).isTrue();
+      assertThat(group).noneMatch(process -> process.machine().equals(keeper));
+      assertThat(group)
+          .filteredOn(MachinePlacementTest::leadsFirst)
+          .extracting(process -> sites.get(process.machine()))
+          .doesNotContain(sites.get(keeper));
+    }
   }
 
   private static boolean leadsFirst(ProcessPlan process) {
