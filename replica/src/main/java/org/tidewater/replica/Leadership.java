@@ -185,7 +185,7 @@ final class Leadership {
   }
 
   void addLink(LedgerName child, LinkCarrier carrier) {
-    links.add(ledger, child, carrier, isCleared());
+    links.add(child, carrier, isCleared());
     watch(child);
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.link;
 
+import java.util.BitSet;
 import java.util.Objects;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.RunningDigest;
@@ -41,6 +42,7 @@ public final class Link {
   private final RunningDigest digest;
   private final int number;
   private final Outbox outbox;
+  private final BitSet changed;
 
   private long acknowledged;
   private long received;
@@ -50,7 +52,8 @@ public final class Link {
   /** Of those two positions, which reads state and neighbours are told. */
   private long checksum;
 
-  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox) {
+  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox, BitSet changed) {
+    this.changed = changed;
     this.outbox = outbox;
     this.number = number;
     this.neighbour = neighbour;
@@ -132,6 +135,7 @@ public final class Link {
       return 0;
     }
     int fresh = (int) (first + count - 1 - received);
+    changed.set(number);
     received += fresh;
     checksum += fresh;
     return fresh;
@@ -147,6 +151,7 @@ public final class Link {
       return;
     }
     outbox.drop((int) (position - acknowledged));
+    changed.set(number);
     checksum += position - acknowledged;
     acknowledged = position;
   }
@@ -156,6 +161,7 @@ public final class Link {
   }
 
   public void become(State next) {
+    changed.set(number);
     cuts = new Cuts(next, cutBy(), restarts(), cuts.receivedBefore(), cuts.receivedAfter());
   }
 
@@ -197,6 +203,7 @@ public final class Link {
   /** Drops the outbox, and goes on after these positions. */
   public void restart(long lastSent, long lastReceived) {
     outbox.drop(backlog());
+    changed.set(number);
     acknowledged = lastSent;
     received = lastReceived;
     checksum = acknowledged + received;

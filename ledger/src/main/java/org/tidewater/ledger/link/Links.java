@@ -3,6 +3,7 @@ package org.tidewater.ledger.link;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.section.Section;
@@ -26,6 +28,7 @@ public final class Links {
   private final Map<LedgerName, Link> links = new LinkedHashMap<>();
   private final RunningDigest digest;
   private final List<Outbox> unchecked = new ArrayList<>();
+  private final BitSet changed = new BitSet();
   private long backlog;
 
   public Links(SortedSet<LedgerName> neighbours, RunningDigest digest) {
@@ -34,10 +37,23 @@ public final class Links {
   }
 
   public void add(LedgerName neighbour) {
-    links.put(
-        neighbour,
-        new Link(
-            neighbour, links.size(), digest, new Outbox(more -> backlog += more, unchecked::add)));
+    int number = links.size();
+    Outbox outbox =
+        new Outbox(
+            more -> backlog += more,
+            added -> {
+              unchecked.add(added);
+              changed.set(number);
+            });
+    links.put(neighbour, new Link(neighbour, number, digest, outbox, changed));
+  }
+
+  /** For the leader: the number of each link that has moved since the last call. It is no state. */
+  public void takeChanged(IntConsumer taker) {
+    for (int number = changed.nextSetBit(0); number >= 0; number = changed.nextSetBit(number + 1)) {
+      taker.accept(number);
+    }
+    changed.clear();
   }
 
   /** Puts what an entry has sent under its checksums. */

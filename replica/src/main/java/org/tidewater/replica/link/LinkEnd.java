@@ -34,21 +34,21 @@ public final class LinkEnd {
   private static final int SLACK_MILLIS = 50;
 
   private static final int RETRY_MILLIS = 300;
-  private static final int ACK_LOG_DELAY_MILLIS = 1_000;
+
+  /** Children that have never spoken are asked, in all, only once in this time. */
+  private static final int ABSENTEE_MILLIS = 5;
+
+  static final int ACK_LOG_DELAY_MILLIS = 1_000;
   private static final int STALL_MILLIS = 2_000;
   private static final long NEVER = Long.MAX_VALUE;
 
+  private final LinkEnds all;
+  private final boolean toChild;
   private final LedgerReader ledger;
   private final Link link;
   private final PathChooser paths;
   private int leader = Vote.NOBODY;
   private long restarts;
-
-  /** A root has thousands of ends, so those that nothing has changed are passed over until then. */
-  private long restUntilMillis;
-
-  private long steppedIndex;
-  private boolean unacknowledged;
 
   // Outward.
   private Clearance clearance;
@@ -78,7 +78,9 @@ public final class LinkEnd {
   private long ackAt = NEVER;
   private long gapReportedAfter = -1;
 
-  LinkEnd(LedgerReader ledger, Link link, LinkCarrier carrier, boolean cleared) {
+  LinkEnd(LinkEnds all, LedgerReader ledger, Link link, LinkCarrier carrier, boolean cleared) {
+    this.all = all;
+    this.toChild = !ledger.config().trusts(link.neighbour());
     this.ledger = ledger;
     this.link = link;
     this.paths = new PathChooser(carrier);
@@ -100,8 +102,8 @@ public final class LinkEnd {
     awaitedSince = NEVER;
     retryAt = NEVER;
     logAckAt = NEVER;
-    this.clearance = new Clearance(link::sent, link.acknowledged());
-    this.receipts = new Clearance(link::received, cleared ? link.received() : 0);
+    this.clearance = new Clearance(link.acknowledged());
+    this.receipts = new Clearance(cleared ? link.received() : 0);
     acknowledged = link.acknowledged();
     sent = acknowledged;
     held = link.received();
@@ -117,8 +119,8 @@ public final class LinkEnd {
   /** Hears how far the log is applied, cleared, and both cleared and confirmed. */
   void clear(long applied, long cleared, long released) {
     followRestart();
-    clearance.update(applied, released);
-    receipts.update(applied, cleared);
+    clearance.update(link.sent(), applied, released);
+    receipts.update(link.received(), applied, cleared);
   }
 
   /** How many of the neighbour's messages are here, committed or not. */
@@ -150,7 +152,7 @@ public final class LinkEnd {
 
   /** Asks who leads there, and returns when other paths will be tried if nobody says. */
   public long seekLeader(long nowMillis) {
-    restUntilMillis = 0;
+    all.stir(link.number());
     announce(sent + rewound);
     return paths.awaitAnswer(nowMillis);
   }
@@ -201,7 +203,7 @@ public final class LinkEnd {
   }
 
   public void receive(Path path, int replica, LinkFrame.Probe probe, long nowMillis) {
-    restUntilMillis = 0;
+    all.stir(link.number());
     if (paths.receive(path, replica, probe, nowMillis)) {
       seekLeader(nowMillis);
     }
@@ -235,7 +237,7 @@ public final class LinkEnd {
   }
 
   private void heard(int replica, long position, long nowMillis) {
-    restUntilMillis = 0;
+    all.stir(link.number());
     // Beyond the outbox it is a lie, or this whole ledger has gone back in time.
     if (position > acknowledged && position <= link.sent()) {
       acknowledged = position;
@@ -259,18 +261,15 @@ public final class LinkEnd {
     sendToLeader(new LinkFrame.Resume(receipts.position(), held, false, mark));
   }
 
-  long stepIfDue(long applied, long cleared, long released, long nowMillis) {
-    if (nowMillis >= restUntilMillis || applied != steppedIndex) {
-      clear(applied, cleared, released);
-      restUntilMillis = step(nowMillis);
-      steppedIndex = clearance.holdsBack() || receipts.holdsBack() ? -1 : applied;
-      unacknowledged = awaitsAcknowledgement();
-    }
-    return restUntilMillis;
+  /** Whether a later entry or its confirmation may let more go, though the link does not move. */
+  boolean holdsBack() {
+    return clearance.holdsBack()
+        || receipts.holdsBack()
+        || (sent < clearance.position() && isUnheard());
   }
 
-  boolean wasUnacknowledged() {
-    return unacknowledged;
+  private boolean isUnheard() {
+    return !toChild && ledger.recovery().isUnheard(link.neighbour());
   }
 
   /** Sends all that is due, and returns when more will be. */
@@ -280,7 +279,7 @@ public final class LinkEnd {
     }
 
     // New messages would hide from the next leader how many an unheard parent has that are lost.
-    if (leader != Vote.NOBODY && !ledger.recovery().isUnheard(link.neighbour())) {
+    if (leader != Vote.NOBODY && sent < clearance.position() && !isUnheard()) {
       long last = Math.min(clearance.position(), acknowledged + WINDOW);
       while (sent < last) {
         sendMessages(link.after(sent, (int) Math.min(FRAME, last - sent)));
@@ -295,8 +294,7 @@ public final class LinkEnd {
     watch(nowMillis);
     long due = receipts.position() > toldReceived ? Math.min(ackAt, retryAt) : retryAt;
     due = stalled || awaitedSince == NEVER ? due : Math.min(due, awaitedSince + STALL_MILLIS);
-    due = Math.min(due, paths.step(nowMillis));
-    return logAckAt > nowMillis ? Math.min(due, logAckAt) : due;
+    return Math.min(due, paths.step(nowMillis));
   }
 
   private void sendMessages(List<Message> messages) {
@@ -318,9 +316,17 @@ public final class LinkEnd {
     }
     stalled |= nowMillis - awaitedSince >= STALL_MILLIS;
     if (nowMillis >= retryAt) {
-      retryAt = nowMillis + RETRY_MILLIS;
+      retryAt = nowMillis + retryMillis(nowMillis - awaitedSince);
       seekLeader(nowMillis);
     }
+  }
+
+  /** A child that comes back announces itself, so thousands that are absent need little asking. */
+  private long retryMillis(long silentMillis) {
+    return toChild && leader == Vote.NOBODY
+        ? Math.max(
+            RETRY_MILLIS, Math.min(silentMillis / 2, (long) ABSENTEE_MILLIS * all.unacknowledged()))
+        : RETRY_MILLIS;
   }
 
   boolean awaitsAcknowledgement() {
@@ -331,9 +337,9 @@ public final class LinkEnd {
     return held - proposed;
   }
 
-  /** Whether this end has something that is worth an entry of its own. */
-  boolean needsEntry(long nowMillis) {
-    return held != proposed || stalled != proposedStalled || mustLogAck(nowMillis);
+  /** When this end will have something that is worth an entry of its own. */
+  long entryMillis() {
+    return held != proposed || stalled != proposedStalled || mustLogAck(0) ? 0 : logAckAt;
   }
 
   private boolean mustLogAck(long atMillis) {

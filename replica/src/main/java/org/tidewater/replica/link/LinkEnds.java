@@ -1,32 +1,60 @@
 package org.tidewater.replica.link;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryWeight;
 
-/** A leader's ends of all its ledger's links. */
+/**
+ * A leader's ends of all its ledger's links. A hub has thousands, so a step reads only two arrays
+ * of times, and visits the ends that have work.
+ */
 public final class LinkEnds {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final LedgerReader ledger;
+  private final Links links;
   private final Map<LedgerName, LinkEnd> byNeighbour = new HashMap<>();
+  private final IntConsumer stirrer = this::stir;
+
+  // By each link's number.
   private final List<LinkEnd> ends = new ArrayList<>();
+  private final BitSet unacknowledged = new BitSet();
+  private long[] stepMillis = {};
+  private long[] entryMillis = {};
+
   private int nextToServe;
   private boolean needsEntry;
   private long messagesWaiting;
-  private boolean awaitsAcknowledgement;
 
   /** Announces the new leader to every neighbour. */
   public LinkEnds(LedgerReader ledger, Map<LedgerName, LinkCarrier> carriers, boolean cleared) {
-    carriers.forEach((neighbour, carrier) -> add(ledger, neighbour, carrier, cleared));
+    this.ledger = ledger;
+    this.links = ledger.links();
+    carriers.forEach((neighbour, carrier) -> add(neighbour, carrier, cleared));
   }
 
   /** {@code cleared} says whether the keeper is known to have all that is applied. */
-  public void add(LedgerReader ledger, LedgerName neighbour, LinkCarrier carrier, boolean cleared) {
-    LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), carrier, cleared);
+  public void add(LedgerName neighbour, LinkCarrier carrier, boolean cleared) {
+    Link link = links.get(neighbour);
+    if (link.number() != ends.size()) {
+      throw new IllegalStateException("links are met in the order of their numbers");
+    }
+    if (ends.size() == stepMillis.length) {
+      stepMillis = Arrays.copyOf(stepMillis, links.count());
+      entryMillis = Arrays.copyOf(entryMillis, links.count());
+    }
+    LinkEnd end = new LinkEnd(this, ledger, link, carrier, cleared);
     byNeighbour.put(neighbour, end);
     ends.add(end);
   }
@@ -37,22 +65,42 @@ public final class LinkEnds {
     return end;
   }
 
+  /** Has the next step visit that end, if it has been met. */
+  void stir(int number) {
+    if (number < stepMillis.length) {
+      stepMillis[number] = 0;
+    }
+  }
+
   /** Sends all that is due from the entries that may leave, and returns when more will be. */
   public long step(long applied, long cleared, long released, long nowMillis) {
-    long due = Long.MAX_VALUE;
+    links.takeChanged(stirrer);
+    long due = NEVER;
     needsEntry = false;
     messagesWaiting = 0;
-    awaitsAcknowledgement = false;
-    for (LinkEnd end : ends) {
-      due = Math.min(due, end.stepIfDue(applied, cleared, released, nowMillis));
-      needsEntry |= end.needsEntry(nowMillis);
-      messagesWaiting += end.messagesWaiting();
-      awaitsAcknowledgement |= end.wasUnacknowledged();
+    for (int number = 0; number < ends.size(); number++) {
+      if (stepMillis[number] <= nowMillis) {
+        LinkEnd end = ends.get(number);
+        end.clear(applied, cleared, released);
+        long itsDue = end.step(nowMillis);
+        due = Math.min(due, itsDue);
+        stepMillis[number] = end.holdsBack() ? 0 : itsDue;
+        entryMillis[number] = end.entryMillis();
+        unacknowledged.set(number, end.awaitsAcknowledgement());
+      } else {
+        due = Math.min(due, stepMillis[number]);
+      }
+      if (entryMillis[number] <= nowMillis) {
+        needsEntry = true;
+        messagesWaiting += ends.get(number).messagesWaiting();
+      } else {
+        due = Math.min(due, entryMillis[number]);
+      }
     }
     return due;
   }
 
-  /** As of the last {@link #step}, as are the next two. */
+  /** As of the last {@link #step}, as are the next three. */
   public boolean needsEntry() {
     return needsEntry;
   }
@@ -62,15 +110,30 @@ public final class LinkEnds {
   }
 
   public boolean awaitsAcknowledgement() {
-    return awaitsAcknowledgement;
+    return !unacknowledged.isEmpty();
+  }
+
+  int unacknowledged() {
+    return unacknowledged.cardinality();
   }
 
   /** Fills an entry from the links in turn, so that no neighbour can crowd out another. */
   public void contribute(EntryBody body, EntryWeight weight, long nowMillis) {
-    ends.forEach(end -> end.contributeState(body));
+    // Acknowledgements that will soon need an entry go in this one.
+    long soonMillis = nowMillis + LinkEnd.ACK_LOG_DELAY_MILLIS / 2;
+    for (int number = 0; number < ends.size(); number++) {
+      if (entryMillis[number] <= nowMillis) {
+        ends.get(number).contributeState(body);
+      }
+    }
     int drained = 0;
     while (drained < ends.size() && !body.isFull() && !weight.isFull()) {
-      drained = ends.get(nextToServe).contribute(body, weight, nowMillis) ? 0 : drained + 1;
+      drained++;
+      if (entryMillis[nextToServe] <= soonMillis) {
+        LinkEnd end = ends.get(nextToServe);
+        drained = end.contribute(body, weight, nowMillis) ? 0 : drained;
+        entryMillis[nextToServe] = end.entryMillis();
+      }
       nextToServe = (nextToServe + 1) % ends.size();
     }
   }
