@@ -88,6 +88,7 @@ public final class Host implements AutoCloseable {
             store,
             new Outgoing(),
             agenda,
+            advanced,
             new SteadyClock(ports.clock()),
             new Stalls(),
             new SharedBeat(),
@@ -257,17 +258,11 @@ public final class Host implements AutoCloseable {
   private long step(int number) {
     HostedReplica replica = replicas.get(number);
     long due = replica.step(turnMillis);
-    noteIfAdvanced(replica);
+    replica.noteIfAdvanced();
     if (replica.hasUnapplied()) {
       unapplied.add(replica);
     }
     return due;
-  }
-
-  private void noteIfAdvanced(HostedReplica replica) {
-    if (replica.takeAdvance()) {
-      advanced.set(replica.number());
-    }
   }
 
   /** Gives the place in {@link #replicas} of each whose books have changed since the last call. */
@@ -284,7 +279,7 @@ public final class Host implements AutoCloseable {
     for (long left = APPLIED_BYTES_A_TURN; left > 0 && !unapplied.isEmpty(); ) {
       HostedReplica replica = unapplied.getFirst();
       left -= replica.applyCommitted(left);
-      noteIfAdvanced(replica);
+      replica.noteIfAdvanced();
       if (!replica.hasUnapplied()) {
         unapplied.removeFirst();
       }

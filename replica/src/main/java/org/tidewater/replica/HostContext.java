@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
@@ -13,6 +14,7 @@ import org.tidewater.replica.write.SharedBeat;
 /**
  * What a host's replicas share.
  *
+ * @param advanced the replicas whose books have changed since the driver last asked
  * @param entryBody scratch space, for one entry at a time
  * @param later holds a client's callback until the replicas have had their turn
  */
@@ -22,6 +24,7 @@ record HostContext(
     Store store,
     Outgoing outgoing,
     DueReplicas agenda,
+    BitSet advanced,
     SteadyClock clock,
     Stalls stalls,
     SharedBeat beat,

@@ -32,6 +32,9 @@ final class HostedReplica {
   /** Reads and a copy's parts come one after another, so after one a leader stays awake. */
   private static final int AWAKE_MILLIS = 250;
 
+  /** How long a follower waits for a commit before it looks at its timers anyway. */
+  private static final int COMMIT_MILLIS = 100;
+
   private final HostContext loop;
   private final int number;
   private final ReplicaConfig config;
@@ -74,6 +77,7 @@ final class HostedReplica {
                 uplink.withCourier(neighbour, carrier -> carrier.broadcast(frame)),
             submissions,
             this::wake);
+    member.confirmation().onKept(this::advanceCommit);
     tags = loop.ports().randomness().stream("tags/" + name);
     clients = new ClientCalls(loop, member, submissions, reads, this::wake, () -> wakeForWork(0));
     shipper =
@@ -133,13 +137,57 @@ final class HostedReplica {
   }
 
   void receive(Envelope envelope) {
-    if (envelope.frame() instanceof LinkFrame.Messages work) {
-      wakeForWork(work.messages().size());
-    } else if (!(envelope.frame() instanceof KeeperFrame.Kept
-        && leadership != null
-        && leadership.awaitsCommit())) {
+    boolean isOfCommit = leadership != null && advancesCommit(envelope.frame());
+    if (!isOfCommit) {
+      wakeFor(envelope);
+    }
+    route(envelope);
+    if (isOfCommit) {
+      advanceCommit();
+    }
+  }
+
+  private static boolean advancesCommit(Frame frame) {
+    return switch (frame) {
+      case Frame.Peer(_, PeerMessage.Appended _), Frame.Peer(_, PeerMessage.Check _) -> true;
+      case KeeperFrame.Kept kept -> kept.verdict() == KeeperFrame.Verdict.HELD;
+      default -> false;
+    };
+  }
+
+  private void advanceCommit() {
+    noteIfAdvanced();
+    if (leadership != null) {
+      loop.agenda().wakeBy(number, leadership.advanceCommit(loop.nowMillis()));
+    } else if (member.confirmation().isAwaited() || member.raft().leader() == member.self()) {
       wake();
     }
+  }
+
+  /** A visit to a replica that has gone cold costs more than most of its frames do. */
+  private void wakeFor(Envelope envelope) {
+    switch (envelope.frame()) {
+      case LinkFrame.Messages work -> wakeForWork(work.messages().size());
+      case Frame.Peer(_, PeerMessage.Digest report)
+          when member.crossCheck().agreesWith(report) -> {}
+      case Frame.Peer(_, PeerMessage message) when leadsUpToCommit(envelope.replica(), message) ->
+          loop.agenda().wakeBy(number, loop.nowMillis() + COMMIT_MILLIS);
+      default -> wake();
+    }
+  }
+
+  /** A follower is woken by the commit itself. */
+  private boolean leadsUpToCommit(int sender, PeerMessage message) {
+    return sender == member.readyLeader()
+        && switch (message) {
+          case PeerMessage.OnDisk note -> note.entry().index() > member.appliedIndex();
+          case PeerMessage.Append append ->
+              append.committed() == member.appliedIndex() && !append.run().entries().isEmpty();
+          default -> false;
+        };
+  }
+
+  private void route(Envelope envelope) {
     int sender = envelope.replica();
     switch (envelope.frame()) {
       case Frame.Hello hello -> member.receive(sender, hello);
@@ -271,7 +319,8 @@ final class HostedReplica {
     clients.tell();
     due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
-    return Math.min(due, member.endTurn(nowMillis));
+    due = Math.min(due, member.endTurn(nowMillis));
+    return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
   }
 
   private void countOwnDiskAfterSync() {
@@ -282,7 +331,7 @@ final class HostedReplica {
       loop.store()
           .afterSync(() -> {
             if (member.synced(last)) {
-              wake();
+              advanceCommit();
             }
           });
     }
@@ -326,11 +375,11 @@ final class HostedReplica {
     return number;
   }
 
-  /** Whether it has applied anything since the last call. */
-  boolean takeAdvance() {
-    long before = reportedIndex;
-    reportedIndex = member.appliedIndex();
-    return reportedIndex != before;
+  void noteIfAdvanced() {
+    if (reportedIndex != member.appliedIndex()) {
+      reportedIndex = member.appliedIndex();
+      loop.advanced().set(number);
+    }
   }
 
   boolean hasUnapplied() {
@@ -345,7 +394,6 @@ final class HostedReplica {
     return bytes;
   }
 
-  /** A visit to a replica that has gone cold costs more than most of its frames do. */
   private void wakeForWork(int messages) {
     long beatMillis = leadership == null ? 0 : leadership.queue(messages, loop.nowMillis());
     if (beatMillis == 0) {

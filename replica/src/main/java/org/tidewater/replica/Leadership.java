@@ -101,6 +101,11 @@ final class Leadership {
   /** The last entry that instructs a block. */
   private long blocksIndex;
 
+  /** The last entry of work, and the last whose results have been let go. */
+  private long workIndex;
+
+  private long releasedIndex;
+
   /** Since when there has been work that no entry has taken. */
   private long queuedMillis = Long.MAX_VALUE;
 
@@ -393,9 +398,10 @@ final class Leadership {
     }
     referee.step(nowMillis);
     unseenMessages = 0;
+    releasedIndex = gate.index();
     due =
         Math.min(
-            due, links.step(member.appliedIndex(), gate.clearedIndex(), gate.index(), nowMillis));
+            due, links.step(member.appliedIndex(), gate.clearedIndex(), releasedIndex, nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
     if (turns.isStarted()
         && !isStopping()
@@ -416,9 +422,32 @@ final class Leadership {
     return beatMillis;
   }
 
-  /** Whether nothing waits for the keeper but an entry that is yet to commit. */
-  boolean awaitsCommit() {
-    return entriesInFlight() > 0 && isCleared() && !barriers.isBusy();
+  /**
+   * Hears one of the five answers that an entry's results wait for. Only the last is worth a turn,
+   * so this returns when one is next needed, or 0.
+   */
+  long advanceCommit(long nowMillis) {
+    if (raft.last().index() != workIndex
+        || releasedIndex != workIndex - 1
+        || isOver()
+        || member.crossCheck().isDisputed()
+        || raft.owesFollowers(nowMillis)
+        || handover.isUnderWay()
+        || barriers.isBusy()) {
+      return 0;
+    }
+    long due = confirmation.lead(nowMillis);
+    if (confirmation.index() == workIndex && !turns.awaitsKeeper(workIndex)) {
+      return 0;
+    }
+    return queuedMillis == Long.MAX_VALUE
+        ? due
+        : Math.min(due, pace.dueMillis(entriesInFlight(), unseenMessages, queuedMillis));
+  }
+
+  /** Timers that can wait for a busy host's next beat do, and so cost no turn of their own. */
+  long onBeat(long dueMillis, long nowMillis) {
+    return pace.onBeat(dueMillis, nowMillis);
   }
 
   /** Until when this leader could do nothing with more messages or batches. */
@@ -506,7 +535,8 @@ final class Leadership {
     queuedMillis = full ? queuedMillis : Long.MAX_VALUE;
     pace.proposed(messages, full, nowMillis);
     raft.propose(body.finish());
-    blocksIndex = requested.addsBlock() ? raft.last().index() : blocksIndex;
+    workIndex = raft.last().index();
+    blocksIndex = requested.addsBlock() ? workIndex : blocksIndex;
     return full ? nowMillis : Long.MAX_VALUE;
   }
 
@@ -518,12 +548,14 @@ final class Leadership {
     if (agreed.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if (Math.max(agreed.getAsLong(), ledger.nowMillis()) < timerMillis) {
-      return nowMillis + (timerMillis - agreed.getAsLong());
+    long dueMillis = pace.onBeat(nowMillis + (timerMillis - agreed.getAsLong()), nowMillis);
+    if (ledger.nowMillis() < timerMillis && nowMillis < dueMillis) {
+      return dueMillis;
     }
     begin(agreed.getAsLong());
     body.add(new Command.Tick());
     raft.propose(body.finish());
+    workIndex = raft.last().index();
     return Long.MAX_VALUE;
   }
 

@@ -134,6 +134,7 @@ public record Packing(List<Operator> operators, int replicas) {
   private static List<List<LedgerName>> inTiers(
       Topology topology, List<LedgerName> ledgers, int loops, Traffic traffic) {
     List<LedgerName> lower = new ArrayList<>(topology.names(LedgerKind.INSTITUTION));
+    lower.removeIf(traffic::hasChildren); // They keep a hub's beat.
     List<LedgerName> upper = new ArrayList<>(ledgers);
     upper.removeAll(Set.copyOf(lower));
     int fewest = Math.max(1, loops - lower.size());

@@ -393,6 +393,11 @@ public final class RaftGroup {
     return Objects.requireNonNull(leading).holders(index);
   }
 
+  /** Whether this leader may have something to send at once. */
+  public boolean owesFollowers(long nowMillis) {
+    return Objects.requireNonNull(leading).owesAny(nowMillis);
+  }
+
   /** Whether this leader is keeping that follower up to date for a client. */
   public boolean attends(int peer) {
     return leading != null && now() < leading.follower(peer).attendedUntilMillis;

@@ -324,6 +324,18 @@ final class Replication {
     return context.stalls().patienceMillis(nowMillis) + follower.roundTrip.millis();
   }
 
+  /** Whether an answer has given cause to send a follower more, before the next entry. */
+  boolean owesAny(long nowMillis) {
+    for (Progress follower : followers) {
+      if (nowMillis >= follower.dueMillis
+          || nowMillis < follower.attendedUntilMillis
+          || (!follower.spare && hasEntriesFor(follower))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private long update(Progress follower, long nowMillis) {
     boolean attended = nowMillis < follower.attendedUntilMillis;
     if (hasEntriesFor(follower) || (follower.sentRound < round && !confirmations.isEmpty())) {

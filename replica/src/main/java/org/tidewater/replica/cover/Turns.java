@@ -665,6 +665,11 @@ public final class Turns {
     };
   }
 
+  /** Whether the keeper has been sent that entry, and its answer is all that the gate lacks. */
+  public boolean awaitsKeeper(long index) {
+    return feed != null && !feed.isOver() && feed.keptIndex() == index - 1;
+  }
+
   /** How long the keeper last took to answer, if anybody waits for it. */
   public long keeperTripMillis() {
     return feed != null && isFeedingItsCover(feed) ? feed.tripMillis() : 0;

@@ -126,6 +126,7 @@ public final class LinkEnds {
         ends.get(number).contributeState(body);
       }
     }
+    messagesWaiting = 0;
     int drained = 0;
     while (drained < ends.size() && !body.isFull() && !weight.isFull()) {
       drained++;

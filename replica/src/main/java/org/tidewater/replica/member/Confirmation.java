@@ -47,6 +47,7 @@ public final class Confirmation {
   private final CrossCheck crossCheck;
   private final Runnable wake;
   private final HeldAnswers held = new HeldAnswers();
+  private Runnable onKept;
   private List<Peer> peers = List.of();
   private Position announced = Position.START;
   private long confirmed;
@@ -66,6 +67,7 @@ public final class Confirmation {
     this.log = log;
     this.crossCheck = crossCheck;
     this.wake = wake;
+    this.onKept = wake;
     reset();
   }
 
@@ -79,6 +81,22 @@ public final class Confirmation {
     shared = NONE;
     retryMillis = NEVER;
     held.expire(NEVER);
+  }
+
+  /** Has that run in place of a waking, once this disk has recorded a commit. */
+  public void onKept(Runnable listener) {
+    onKept = listener;
+  }
+
+  /** Whether an answer here is waiting. */
+  public boolean isAwaited() {
+    return held.lastIndex() != NONE;
+  }
+
+  /** A ready leader's part, between its turns. Returns when more is due. */
+  public long lead(long nowMillis) {
+    step(nowMillis, context.self());
+    return dueMillis();
   }
 
   /** The last entry whose books are confirmed. */
@@ -109,7 +127,9 @@ public final class Confirmation {
       done.accept(true);
     } else if (log.isUntouched()) {
       held.add(log.applied().index(), deadlineMillis, done);
-      wake.run();
+      if (log.raft().leader() != context.self()) {
+        wake.run();
+      }
     } else {
       done.accept(false);
     }
@@ -207,7 +227,7 @@ public final class Confirmation {
             if (raft.equals(log.raft())) {
               kept = Math.max(kept, applied);
               answer();
-              wake.run();
+              onKept.run();
             }
           });
     }

@@ -78,6 +78,14 @@ public final class CrossCheck {
     asked |= report.disputed() && !disputed;
   }
 
+  /** Whether that report only bears these books out. */
+  public boolean agreesWith(PeerMessage.Digest report) {
+    return !disputed
+        && !report.disputed()
+        && remembers(report.applied().index())
+        && digests[slot(report.applied())] == report.value();
+  }
+
   /** A peer that has lost the entry at which it differed no longer has those books. */
   void restarted(int peer, long itsLastIndex) {
     if (witnesses.get(peer).differedAt > itsLastIndex) {

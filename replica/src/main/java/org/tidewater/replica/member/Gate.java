@@ -65,7 +65,9 @@ public final class Gate {
             done.accept(confirmed);
           } else {
             held.add(index, deadlineMillis, done);
-            wake.run();
+            if (log.raft().leader() != context.self()) {
+              wake.run();
+            }
           }
         });
   }

@@ -117,6 +117,11 @@ public final class Pace {
         : 0;
   }
 
+  /** That time, or on a busy host the first beat from then. */
+  public long onBeat(long millis, long nowMillis) {
+    return millis != Long.MAX_VALUE && host.isBusy(nowMillis) ? beatAfter(millis - 1) : millis;
+  }
+
   private long beatAfter(long millis) {
     return millis + beatMillis - Math.floorMod(millis, beatMillis);
   }
@@ -136,9 +141,9 @@ public final class Pace {
     return place.holds() ? 0 : dueMillis;
   }
 
-  /** The earliest that input which is read now may have come, if this leader has been napping. */
+  /** When input that is read now counts as having come, since a nap or a beat delays its answer. */
   public long unreadSinceMillis(long queuedMillis, long nowMillis) {
-    return Math.clamp(queuedMillis, nowMillis - holdMillis, nowMillis);
+    return Math.clamp(host.isBusy(nowMillis) ? 0 : queuedMillis, nowMillis - holdMillis, nowMillis);
   }
 
   public void proposed(long messages, boolean full, long nowMillis) {
