@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,6 @@ import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.replica.port.Network;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Envelope;
@@ -63,7 +63,7 @@ public final class Host implements AutoCloseable {
   private final RecentPeak longestTurn = new RecentPeak();
 
   // Made once, since under the quick compiler each new lambda is a call into the JVM.
-  private final Network outlet = this::send;
+  private final BiConsumer<HostId, List<byte[]>> outlet = this::send;
   private final IntToLongFunction stepper = this::step;
   private final Runnable releaseHeld = this::releaseHeld;
 
@@ -300,11 +300,11 @@ public final class Host implements AutoCloseable {
     }
   }
 
-  private void send(HostId to, byte[] packet) {
+  private void send(HostId to, List<byte[]> packets) {
     if (to.equals(loop.config().id())) {
-      packetsToSelf.add(packet);
+      packetsToSelf.addAll(packets);
     } else {
-      loop.ports().network().send(to, packet);
+      loop.ports().network().sendAll(to, packets);
     }
   }
 

@@ -15,6 +15,11 @@ public interface Network {
    */
   void send(HostId to, byte[] packet);
 
+  /** The same for several, which may then share a system call. The list is only lent. */
+  default void sendAll(HostId to, List<byte[]> packets) {
+    packets.forEach(packet -> send(to, packet));
+  }
+
   /** Hears of a child that a ledger here has admitted, before anything is sent to its hosts. */
   default void meet(LedgerName parent, Newcomer child) {}
 

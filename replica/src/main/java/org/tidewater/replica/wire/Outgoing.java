@@ -6,10 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.replica.port.Network;
 
 /**
  * Holds frames, packed for each destination. Most wait until all that was saved before is synced.
@@ -22,12 +22,11 @@ public final class Outgoing {
   /** A packet is heard only whole, and a neighbour takes a long silence for a broken path. */
   private static final int FULL_ON_A_LINK_BYTES = 8 << 10;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Packet(HostId to, byte[] bytes) {}
+  private record Packets(HostId to, List<byte[]> all) {}
 
   private final Lane early = new Lane();
   private final Lane synced = new Lane();
-  private final List<Packet> held = new ArrayList<>();
+  private final List<Packets> held = new ArrayList<>();
 
   /** The hosts that have a greeting waiting: for the next sync, and for the one under way. */
   private final Set<HostId> greetedNext = new HashSet<>();
@@ -38,8 +37,8 @@ public final class Outgoing {
   /** The route from replica {@code replica} of {@code from} to the given hosts of {@code to}. */
   public Route route(LedgerName from, int replica, LedgerName to, List<HostId> hosts) {
     byte[] address = PacketCodec.address(to, from, replica);
-    List<Lane.Destination> earlyTargets = hosts.stream().map(early::to).toList();
-    List<Lane.Destination> syncedTargets = hosts.stream().map(synced::to).toList();
+    List<Lane.Destination> earlyTargets = early.to(hosts);
+    List<Lane.Destination> syncedTargets = synced.to(hosts);
     int fullBytes = from.equals(to) ? FULL_BYTES : FULL_ON_A_LINK_BYTES;
     return new Route() {
       @Override
@@ -84,19 +83,19 @@ public final class Outgoing {
   }
 
   /** Lets go what need not wait for a sync. The network must not send on these routes meanwhile. */
-  public void releaseEarly(Network network) {
+  public void releaseEarly(BiConsumer<HostId, List<byte[]>> network) {
     early.release(network);
   }
 
   /** Sets the rest aside for the sync that is about to begin. Later frames wait for the next. */
   public void hold() {
-    synced.release((to, bytes) -> held.add(new Packet(to, bytes)));
+    synced.release((to, all) -> held.add(new Packets(to, List.copyOf(all))));
     greetedHeld.addAll(greetedNext);
     greetedNext.clear();
   }
 
-  public void releaseHeld(Network network) {
-    held.forEach(packet -> network.send(packet.to(), packet.bytes()));
+  public void releaseHeld(BiConsumer<HostId, List<byte[]>> network) {
+    held.forEach(packets -> network.accept(packets.to(), packets.all()));
     held.clear();
     greetedHeld.clear();
   }
@@ -108,29 +107,42 @@ public final class Outgoing {
   /** Frames that leave together. */
   private static final class Lane {
     private final Map<HostId, Destination> destinations = new HashMap<>();
-    private final List<Destination> used = new ArrayList<>();
-    private final List<Packet> full = new ArrayList<>();
 
-    Destination to(HostId host) {
-      return destinations.computeIfAbsent(host, Destination::new);
+    /** Ledgers on the same hosts share one list, which so stays in the cache. */
+    private final Map<List<HostId>, List<Destination>> groups = new HashMap<>();
+
+    private final List<Destination> used = new ArrayList<>();
+
+    List<Destination> to(List<HostId> hosts) {
+      return groups.computeIfAbsent(
+          hosts,
+          _ ->
+              hosts.stream()
+                  .map(host -> destinations.computeIfAbsent(host, Destination::new))
+                  .toList());
     }
 
-    void release(Network network) {
-      full.forEach(packet -> network.send(packet.to(), packet.bytes()));
-      full.clear();
+    void release(BiConsumer<HostId, List<byte[]>> network) {
       for (Destination destination : used) {
-        network.send(destination.host, destination.packet.toArray());
-        destination.packet.clear();
+        destination.close();
+        network.accept(destination.host, destination.closed);
+        destination.closed.clear();
       }
       used.clear();
     }
 
     private final class Destination {
       private final HostId host;
-      private ByteWriter packet = new ByteWriter();
+      private final List<byte[]> closed = new ArrayList<>();
+      private final ByteWriter packet = new ByteWriter();
 
       Destination(HostId host) {
         this.host = host;
+      }
+
+      void close() {
+        closed.add(packet.toArray());
+        packet.clear();
       }
 
       ByteWriter open(int fullBytes) {
@@ -138,8 +150,7 @@ public final class Outgoing {
           used.add(this);
           PacketCodec.begin(packet);
         } else if (packet.size() >= fullBytes) {
-          full.add(new Packet(host, packet.toArray()));
-          packet = new ByteWriter();
+          close();
           PacketCodec.begin(packet);
         }
         return packet;

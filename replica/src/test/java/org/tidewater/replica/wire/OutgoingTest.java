@@ -21,7 +21,7 @@ class OutgoingTest {
       route.send(0, frames.getLast());
     }
     List<byte[]> packets = new ArrayList<>();
-    outgoing.releaseEarly((_, packet) -> packets.add(packet));
+    outgoing.releaseEarly((_, all) -> packets.addAll(all));
 
     assertThat(packets).allMatch(packet -> packet.length < 10_000);
     assertThat(packets).flatMap(PacketCodec::decode).map(Envelope::frame).isEqualTo(frames);

@@ -8,12 +8,13 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /**
- * Writes frames to a connection whose handshake is done. A short one with nothing queued ahead of
- * it is encrypted in the thread's {@link Scratch} and handed straight to the socket.
+ * Writes frames to a connection whose handshake is done. Where its own thread carries it, they are
+ * encrypted in the thread's {@link Scratch} and handed straight to the socket.
  */
 final class FrameWriter {
   private static final int HEAD_BYTES = Integer.BYTES + 1;
@@ -44,43 +45,73 @@ final class FrameWriter {
 
   void greet(Hello hello) {
     byte[] greeting = hello.encode();
-    var _ = channel.writeAndFlush(frame(greeting.length).writeBytes(greeting));
+    var _ =
+        channel.writeAndFlush(
+            channel.alloc().directBuffer().writeInt(greeting.length).writeBytes(greeting));
   }
 
   void write(byte kind, byte[] body) {
-    if (direct && HEAD_BYTES + body.length <= Scratch.SHORT_BYTES && isDrained()) {
+    write(kind, List.of(body));
+  }
+
+  void write(byte kind, List<byte[]> bodies) {
+    if (direct) {
       try {
-        send(scratch.unsealed.clear().putInt(1 + body.length).put(kind).put(body).flip());
+        writeDirectly(kind, bodies);
       } catch (IOException e) {
         channel.pipeline().fireExceptionCaught(e);
       }
-    } else {
-      var _ = channel.writeAndFlush(frame(1 + body.length).writeByte(kind).writeBytes(body));
+      return;
     }
+    int bytes = bodies.stream().mapToInt(body -> HEAD_BYTES + body.length).sum();
+    ByteBuf frames = channel.alloc().directBuffer(bytes);
+    bodies.forEach(body -> frames.writeInt(1 + body.length).writeByte(kind).writeBytes(body));
+    var _ = channel.writeAndFlush(frames);
   }
 
-  /** Every write is flushed, so none waits above the TLS handler. A closed channel has no queue. */
-  private boolean isDrained() {
-    ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
-    return queue != null && queue.totalPendingWriteBytes() == 0;
+  private void writeDirectly(byte kind, List<byte[]> bodies) throws IOException {
+    ByteBuffer record = scratch.unsealed.clear();
+    scratch.sealed.clear();
+    for (byte[] body : bodies) {
+      if (record.remaining() < HEAD_BYTES) {
+        seal(record);
+      }
+      record.putInt(1 + body.length).put(kind);
+      for (int from = 0; from < body.length; ) {
+        if (!record.hasRemaining()) {
+          seal(record);
+        }
+        int count = Math.min(record.remaining(), body.length - from);
+        record.put(body, from, count);
+        from += count;
+      }
+    }
+    seal(record);
+    send(scratch.sealed);
   }
 
-  private void send(ByteBuffer frame) throws IOException {
-    ByteBuffer sealed = scratch.sealed.clear();
-    while (frame.hasRemaining()) {
-      if (engine.wrap(frame, sealed).bytesProduced() == 0) {
+  private void seal(ByteBuffer record) throws IOException {
+    if (scratch.sealed.position() >= Scratch.CALL_BYTES) {
+      send(scratch.sealed);
+    }
+    for (record.flip(); record.hasRemaining(); ) {
+      if (engine.wrap(record, scratch.sealed).bytesProduced() == 0) {
         throw new SSLException("the session has ended");
       }
     }
+    record.clear();
+  }
+
+  /** Every write is flushed, so none waits above the TLS handler. A closed channel has no queue. */
+  private void send(ByteBuffer sealed) throws IOException {
+    ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
     int length = sealed.position();
-    int sent = ((UnixChannel) channel).fd().write(sealed, 0, length);
+    boolean isDrained = queue != null && queue.totalPendingWriteBytes() == 0;
+    int sent = isDrained ? ((UnixChannel) channel).fd().write(sealed, 0, length) : 0;
     if (sent < length) {
       ByteBuf rest = channel.alloc().ioBuffer(length - sent);
       var _ = belowTls.writeAndFlush(rest.writeBytes(sealed.limit(length).position(sent)));
     }
-  }
-
-  private ByteBuf frame(int length) {
-    return channel.alloc().directBuffer(Integer.BYTES + length).writeInt(length);
+    sealed.clear();
   }
 }

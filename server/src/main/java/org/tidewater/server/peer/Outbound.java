@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -93,20 +94,22 @@ final class Outbound {
     this.tls = tls;
   }
 
-  void send(byte[] packet) {
+  void send(List<byte[]> packets) {
     if (up != null && receipts.isOverdue(loop.nowMillis())) {
       hangUp(up.channel());
     }
     if (up != null) {
       receipts.sent(loop.nowMillis());
       if (up.channel().isWritable()) {
-        up.write(FrameKind.PACKET, packet);
+        up.write(FrameKind.PACKET, packets);
       }
       return;
     }
-    if (waitingBytes < MAX_WAITING_BYTES) {
-      waiting.add(packet);
-      waitingBytes += packet.length;
+    for (byte[] packet : packets) {
+      if (waitingBytes < MAX_WAITING_BYTES) {
+        waiting.add(packet);
+        waitingBytes += packet.length;
+      }
     }
     open();
   }

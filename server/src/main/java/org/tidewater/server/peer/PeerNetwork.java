@@ -96,9 +96,14 @@ public final class PeerNetwork implements Network {
 
   @Override
   public void send(HostId to, byte[] packet) {
+    sendAll(to, List.of(packet));
+  }
+
+  @Override
+  public void sendAll(HostId to, List<byte[]> packets) {
     Outbound connection = connectionTo(to);
     if (connection != null) {
-      connection.send(packet);
+      connection.send(packets);
     }
   }
 
@@ -258,7 +263,7 @@ public final class PeerNetwork implements Network {
   public void dial(HostId host) {
     Outbound connection = connectionTo(host);
     if (connection != null && !connection.isLatelyProved()) {
-      connection.send(PacketCodec.encode(List.of()));
+      connection.send(List.of(PacketCodec.encode(List.of())));
     }
   }
 
@@ -271,7 +276,7 @@ public final class PeerNetwork implements Network {
     channel
         .pipeline()
         .addLast(new PassSlot(pass -> loop.post(() -> honour(channel, pass))))
-        .addLast(ShortReads.of(channel, tls.accepting()))
+        .addLast(ScratchReads.of(channel, tls.accepting()))
         .addLast(new Framer())
         .addLast(OnLoop.of(loop, channel, new Inbound(this, receiver)));
   }

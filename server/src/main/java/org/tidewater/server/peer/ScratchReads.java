@@ -14,30 +14,28 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 
 /**
- * The TLS of an accepted connection. It decrypts short reads from and to the thread's {@link
- * Scratch}, and lends the result to the next handler as a {@link ByteBuffer}. The handshake, long
- * reads and anything left over go Netty's usual way.
+ * The TLS of an accepted connection. It decrypts from and to the thread's {@link Scratch}, and
+ * lends the result to the next handler as a {@link ByteBuffer}. The handshake and anything left
+ * over go Netty's usual way.
  */
-final class ShortReads extends SslHandler {
-  private static final int LONG_BYTES = 64 << 10;
+final class ScratchReads extends SslHandler {
   private static final int READS_A_WAKING = 16;
 
   private final Scratch scratch = Scratch.ofThisThread();
   private boolean wentUsualWay;
 
-  private ShortReads(SSLEngine engine) {
+  private ScratchReads(SSLEngine engine) {
     super(engine);
   }
 
   /** Call it on the channel's thread. */
-  static ShortReads of(Channel channel, SslContext context) {
+  static ScratchReads of(Channel channel, SslContext context) {
     // Unlike newEngine's, a handler's engine opens many records in one call.
-    ShortReads handler = new ShortReads(context.newHandler(channel.alloc()).engine());
+    ScratchReads handler = new ScratchReads(context.newHandler(channel.alloc()).engine());
     channel.config().setRecvByteBufAllocator(new Buffers(handler.scratch));
     return handler;
   }
 
-  /** Gives the scratch buffer, unless the last read was long. */
   private static final class Buffers extends DefaultMaxMessagesRecvByteBufAllocator {
     private final Scratch scratch;
 
@@ -51,14 +49,12 @@ final class ShortReads extends SslHandler {
       return new MaxMessageHandle() {
         @Override
         public int guess() {
-          return LONG_BYTES;
+          return Scratch.CALL_BYTES;
         }
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-          return lastBytesRead() < Scratch.SHORT_BYTES
-              ? scratch.receiver.clear().retain()
-              : super.allocate(allocator);
+          return scratch.receiver.clear().retain();
         }
       };
     }
