@@ -278,7 +278,7 @@ public final class RaftGroup {
     return now() < clientUntilMillis;
   }
 
-  /** The quickest round trip to a majority that this leader has seen in its term. */
+  /** The quickest round trip in this term to a majority that is still there. */
   public long distanceMillis() {
     return Objects.requireNonNull(leading).distanceMillis();
   }

@@ -114,7 +114,9 @@ final class Replication {
   }
 
   long distanceMillis() {
-    return -reachedByMajority(follower -> -follower.quickestMillis);
+    long sinceMillis = answeredMillis() - UNHEARD_MILLIS;
+    return -reachedByMajority(
+        follower -> follower.askedMillis > sinceMillis ? -follower.quickestMillis : -NEVER);
   }
 
   long lastTripMillis(long nowMillis) {

@@ -83,6 +83,22 @@ class SpareTest {
     assertThat(sentEntries).containsExactly(FIRST, SECOND);
   }
 
+  @Test
+  void theDistanceIsThatOfAFollowerThatStillAnswers() {
+    Replication leader = leader(false);
+    propose(leader, 1_000);
+    answer(leader, FIRST, 1_000, 1_002);
+    answer(leader, SECOND, 1_000, 1_020);
+    assertThat(leader.distanceMillis()).isEqualTo(2);
+
+    for (long atMillis = 2_000; atMillis <= 3_000; atMillis += 1_000) {
+      propose(leader, atMillis);
+      answer(leader, SECOND, atMillis, atMillis + 20);
+    }
+
+    assertThat(leader.distanceMillis()).isEqualTo(20);
+  }
+
   private Replication leader(boolean sharesHost) {
     PeerSender peers =
         (peer, message) -> {
