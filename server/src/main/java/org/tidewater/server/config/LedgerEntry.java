@@ -3,7 +3,9 @@ package org.tidewater.server.config;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -32,6 +34,15 @@ public record LedgerEntry(
   public LedgerEntry {
     replicas = List.copyOf(replicas);
     neighbours = Collections.unmodifiableMap(new TreeMap<>(neighbours));
+  }
+
+  /** Its parents, or the other root. */
+  public Stream<LedgerName> above() {
+    return Stream.of(
+            securities == null ? null : securities.parent(),
+            cash == null ? null : cash.parent(),
+            otherRoot)
+        .filter(Objects::nonNull);
   }
 
   ReplicaConfig toReplicaConfig(Ladder ladder, Limits limits) {

@@ -64,6 +64,11 @@ final class Outbound {
 
     Passes passes();
 
+    /** Counts it among those that have never been reached. Returns the least wait to dial again. */
+    long noteAbsent();
+
+    void notePresent();
+
     Map<LedgerName, Command.Stop> stops();
   }
 
@@ -85,6 +90,7 @@ final class Outbound {
   private Receipts receipts = new Receipts();
   private long backoffMillis;
   private boolean reportedDown;
+  private boolean everSeen;
 
   Outbound(Hello hello, Supplier<Address> address, Peer peer, EventLoop loop, NodeTls tls) {
     this.hello = hello;
@@ -174,6 +180,7 @@ final class Outbound {
 
   /** The peer has just dialled us, so there is no reason to wait before dialling it. */
   void peerIsBack() {
+    notePresent();
     backoffMillis = 0;
     if (backoff != null && backoff.cancel(false)) {
       dial();
@@ -247,7 +254,15 @@ final class Outbound {
     waiting.clear();
     waitingBytes = 0;
     backoffMillis = Math.clamp(2 * backoffMillis, FIRST_BACKOFF_MILLIS, LONGEST_BACKOFF_MILLIS);
+    if (!everSeen) {
+      backoffMillis = Math.max(backoffMillis, peer.noteAbsent());
+    }
     openAtLeisure();
+  }
+
+  private void notePresent() {
+    everSeen = true;
+    peer.notePresent();
   }
 
   private void redial() {
@@ -299,6 +314,7 @@ final class Outbound {
     /** It shows that the peer has accepted us. */
     private void takeReceipt(ChannelHandlerContext context) {
       accepted = true;
+      notePresent();
       receipts.received(loop.nowMillis());
       if (up != null && up.channel().equals(context.channel())) {
         up.accepted();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,11 @@ public final class PeerNetwork implements Network {
   /** Each new edition costs a sync on the loop, so a neighbour gets only one in this time. */
   private static final long EDITION_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * Children that have never been seen share one dialling in this time. They dial as they start.
+   */
+  private static final long ABSENTEE_MILLIS = 20;
+
   private final HostId self;
   private final Directory directory;
   private final Passes passes;
@@ -61,6 +67,7 @@ public final class PeerNetwork implements Network {
   private final NodeTls tls;
   private final Map<HostId, Outbound> outbound = new HashMap<>();
   private final Map<HostId, Channel> inbound = new HashMap<>();
+  private final Set<HostId> absentees = new HashSet<>();
   private final SequencedSet<Channel> unidentified = new LinkedHashSet<>();
   private Consumer<HostId> lost = _ -> {};
   private final Map<String, Long> lastEditionNanos = new HashMap<>();
@@ -366,6 +373,20 @@ public final class PeerNetwork implements Network {
     @Override
     public @Nullable String take(byte[] card) {
       return PeerNetwork.this.take(host, card);
+    }
+
+    @Override
+    public long noteAbsent() {
+      if (!directory.hasOnlyChildren(host)) {
+        return 0;
+      }
+      absentees.add(host);
+      return ABSENTEE_MILLIS * absentees.size();
+    }
+
+    @Override
+    public void notePresent() {
+      absentees.remove(host);
     }
 
     @Override

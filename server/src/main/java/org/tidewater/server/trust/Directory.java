@@ -60,6 +60,8 @@ public final class Directory {
   /** For each ledger here, its own hosts and then each neighbour's. */
   private final Map<LedgerName, Map<LedgerName, List<HostId>>> circles = new HashMap<>();
 
+  private final Set<HostId> notChildren = new HashSet<>(Set.of(KeptBy.HOST));
+
   /** Not yet verified: they are of children that the log here has not yet reached. */
   private final Map<String, List<Card>> early = new TreeMap<>();
 
@@ -75,6 +77,9 @@ public final class Directory {
       circle.put(ledger.name(), ledger.replicas());
       circle.putAll(ledger.neighbours());
       circles.put(ledger.name(), circle);
+      Stream.concat(Stream.of(ledger.name()), ledger.above())
+          .map(circle::get)
+          .forEach(notChildren::addAll);
     }
   }
 
@@ -287,6 +292,11 @@ public final class Directory {
                 .flatMap(List::stream),
             keeper().stream())
         .collect(Collectors.toSet());
+  }
+
+  /** Whether that host holds neither a peer, a parent, the other root nor the keeper. */
+  public boolean hasOnlyChildren(HostId host) {
+    return !notChildren.contains(host);
   }
 
   private List<HostId> keeper() {
