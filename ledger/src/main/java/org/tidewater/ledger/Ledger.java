@@ -387,17 +387,17 @@ public final class Ledger implements StateMachine {
 
   @Override
   public Events events(ClientId client, long after, int limit) {
-    return parts.archive.events(client, after, limit);
+    return parts.archive.events().after(client, after, limit);
   }
 
   @Override
   public Events someEvents(ClientId client, long after, int limit) {
-    return parts.archive.someEvents(client, after, limit);
+    return parts.archive.events().someAfter(client, after, limit);
   }
 
   @Override
   public Notices notices(ClientId client, long after, int limit) {
-    return parts.archive.notices(client, after, limit);
+    return parts.archive.events().notices(client, after, limit);
   }
 
   @Override

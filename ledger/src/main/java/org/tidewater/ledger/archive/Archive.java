@@ -5,10 +5,7 @@ import static org.tidewater.ledger.tape.Series.OUTCOMES;
 import static org.tidewater.ledger.tape.Series.REGISTER;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -16,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Clients.Client;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
@@ -24,12 +22,9 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RetentionClock;
-import org.tidewater.ledger.index.Filters;
-import org.tidewater.ledger.index.PageIndex;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.tape.Extent;
@@ -37,50 +32,16 @@ import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
-import org.tidewater.ledger.view.Events;
-import org.tidewater.ledger.view.Notices;
-import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** Every client's finished instructions, which are its events. */
 public final class Archive {
-  /** So that a step is short even if each event lies on a page of its own. */
-  private static final int BYTES_PER_STEP = 256 << 10;
-
-  /** A client's first event on each page is in the index, and then one in so many. */
-  private static final int EVENTS_PER_KEY = 16;
-
-  /** The part of the memory limit that the indexes' filters may take. */
-  private static final int FILTERS_SHARE = 16;
-
-  private static final long FILTERS_BYTES_WITH_NO_LIMIT = 64 << 20;
-
-  /** Smaller pages get hardly any, so that reading filters from the disk can be made common. */
-  private static final int SMALL_PAGE_BYTES = 512;
-
-  private static final class Client {
-    final ClientId id;
-    final int number;
-    final EventNumbers events = new EventNumbers();
-
-    /** The page of its last event, and its first event there. Followers mostly ask for these. */
-    long lastPage = -1;
-
-    long firstOnLastPage;
-    long lastRefusal;
-
-    Client(ClientId id, int number) {
-      this.id = id;
-      this.number = number;
-    }
-  }
-
   private final Context context;
   private final Keys keys = new Keys();
-  private final Map<ClientId, Client> clients = new LinkedHashMap<>();
-  private final NewestOutcomes newest = new NewestOutcomes();
+  private final Clients clients = new Clients();
+  private final EventLog events;
   private final Outcomes recent;
   private final OutcomeTrails trails;
 
@@ -88,11 +49,7 @@ public final class Archive {
   private final Outcomes lasting;
 
   private final Register register;
-  private final Filters filters = new Filters(this::mostFilterBytes);
-  private final List<PageIndex> indexes;
-
-  /** Most ledgers have one busy client, and a trade asks for it six times. */
-  private @Nullable Client lastClient;
+  private final Indexes indexes;
 
   private long added;
 
@@ -101,34 +58,20 @@ public final class Archive {
   /** Whether these books are from a backup, and no time has passed in them since. */
   private boolean resuming;
 
-  /** The number after which events have gone on since the latest restore, or 0. */
-  private long eventBase;
-
   public Archive(Context context, Book book, Shelf shelf) {
     this.context = context;
     this.clock = new RetentionClock(context.limits().keepMillis());
     int pageBytes = context.limits().pageBytes();
     ByteWriter scratch = new ByteWriter();
     Function<Series, Tape> tape = series -> new Tape(series, shelf, pageBytes);
-    Function<Series, PageIndex> index =
-        series -> new PageIndex(series, shelf, pageBytes, filters, keys::secret);
+    indexes = new Indexes(context, shelf, keys);
     Tape outcomes = tape.apply(OUTCOMES);
     Tape copies = tape.apply(LASTING);
     trails = new OutcomeTrails(book, outcomes);
-    recent = new Outcomes(outcomes, trails::append, index.apply(OUTCOMES), clock, scratch);
-    lasting = new Outcomes(copies, copies::append, index.apply(LASTING), clock, scratch);
-    register = new Register(tape.apply(REGISTER), index.apply(REGISTER), keys, scratch);
-    indexes = List.of(recent.index(), lasting.index(), register.index());
-  }
-
-  private long mostFilterBytes() {
-    Limits limits = context.limits();
-    if (limits.pageBytes() < SMALL_PAGE_BYTES) {
-      return 2L * limits.pageBytes();
-    }
-    return limits.memoryMib() == Limits.NO_MEMORY_LIMIT
-        ? FILTERS_BYTES_WITH_NO_LIMIT
-        : limits.memoryBytes() / FILTERS_SHARE;
+    recent = new Outcomes(outcomes, trails::append, indexes.add(OUTCOMES), clock, scratch);
+    lasting = new Outcomes(copies, copies::append, indexes.add(LASTING), clock, scratch);
+    register = new Register(tape.apply(REGISTER), indexes.add(REGISTER), keys, scratch);
+    events = new EventLog(clients, recent, keys, pageBytes);
   }
 
   /** Call it before anything is recorded. Only the first call's random bits are used. */
@@ -145,10 +88,10 @@ public final class Archive {
   }
 
   private void add(ClientId id, Ending ending) {
-    Client client = clientCalled(id);
+    Client client = clients.called(id);
     long nowMillis = context.nowMillis();
     long before = client.events.last();
-    long event = client.events.next(eventBase);
+    long event = client.events.next(events.base());
     long digest = keys.ofReference(id, ending.reference());
     long toDeadlineMillis = Math.max(0, ending.deadlineMillis() - nowMillis);
     long forgetAfterMillis = clock.keptUntil(clock.millis() + toDeadlineMillis);
@@ -163,8 +106,7 @@ public final class Archive {
     } else {
       indexTrade(recent, digest, ending.usedHash(), page);
     }
-    indexEvent(client, event, event != before + 1, page);
-    newest.add(id, event, ending, nowMillis);
+    events.add(client, event != before + 1, ending, page, nowMillis);
     added++;
   }
 
@@ -172,16 +114,6 @@ public final class Archive {
     outcomes.index().add(digest, page);
     if (used != null) {
       outcomes.index().add(keys.ofHash(used), page);
-    }
-  }
-
-  private void indexEvent(Client client, long event, boolean jumped, long page) {
-    if (page != client.lastPage || jumped || event % EVENTS_PER_KEY == 0) {
-      recent.index().add(keys.ofEvent(client.number, event), page);
-    }
-    if (page != client.lastPage) {
-      client.lastPage = page;
-      client.firstOnLastPage = event;
     }
   }
 
@@ -196,13 +128,13 @@ public final class Archive {
 
   /** Gives out a number above all that this client may have seen, even in books that were lost. */
   public long numberRefusal(ClientId id) {
-    Client client = clientCalled(id);
-    client.lastRefusal = Math.max(client.lastRefusal, eventBase) + 1;
+    Client client = clients.called(id);
+    client.lastRefusal = Math.max(client.lastRefusal, events.base()) + 1;
     return client.lastRefusal;
   }
 
   public long lastRefusal(ClientId id) {
-    Client client = known(id);
+    Client client = clients.known(id);
     return client == null ? 0 : client.lastRefusal;
   }
 
@@ -210,21 +142,9 @@ public final class Archive {
   public Instruction addDone(ClientId id, Reference reference, Order order) {
     trails.include(order);
     add(id, Ending.local(reference, order));
-    long event = clientCalled(id).events.last();
+    long event = clients.called(id).events.last();
     return new Instruction(
         reference, order, null, Status.SETTLED, false, 0, event, context.nowMillis(), null, null);
-  }
-
-  private Client clientCalled(ClientId id) {
-    Client known = known(id);
-    return known != null ? known : clients.computeIfAbsent(id, _ -> new Client(id, clients.size()));
-  }
-
-  private @Nullable Client known(ClientId id) {
-    if (lastClient == null || !lastClient.id.equals(id)) {
-      lastClient = clients.get(id);
-    }
-    return lastClient;
   }
 
   public long keyOf(ClientId id, Reference reference) {
@@ -239,10 +159,7 @@ public final class Archive {
 
   /** Starts the loads that looking for these keys will need, and forgets them. */
   public long touchAll(Digests digests) {
-    long sum = 0;
-    for (PageIndex index : indexes) {
-      sum += index.touchToFind(digests);
-    }
+    long sum = indexes.touchToFind(digests);
     digests.clear();
     return sum;
   }
@@ -270,7 +187,7 @@ public final class Archive {
       Abridgement abridgement,
       BiPredicate<Reference, Reference> same,
       Predicate<ByteReader> likely) {
-    Client client = known(id);
+    Client client = clients.known(id);
     if (client == null) {
       return null;
     }
@@ -306,7 +223,7 @@ public final class Archive {
 
   /** Whether this client has used the hash in that way. */
   public boolean hasPlayed(ClientId id, HashLock hash, boolean holdsSecret) {
-    Client client = known(id);
+    Client client = clients.known(id);
     return client != null && hasPlayed(its -> its == client.number, hash, holdsSecret);
   }
 
@@ -331,87 +248,17 @@ public final class Archive {
     return found != null ? found : lasting.find(digest, filter, abridgement, confirmed);
   }
 
-  public Events events(ClientId id, long after, int limit) {
-    return events(id, after, limit, Integer.MAX_VALUE);
-  }
-
-  /** The first of those events: as many as a few pages hold. */
-  public Events someEvents(ClientId id, long after, int limit) {
-    return events(id, after, limit, BYTES_PER_STEP / context.limits().pageBytes());
-  }
-
-  private Events events(ClientId id, long after, int limit, int mostPages) {
-    Client client = known(id);
-    if (client == null) {
-      return new Events(List.of(), new EventNumbers().isLost(after, eventBase), 0);
-    }
-    long last = client.events.last();
-    if (client.events.isLost(after, eventBase)) {
-      return new Events(List.of(), true, last);
-    }
-    List<Instruction> outcomes = new ArrayList<>();
-    Iterator<StoredOutcome> run = Collections.emptyIterator();
-    int blockWeight = 0;
-    int pages = 0;
-    for (long seen = Math.max(0, after);
-        seen < last && outcomes.size() < limit && blockWeight < Events.MAX_BLOCK_WEIGHT;
-        seen = outcomes.getLast().event()) {
-      if (!run.hasNext()) {
-        if (pages++ == mostPages) {
-          break;
-        }
-        run = eventsFrom(client, client.events.following(seen)).iterator();
-      }
-      if (!run.hasNext()) {
-        return new Events(List.of(), true, last);
-      }
-      outcomes.add(run.next().instruction());
-      blockWeight += Events.blockWeight(outcomes.getLast());
-    }
-    return new Events(outcomes, false, last);
+  public EventLog events() {
+    return events;
   }
 
   public FinishedListing finished(FinishedListing.Query query) {
-    return trails.list(query, List.copyOf(clients.keySet()));
-  }
-
-  /** Some events in brief, and cheaply for a caller that keeps up. */
-  public Notices notices(ClientId id, long after, int limit) {
-    Client client = known(id);
-    List<Notice> kept = client == null ? List.of() : newest.after(id, after, limit);
-    if (client != null && !kept.isEmpty()) {
-      return new Notices(kept, false, client.events.last());
-    }
-    Events events = someEvents(id, after, limit);
-    return new Notices(
-        events.outcomes().stream().map(Notice::of).toList(), events.expired(), events.last());
-  }
-
-  private List<StoredOutcome> eventsFrom(Client client, long first) {
-    if (first >= client.firstOnLastPage) {
-      return recent.eventsOnPage(client.lastPage, client.number, first);
-    }
-    List<StoredOutcome> run = null;
-    for (long event = first; run == null && event >= first - first % EVENTS_PER_KEY; event--) {
-      run =
-          recent
-              .index()
-              .find(
-                  keys.ofEvent(client.number, event),
-                  page -> {
-                    List<StoredOutcome> found = recent.eventsOnPage(page, client.number, first);
-                    return found.isEmpty() ? null : found;
-                  });
-    }
-    return run == null ? List.of() : run;
+    return trails.list(query, clients.all().stream().map(client -> client.id).toList());
   }
 
   /** Of the indexes. It stops growing once the filters have their share. */
   public long heapBytes() {
-    return filters.heapBytes()
-        + recent.index().heapBytes()
-        + lasting.index().heapBytes()
-        + register.index().heapBytes();
+    return indexes.heapBytes();
   }
 
   public long added() {
@@ -423,7 +270,7 @@ public final class Archive {
     if (resuming) {
       resuming = false;
       clock.skipTo(context.nowMillis());
-      eventBase = Math.max(eventBase, EventNumbers.baseAt(context.nowMillis()));
+      events.goOnAfter(EventNumbers.baseAt(context.nowMillis()));
     } else {
       clock.follow(context.nowMillis());
     }
@@ -457,8 +304,7 @@ public final class Archive {
 
   /** The indexes' come first, since a merge soon discards them, and a copy goes in this order. */
   public List<Extent> extents() {
-    List<Extent> all = new ArrayList<>();
-    indexes.forEach(index -> all.addAll(index.extents()));
+    List<Extent> all = new ArrayList<>(indexes.extents());
     all.addAll(List.of(recent.extent(), lasting.extent(), register.extent()));
     return all;
   }
@@ -474,8 +320,8 @@ public final class Archive {
   private void writeIndexes(ByteWriter out) {
     keys.write(out.writeBoolean(true));
     register.write(out);
-    indexes.forEach(index -> index.write(out));
-    clients.values().forEach(client -> out.writeLong(client.lastRefusal));
+    indexes.write(out);
+    clients.all().forEach(client -> out.writeLong(client.lastRefusal));
   }
 
   private void restoreIndexes(ByteReader in) {
@@ -485,14 +331,14 @@ public final class Archive {
     }
     keys.restore(in);
     register.restore(in);
-    indexes.forEach(index -> index.restore(in));
-    clients.values().forEach(client -> client.lastRefusal = in.readLong());
+    indexes.restore(in);
+    clients.all().forEach(client -> client.lastRefusal = in.readLong());
   }
 
   /** For books of a release that stored no index. It reads all the outcomes that they keep. */
   private void buildIndexes(long entropy) {
     seed(entropy);
-    List<Client> byNumber = List.copyOf(clients.values());
+    List<Client> byNumber = clients.all();
     long[] lastEvents = new long[byNumber.size()];
     lasting.forEach((outcome, page) ->
         indexTrade(lasting, digestOf(outcome, byNumber), outcome.usedHash(), page));
@@ -506,7 +352,7 @@ public final class Archive {
         indexTrade(recent, digest, outcome.usedHash(), page);
       }
       boolean jumped = done.event() != lastEvents[outcome.client()] + 1;
-      indexEvent(byNumber.get(outcome.client()), done.event(), jumped, page);
+      events.index(byNumber.get(outcome.client()), done.event(), jumped, page);
       lastEvents[outcome.client()] = done.event();
     });
   }
@@ -523,30 +369,20 @@ public final class Archive {
   }
 
   private void write(ByteWriter out) {
-    out.writeLong(added).writeInt(clients.size());
-    clients.forEach((id, client) -> {
-      id.write(out);
-      client.events.write(out);
-      out.writeLong(client.lastPage).writeLong(client.firstOnLastPage);
-    });
+    clients.write(out.writeLong(added));
     recent.write(out);
     lasting.write(out);
-    clock.write(out.writeBoolean(resuming).writeLong(eventBase));
+    clock.write(out.writeBoolean(resuming).writeLong(events.base()));
   }
 
   private void restore(ByteReader in) {
     added = in.readLong();
-    for (int left = in.readCount(); left > 0; left--) {
-      Client client = clientCalled(ClientId.read(in));
-      client.events.restore(in);
-      client.lastPage = in.readLong();
-      client.firstOnLastPage = in.readLong();
-    }
+    clients.restore(in);
     recent.restore(in);
     lasting.restore(in);
 
     resuming = in.readBoolean();
-    eventBase = in.readLong();
+    events.goOnAfter(in.readLong());
     clock.restore(in);
   }
 }

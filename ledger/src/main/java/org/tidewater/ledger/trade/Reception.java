@@ -250,7 +250,7 @@ public final class Reception implements Clerk {
   }
 
   private boolean hasInstructed(ClientId client) {
-    return archive.events(client, 0, 0).last() > 0 || parties.hasSeen(client);
+    return archive.events().after(client, 0, 0).last() > 0 || parties.hasSeen(client);
   }
 
   public @Nullable Instruction lookUp(
