@@ -44,7 +44,7 @@ class RaisedLimitsTest {
   @Test
   void aLedgerWithNoMemoryLimitTakesNoneThatItNearlyFills() {
     TestNetwork unlimited = new TestNetwork(Limits.DEFAULT);
-    for (int i = 0; i < 10_000; i++) {
+    for (int i = 0; i < 15_000; i++) {
       unlimited.apply("M", new Command.Open(new AccountPath("fund/a" + i)));
     }
 

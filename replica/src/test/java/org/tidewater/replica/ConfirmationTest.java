@@ -231,7 +231,7 @@ class ConfirmationTest {
       field.setAccessible(true);
       part = field.get(part);
     }
-    int firstLetter = 8;
+    int firstLetter = 2;
     ((byte[][]) part)[0][firstLetter] ^= 1;
 
     assertThatThrownBy(() -> rig.run(10_000))

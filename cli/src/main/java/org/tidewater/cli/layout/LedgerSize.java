@@ -11,10 +11,14 @@ import org.tidewater.ledger.config.Limit;
  * @param sidesADay of trades and transfers, with each move as one
  */
 public record LedgerSize(long accounts, long holdings, long sidesADay) {
-  /** With a name of 32 characters. */
-  private static final int ACCOUNT_BYTES = 128;
+  /** With a name of 32 characters, and one holding. */
+  private static final int ACCOUNT_BYTES = 98;
 
   private static final int HOLDING_BYTES = 56;
+
+  /** What an account takes besides once it has a second holding. */
+  private static final int TABLE_BYTES = 80;
+
   private static final int OPEN_INSTRUCTION_BYTES = 1_800;
 
   /** So much of a day may be open at once, as after a closing auction. */
@@ -48,9 +52,11 @@ public record LedgerSize(long accounts, long holdings, long sidesADay) {
   }
 
   public int memoryMib() {
+    long further = Math.max(0, holdings - accounts);
     long bytes =
         accounts * ACCOUNT_BYTES
-            + holdings * HOLDING_BYTES
+            + Math.min(accounts, further) * TABLE_BYTES
+            + further * HOLDING_BYTES
             + sidesADay / SIDES_PER_OPEN_ONE * OPEN_INSTRUCTION_BYTES;
     return withRoom(LEAST_MIB + (bytes >> 20));
   }

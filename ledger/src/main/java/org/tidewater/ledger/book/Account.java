@@ -39,12 +39,12 @@ public final class Account {
   /** The settled balance, including what is locked. */
   public long balance(Asset asset) {
     accounts.visits++;
-    return accounts.figures.first(accounts.table(id), Figure.HELD.of(asset));
+    return accounts.holdings.first(id, Figure.HELD.of(asset));
   }
 
   public long available(Asset asset) {
     accounts.visits++;
-    return accounts.figures.available(accounts.table(id), asset);
+    return accounts.holdings.available(id, asset);
   }
 
   /** Gives each settled balance but those of zero, in order of asset. */
@@ -54,13 +54,13 @@ public final class Account {
 
   /** How many balances are not zero. */
   public int balanceCount() {
-    return Figures.assets(accounts.table(id), Figure.HELD::matches).length;
+    return Figures.assets(accounts.holdings.held(id), Figure.HELD::matches).length;
   }
 
   /** Notes the link position of the SETTLED that has just changed this omnibus. */
   public void markPosted(Asset asset, long linkPosition) {
     long key = Figure.SINCE.of(asset);
-    accounts.change(id, key, linkPosition - accounts.figures.first(accounts.table(id), key), 0);
+    var _ = accounts.holdings.change(id, key, linkPosition - accounts.holdings.first(id, key), 0);
   }
 
   /** Where it last appears on a tape. See {@link Trails}. */

@@ -6,10 +6,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.table.Damage;
-import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -23,111 +22,78 @@ final class AccountNames {
 
   private static final String NAME = "an account's name";
 
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LENGTH =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
-  // A record is the account's number, the name's length, and the name, in whole ints.
-  private static final int LENGTH_AT = 4;
-  private static final int NAME_AT = 8;
+  /** A record is the name's length and the name, in whole ints. */
+  private static final int NAME_AT = Character.BYTES;
 
   /** An address is a page's number, above this many bits that count ints. */
   private static final int PLACE_BITS = 14;
 
   private static final int PAGE_BYTES = Integer.BYTES << PLACE_BITS;
 
-  /** Growing one index of a million takes 40 ms, so at this size it is split among many. */
-  private static final int SPLIT_AT = 1 << 14;
-
-  private static final int SPLIT_INTO = 64;
+  private static final int MOST_PAGES = 1 << (Integer.SIZE - PLACE_BITS);
 
   private final Salt salt;
-
-  /** They lead to a record's address, so that a look-up reads nothing else. */
-  private Index[] indexes = {new Index()};
-
+  private final AccountRows rows;
+  final NameIndex index = new NameIndex();
   private byte[][] pages = {{}};
   private int usedBytes;
 
-  /** For each account, its name's hash code above its record's address. */
-  private long[] entries = {};
-
-  private int size;
-  private @Nullable AccountPath lastPath;
+  // A request asks several times running, for one account or for two.
+  private String lastName = "";
   private int lastAccount;
+  private String earlierName = "";
+  private int earlierAccount;
 
-  AccountNames(Salt salt) {
+  AccountNames(Salt salt, AccountRows rows) {
     this.salt = salt;
+    this.rows = rows;
   }
 
   int size() {
-    return size;
+    return rows.size();
   }
 
   /** The account with this name, or {@link #NONE}. */
   int find(AccountPath path) {
-    // An instruction asks several times running, and mostly for one account.
-    if (path.equals(lastPath)) {
+    if (path.value().equals(lastName)) {
       return lastAccount;
+    } else if (path.value().equals(earlierName)) {
+      return earlierAccount;
     }
-    long digest = digestOf(path);
-    Index index = indexOf(digest);
-    for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
-      int account = accountAt(index.slot(at));
-      Damage.check(addressOf(account) == index.slot(at), NAME);
-      if (isAt(index.slot(at), path.value())) {
-        lastPath = path;
-        lastAccount = account;
-        return lastAccount;
-      }
+    int account = index.find(digestOf(path), other -> is(other, path));
+    if (account != NONE) {
+      earlierName = lastName;
+      earlierAccount = lastAccount;
+      lastName = path.value();
+      lastAccount = account;
     }
-    return NONE;
+    return account;
   }
 
   long digestOf(AccountPath path) {
     return salt.of(path.value(), 0);
   }
 
-  int accountAt(int address) {
-    return (int) INT.get(page(address), start(address));
-  }
-
   long touchName(int account) {
-    int address = (int) entries[account];
+    int address = (int) rows.get(account, AccountRows.NAME);
     return page(address)[start(address) + NAME_AT];
   }
 
-  Index indexOf(long digest) {
-    return indexes[(int) digest & (indexes.length - 1)];
-  }
-
-  private void index(AccountPath path, int address) {
-    long digest = digestOf(path);
-    indexOf(digest).add(digest, address);
-  }
-
-  private void split() {
-    indexes = new Index[SPLIT_INTO];
-    Arrays.setAll(indexes, _ -> new Index());
-    for (int account = 0; account < size; account++) {
-      index(path(account), (int) entries[account]);
-    }
-  }
-
+  /** Gives it a row. It cannot be found until it is in the {@link #index}. */
   int add(AccountPath path) {
     byte[] name = path.value().getBytes(ISO_8859_1);
-    int address = reserve(NAME_AT + Math.ceilDiv(name.length, Integer.BYTES) * Integer.BYTES);
-    INT.set(page(address), start(address), size);
-    INT.set(page(address), start(address) + LENGTH_AT, name.length);
+    int address = reserve(Math.ceilDiv(NAME_AT + name.length, Integer.BYTES) * Integer.BYTES);
+    LENGTH.set(page(address), start(address), (char) name.length);
     System.arraycopy(name, 0, page(address), start(address) + NAME_AT, name.length);
-    if (size == SPLIT_AT) {
-      split();
-    }
-    index(path, address);
-    if (size == entries.length) {
-      entries = Arrays.copyOf(entries, size + size / 2 + 4);
-    }
-    entries[size] = (long) path.value().hashCode() << Integer.SIZE | address;
-    return size++;
+    int account = rows.add();
+    rows.set(
+        account,
+        AccountRows.NAME,
+        (long) path.value().hashCode() << Integer.SIZE | Integer.toUnsignedLong(address));
+    return account;
   }
 
   /** The first page grows as needed, since most ledgers are small. */
@@ -139,7 +105,8 @@ final class AccountNames {
     } else if (usedBytes + bytes > pages[pages.length - 1].length) {
       pages = new byte[][] {Arrays.copyOf(pages[0], Math.min(PAGE_BYTES, 2 * (usedBytes + bytes)))};
     }
-    int address = Math.multiplyExact(pages.length - 1, 1 << PLACE_BITS) + usedBytes / Integer.BYTES;
+    int address =
+        Objects.checkIndex(pages.length - 1, MOST_PAGES) << PLACE_BITS | usedBytes / Integer.BYTES;
     usedBytes += bytes;
     return address;
   }
@@ -162,22 +129,41 @@ final class AccountNames {
 
   /** The hash code serves as the record's checksum. */
   private int addressOf(int account) {
-    int address = (int) entries[account];
+    long word = rows.get(account, AccountRows.NAME);
+    int address = (int) word;
     byte[] page = page(address);
+    int at = start(address) + NAME_AT;
+    int end = at + length(address);
     int hash = 0;
-    for (int at = start(address) + NAME_AT, end = at + length(address); at < end; at++) {
-      hash = 31 * hash + Byte.toUnsignedInt(page[at]);
+    // Four at a time, so that each waits for a quarter of a multiplication.
+    for (; at + 3 < end; at += 4) {
+      hash =
+          31 * 31 * 31 * 31 * hash
+              + (31 * (31 * (31 * page[at] + page[at + 1]) + page[at + 2]) + page[at + 3]);
     }
-    Damage.check(hash == hash(account) && accountAt(address) == account, NAME);
+    for (; at < end; at++) {
+      hash = 31 * hash + page[at];
+    }
+    Damage.check(hash == (int) (word >> Integer.SIZE), NAME);
     return address;
   }
 
   int hash(int account) {
-    return (int) (entries[account] >> Integer.SIZE);
+    return (int) (rows.get(account, AccountRows.NAME) >> Integer.SIZE);
   }
 
   boolean is(int account, AccountPath path) {
     return isAt(addressOf(account), path.value());
+  }
+
+  /** Whether the path lies under this account. */
+  boolean isAbove(int account, AccountPath path) {
+    int address = addressOf(account);
+    String name = path.value();
+    int length = length(address);
+    return length < name.length()
+        && name.charAt(length) == '/'
+        && isAt(address, name.substring(0, length));
   }
 
   private boolean isAt(int address, String name) {
@@ -216,15 +202,13 @@ final class AccountNames {
   }
 
   private int length(int address) {
-    return (int) INT.get(page(address), start(address) + LENGTH_AT);
+    return (char) LENGTH.get(page(address), start(address));
   }
 
   /** The names as they are now, for any thread. It has no index, so it cannot {@link #find}. */
-  AccountNames freeze() {
-    AccountNames frozen = new AccountNames(salt);
+  AccountNames freeze(AccountRows frozenRows) {
+    AccountNames frozen = new AccountNames(salt, frozenRows);
     frozen.pages = pages;
-    frozen.entries = entries;
-    frozen.size = size;
     return frozen;
   }
 }

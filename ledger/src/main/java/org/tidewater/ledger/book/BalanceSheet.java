@@ -90,7 +90,7 @@ public final class BalanceSheet {
     long most = Math.max(Totals.LARGE, unkeptRows);
     long work = 0;
     for (int place = from; place < to && work < most; place = order.next(place)) {
-      work += 1 + Figures.size(accounts.table(order.accountAt(place)));
+      work += 1 + accounts.holdings.size(order.accountAt(place));
     }
     return work;
   }

@@ -55,24 +55,26 @@ public final class Book {
   }
 
   public long heapBytes() {
-    return accounts.heapBytes() + (long) Accounts.ROW_BYTES * totals.assets();
+    return accounts.heapBytes() + (long) Holdings.ROW_BYTES * totals.assets();
   }
 
   /** Opens a client's leaf account, or says why not. */
   public @Nullable Refusal open(AccountPath path, int maxAccounts) {
-    Refusal refusal = whyUnusable(path);
-    if (refusal != Refusal.UNKNOWN_ACCOUNT) {
-      return refusal;
+    if (path.isOmnibus() || path.equals(reserved)) {
+      return whyUnusable(path);
     }
-    for (AccountPath above = path.parent(); above != null; above = above.parent()) {
-      if (accounts.names.find(above) != AccountNames.NONE) {
-        return Refusal.UNDER_A_LEAF;
-      }
-    }
-    if (size() >= maxAccounts) {
+    // Whatever is above or under it would be its neighbour in the order.
+    int place = accounts.order.startOf(path);
+    int before = accounts.order.accountBefore(place);
+    int after = accounts.order.accountFrom(place);
+    if (after != AccountNames.NONE && accounts.names.compare(after, path) == 0) {
+      return accounts.names.is(after, path) ? null : Refusal.NOT_A_LEAF;
+    } else if (before != AccountNames.NONE && accounts.names.isAbove(before, path)) {
+      return Refusal.UNDER_A_LEAF;
+    } else if (size() >= maxAccounts) {
       return Refusal.TOO_MANY_ACCOUNTS;
     }
-    findOrAdd(path);
+    var _ = insert(path, place);
     return null;
   }
 
@@ -90,15 +92,20 @@ public final class Book {
     return findOrAdd(path);
   }
 
-  Account findOrAdd(AccountPath path) {
-    // A snapshot lists its accounts in order, so that a start need search for hardly any.
-    boolean isLast = accounts.order.endsBefore(path);
-    int account = isLast ? AccountNames.NONE : accounts.names.find(path);
-    if (account == AccountNames.NONE) {
-      account = accounts.add(path, isLast ? accounts.order.end() : accounts.order.startOf(path));
-      totals.opened(account, path);
-    }
-    return account(account);
+  private Account findOrAdd(AccountPath path) {
+    int account = accounts.names.find(path);
+    return account(
+        account != AccountNames.NONE ? account : insert(path, accounts.order.startOf(path)));
+  }
+
+  private int insert(AccountPath path, int place) {
+    int before = accounts.order.accountBefore(place);
+    int after = accounts.order.accountFrom(place);
+    int account = accounts.add(path);
+    accounts.names.index.add(accounts.names.digestOf(path), account);
+    accounts.order.insert(place, account);
+    totals.opened(account, path, before, after);
+    return account;
   }
 
   /** Why a client cannot post to this account, or null if it can. */
@@ -244,11 +251,10 @@ public final class Book {
   }
 
   private void change(int account, long key, long firstBy, long secondBy) {
-    int rows = totals.rowsOf(account);
-    int growth = accounts.change(account, key, firstBy, secondBy);
-    totals.changed(account, key, firstBy, secondBy, totals.rowsOf(account) - rows);
-    if (growth > 0) {
-      totals.grew(account, growth);
+    int rowsBy = accounts.holdings.change(account, key, firstBy, secondBy);
+    totals.changed(account, key, firstBy, secondBy, rowsBy);
+    if (rowsBy > 0) {
+      totals.grew(account);
     }
   }
 
@@ -292,7 +298,7 @@ public final class Book {
 
   /** As they are now, for any thread to read. */
   public Trails frozenTrails() {
-    return accounts.trails.freeze(accounts.order.freeze(accounts.names.freeze()));
+    return accounts.freezeTrails();
   }
 
   public List<Section> sections() {
@@ -307,13 +313,7 @@ public final class Book {
   }
 
   void restore(ByteReader in) {
-    BookCodec.read(in, this);
-  }
-
-  void restoreHolding(Account account, Asset asset, long balance, long locked, long since) {
-    change(account.id(), Figure.HELD.of(asset), balance, locked);
-    if (since != 0) {
-      account.markPosted(asset, since);
-    }
+    accounts.order.refill(new BookLoader(in, accounts, totals));
+    totals.weighAll();
   }
 }

@@ -1,14 +1,7 @@
 package org.tidewater.ledger.book;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.tape.Compact;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
@@ -18,9 +11,9 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class BookCodec {
   // Flags below an asset's turn.
-  private static final int HAS_LOCKED = 1;
-  private static final int HAS_SINCE = 2;
-  private static final int FLAG_BITS = 2;
+  static final int HAS_LOCKED = 1;
+  static final int HAS_SINCE = 2;
+  static final int FLAG_BITS = 2;
 
   private final Figures figures;
   private final ByteWriter out;
@@ -41,7 +34,7 @@ final class BookCodec {
         .accountsWithin(null)
         .forEach(account -> {
           codec.writeName(accounts.names.bytes(account));
-          codec.writeHoldings(accounts.table(account));
+          codec.writeHoldings(accounts.holdings.held(account));
         });
   }
 
@@ -74,30 +67,6 @@ final class BookCodec {
       }
       if (since != 0) {
         Compact.writeNumber(since, out);
-      }
-    }
-  }
-
-  static void read(ByteReader in, Book book) {
-    List<Asset> assets = new ArrayList<>();
-    String name = "";
-    for (int left = in.readCount(); left > 0; left--) {
-      name =
-          name.substring(0, (int) Compact.readNumber(in))
-              + new String(in.readRaw((int) Compact.readNumber(in)), ISO_8859_1);
-      Account account = book.findOrAdd(new AccountPath(name));
-      for (long held = Compact.readNumber(in); held > 0; held--) {
-        long mark = Compact.readNumber(in);
-        int turn = (int) (mark >>> FLAG_BITS);
-        if (turn == 0) {
-          assets.add(Asset.read(in));
-        }
-        book.restoreHolding(
-            account,
-            turn == 0 ? assets.getLast() : assets.get(turn - 1),
-            Compact.readNumber(in),
-            (mark & HAS_LOCKED) == 0 ? 0 : Compact.readNumber(in),
-            (mark & HAS_SINCE) == 0 ? 0 : Compact.readNumber(in));
       }
     }
   }

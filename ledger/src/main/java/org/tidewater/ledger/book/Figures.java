@@ -57,10 +57,17 @@ final class Figures {
     return (int) (table[0] >>> Integer.SIZE);
   }
 
-  static long[] copy(long[] table, int generation) {
-    long[] copy = table.clone();
-    copy[0] = (long) generation << Integer.SIZE | size(table);
-    return copy;
+  static void setGeneration(long[] table, int generation) {
+    table[0] = (long) generation << Integer.SIZE | size(table);
+  }
+
+  /** Of a table that has a row. */
+  static long anyKey(long[] table) {
+    int row = HEADER;
+    while (table[row] == FREE) {
+      row += WIDTH;
+    }
+    return table[row];
   }
 
   long[] withRoom(int rows) {

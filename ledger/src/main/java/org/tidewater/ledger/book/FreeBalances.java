@@ -31,7 +31,8 @@ public final class FreeBalances {
 
   /** By order of path, since frozen accounts have no index of names. */
   private long[] check(AccountPath leaf) {
-    long[] table = accounts.table(accounts.order.accountsWithin(leaf).findFirst().orElseThrow());
+    long[] table =
+        accounts.holdings.held(accounts.order.accountsWithin(leaf).findFirst().orElseThrow());
     Figures.verify(table);
     return table;
   }

@@ -2,7 +2,6 @@ package org.tidewater.ledger.book;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Asset;
 
 /** Loads the holdings that a stretch of inputs is about to read or change. */
@@ -57,7 +56,7 @@ public final class HoldingLookahead {
   public long loadKeys() {
     long sum = 0;
     for (int i = 0; i < named; i++) {
-      sum += accounts.names.indexOf(nameDigests[i]).touch(nameDigests[i]);
+      sum += accounts.names.index.touch(nameDigests[i]);
     }
     return sum;
   }
@@ -66,15 +65,15 @@ public final class HoldingLookahead {
   public long loadNames() {
     long sum = 0;
     for (int i = 0; i < named; i++) {
-      int address = accounts.names.indexOf(nameDigests[i]).guess(nameDigests[i]);
-      nameDigests[i] = address;
-      sum += address == Rows.NONE ? 0 : accounts.names.accountAt(address);
+      int account = accounts.names.index.find(nameDigests[i], _ -> true);
+      nameDigests[i] = account;
+      sum += account == AccountNames.NONE ? 0 : accounts.rows.touch(account);
     }
     while (named > 0) {
       long key = keys[keys.length - named];
-      int address = (int) nameDigests[--named];
-      if (address != Rows.NONE) {
-        note(accounts.names.accountAt(address), key, true);
+      int account = (int) nameDigests[--named];
+      if (account != AccountNames.NONE) {
+        note(account, key, true);
       }
     }
     return sum;
@@ -83,10 +82,7 @@ public final class HoldingLookahead {
   public long loadTables() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum +=
-          accounts.table(ids[i]).length
-              + accounts.names.touchName(ids[i])
-              + accounts.trails.touch(ids[i]);
+      sum += accounts.holdings.touch(ids[i]);
     }
     long[] whole = totals.whole();
     for (int i = 0; i < size; i++) {
@@ -102,7 +98,7 @@ public final class HoldingLookahead {
   public long loadRows() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += accounts.figures.touchRows(accounts.table(ids[i]), keys[i]);
+      sum += accounts.holdings.touch(ids[i], keys[i]) + accounts.names.touchName(ids[i]);
     }
     size = 0;
     return sum;

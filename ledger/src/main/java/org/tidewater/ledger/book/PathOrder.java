@@ -1,6 +1,7 @@
 package org.tidewater.ledger.book;
 
 import java.util.Arrays;
+import java.util.PrimitiveIterator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ final class PathOrder {
   private final AccountNames names;
   private int[][] runs = {};
   private int runCount;
+
+  /** What the last search found. Checkpoints, and most who open accounts, go on from there. */
+  private int lastFound;
 
   PathOrder(AccountNames names) {
     this.names = names;
@@ -57,10 +61,17 @@ final class PathOrder {
     return path != null && place < end() && names.is(accountAt(place), path) ? next(place) : place;
   }
 
-  /** Whether every account comes before this path. */
-  boolean endsBefore(AccountPath path) {
-    return runCount == 0
-        || names.compare(accountAt(runCount - 1, runs[runCount - 1].length - 1), path) < 0;
+  /** Or {@link AccountNames#NONE}, as is the next. */
+  int accountBefore(int place) {
+    int run = place >>> OFFSET_BITS;
+    if (offset(place) > 0) {
+      return accountAt(run, offset(place) - 1);
+    }
+    return run == 0 ? AccountNames.NONE : accountAt(run - 1, runs[run - 1].length - 1);
+  }
+
+  int accountFrom(int place) {
+    return place == end() ? AccountNames.NONE : accountAt(place);
   }
 
   boolean hasAnyWithin(AccountPath path) {
@@ -87,6 +98,18 @@ final class PathOrder {
 
   /** The first place whose account passes a test that all later ones pass too. */
   private int first(IntPredicate test) {
+    int last = lastFound;
+    boolean goesOn =
+        last < end()
+            && offset(last) < runs[last >>> OFFSET_BITS].length
+            && !test.test(accountAt(last))
+            && (next(last) == end() || test.test(accountAt(next(last))));
+    int found = goesOn ? next(last) : search(test);
+    lastFound = found;
+    return found;
+  }
+
+  private int search(IntPredicate test) {
     int run = least(runCount, at -> test.test(accountAt(at, 0))) - 1;
     return run < 0 ? 0 : placeOf(run, least(runs[run].length, at -> test.test(accountAt(run, at))));
   }
@@ -113,6 +136,7 @@ final class PathOrder {
     int run = Math.min(place >>> OFFSET_BITS, runCount - 1);
     int[] old = runs[run];
     int offset = place == end() ? old.length : offset(place);
+    lastFound = run << OFFSET_BITS | offset;
     int[] longer = Arrays.copyOf(old, old.length + 1);
     System.arraycopy(old, offset, longer, offset + 1, old.length - offset);
     longer[offset] = word;
@@ -121,6 +145,19 @@ final class PathOrder {
     } else {
       runs[run] = Arrays.copyOf(longer, LONGEST_RUN / 2);
       insertRun(run + 1, Arrays.copyOfRange(longer, LONGEST_RUN / 2, longer.length));
+    }
+  }
+
+  /** Starts afresh, with these accounts in this order. */
+  void refill(PrimitiveIterator.OfInt accounts) {
+    runCount = 0;
+    while (accounts.hasNext()) {
+      int[] run = new int[LONGEST_RUN];
+      int length = 0;
+      while (length < LONGEST_RUN && accounts.hasNext()) {
+        run[length++] = (int) Damage.withParity(accounts.nextInt(), PARITY);
+      }
+      insertRun(runCount, length < LONGEST_RUN ? Arrays.copyOf(run, length) : run);
     }
   }
 

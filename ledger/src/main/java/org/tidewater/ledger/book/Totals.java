@@ -1,8 +1,9 @@
 package org.tidewater.ledger.book;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ final class Totals {
     final AccountPath path;
     final @Nullable Group above;
 
+    /** From 1. */
+    final int number;
+
     /** How many rows its accounts have. */
     long rows;
 
@@ -57,6 +61,7 @@ final class Totals {
     Group(AccountPath path, @Nullable Group above) {
       this.path = path;
       this.above = above;
+      number = byNumber.size() + 1;
     }
 
     long[] sum() {
@@ -91,8 +96,7 @@ final class Totals {
 
   private long[] whole = Figures.NONE;
 
-  /** Each account's nearest large group. Accounts past the end have none. */
-  private @Nullable Group[] nearest = {};
+  private final List<Group> byNumber = new ArrayList<>();
 
   private long[] waiting = new long[WIDTH];
   private int waitingWords;
@@ -185,28 +189,47 @@ final class Totals {
   }
 
   private @Nullable Group nearestAt(int at) {
-    int account = (int) waiting[at + ACCOUNT];
-    return account < nearest.length ? nearest[account] : null;
+    return nearest((int) waiting[at + ACCOUNT]);
   }
 
-  /** Ties a new and empty account to the sums above it. */
-  void opened(int account, AccountPath path) {
-    if (!large.isEmpty()) {
-      for (AccountPath above = path.parent(); above != null; above = above.parent()) {
-        Group group = large.get(above);
-        if (group != null) {
-          setNearest(account, group);
-          break;
-        }
-      }
+  private @Nullable Group nearest(int account) {
+    int number =
+        account == AccountNames.NONE || byNumber.isEmpty() ? 0 : accounts.rows.group(account);
+    return number == 0 ? null : byNumber.get(number - 1);
+  }
+
+  /** Ties a new and empty account to the sums above it, each of which has one of its neighbours. */
+  void opened(int account, AccountPath path, int before, int after) {
+    accounts.rows.setGroup(account, Math.max(sharedGroup(before, path), sharedGroup(after, path)));
+    grew(account);
+  }
+
+  /** A group's number is above those of the groups that hold it. */
+  private int sharedGroup(int neighbour, AccountPath path) {
+    Group group = nearest(neighbour);
+    while (group != null && !group.path.contains(path)) {
+      group = group.above;
     }
-    grew(account, 1);
+    return group == null ? 0 : group.number;
   }
 
-  /** An account is new, or has room for this many more rows. */
-  void grew(int account, int rows) {
-    if ((salt.of(++growths, 0) & (GROWTH_PER_WEIGHING - 1)) < rows) {
+  /** An account is new, or has one more row. */
+  void grew(int account) {
+    if ((salt.of(++growths, 0) & (GROWTH_PER_WEIGHING - 1)) == 0) {
       keepIfLarge(accounts.names.path(account).parent());
+    }
+  }
+
+  /** Finds every large group, of books that have just been restored. */
+  void weighAll() {
+    PathOrder order = accounts.order;
+    long passed = 0;
+    for (int place = 0; place < order.end(); place = order.next(place)) {
+      passed += 1 + rowsOf(order.accountAt(place));
+      if (passed >= LARGE) {
+        passed = 0;
+        keepIfLarge(accounts.names.path(order.accountAt(place)).parent());
+      }
     }
   }
 
@@ -224,23 +247,25 @@ final class Totals {
     Group group = new Group(path, above);
     group.rows = accounts.order.accountsWithin(path).mapToLong(this::rowsOf).sum();
     group.sum();
-    accounts.order.accountsWithin(path).forEach(account -> setNearest(account, group));
+    accounts
+        .order
+        .accountsWithin(path)
+        .forEach(account -> accounts.rows.setGroup(account, group.number));
     large.put(path, group);
+    byNumber.add(group);
     return group;
   }
 
   private long weight(AccountPath path) {
-    return accounts.order.accountsWithin(path).mapToLong(account -> 1 + rowsOf(account)).sum();
+    return accounts
+        .order
+        .accountsWithin(path)
+        .limit(LARGE)
+        .mapToLong(account -> 1 + rowsOf(account))
+        .sum();
   }
 
-  int rowsOf(int account) {
-    return Figures.size(accounts.table(account));
-  }
-
-  private void setNearest(int account, Group group) {
-    if (account >= nearest.length) {
-      nearest = Arrays.copyOf(nearest, account + account / 2 + 1);
-    }
-    nearest[account] = group;
+  private int rowsOf(int account) {
+    return accounts.holdings.size(account);
   }
 }
