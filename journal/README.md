@@ -76,6 +76,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
 | [Trails](trails.md) | How does a statement read only its own account's pages? |
 | [Old postings in an object store](object-store.md) | Who moves them, and who knows? |
+| [One budget for memory](one-budget.md) | What bounds a ledger that shares its process? |
 | [A long day](a-long-day.md) | What grew with history and size, and what still does? |
 | [Index on disk](index-on-disk.md) | How is a new reference known to be new, with 500 million on disk and fixed memory? |
 | [At most once](at-most-once.md) | What stops a late copy of a write, and how is a refused one tried again? |

@@ -14,9 +14,9 @@ A fund with four ancestors in its process sent dated sales until its first 429. 
 
 ## Fix
 
-None. The heap is by then really full, so the refusals are what keeps the process alive. The sales would have to be refused when they are taken,
-which needs each ancestor's EXPECT charged to its process in advance, and a dated sale sends its ancestors nothing before its date. A `memoryMib` for each ledger keeps its room from the others.
+Each ledger [keeps an eighth of an even share](../one-budget.md), whatever the others take. That comes out of the heap's margin.
+The ancestors are still refused, since they are past theirs: a dated sale sends them nothing before its date, so it cannot be charged to them in advance.
 
 ## Test
 
-`ProcessMemoryTest.norWhenItHasFourAncestorsInTheProcess` is expected to fail.
+`MemoryBudgetTest.norWhenItHasFourAncestorsInTheProcess`.

@@ -20,7 +20,6 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
@@ -167,12 +166,12 @@ class MemoryLimitTest {
   }
 
   @Test
-  void aSqueezedLedgerRefusesOnlyNewWorkAndOnlyForSeconds() {
+  void aLedgerPastItsShareRefusesOnlyNewWorkAndOnlyForSeconds() {
     net.fund("alpha", SHARE, 1);
     net.fund("beta", EURO, 1);
     Handle seller = net.sell("alpha", 1, 1);
     net.run();
-    net.apply("alpha", new Command.Squeeze(Shortage.EXPECTS));
+    share("alpha", 200);
     net.restoreTwin("alpha");
 
     assertThat(net.apply("alpha", open(1))).isEqualTo(FULL);
@@ -192,7 +191,7 @@ class MemoryLimitTest {
   void oneThatIsRefusedAccountsStillTrades() {
     net.fund("alpha", SHARE, 1);
     net.fund("beta", EURO, 1);
-    net.apply("alpha", new Command.Squeeze(Shortage.ACCOUNTS));
+    share("alpha", 86);
     net.restoreTwin("alpha");
 
     assertThat(net.apply("alpha", open(1))).isEqualTo(FULL);
@@ -205,15 +204,33 @@ class MemoryLimitTest {
   void aParentRefusesItsChildrensTradesOnlyInTheWorstShortage() {
     net.fund("alpha", SHARE, 2);
     net.fund("beta", EURO, 2);
-    net.apply("C", new Command.Squeeze(Shortage.INSTRUCTIONS));
+    share("C", 96);
     Handle first = net.buy("beta", net.sell("alpha", 1, 1));
     net.run();
     assertThat(first.status()).isEqualTo(Status.SETTLED);
 
-    net.apply("C", new Command.Squeeze(Shortage.EXPECTS));
+    share("C", 101);
     Handle second = net.buy("beta", net.sell("alpha", 1, 1));
     net.run();
     assertThat(second.status()).isNotEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void theLeastOfItsReplicasSharesCountsUntilItLapses() {
+    share("alpha", 90);
+    net.pass(2_000);
+    share("alpha", 10);
+    assertThat(net.apply("alpha", open(1))).isEqualTo(FULL);
+
+    net.pass(1_000);
+
+    assertThat(net.apply("alpha", open(1))).isEqualTo(Result.DONE);
+  }
+
+  /** Gives it a share of which it uses so much. Its accounts make one trade count for little. */
+  private void share(String ledger, int percentUsed) {
+    IntStream.range(1_000, 6_000).forEach(account -> net.apply(ledger, open(account)));
+    net.apply(ledger, new Command.MemoryShare(used(ledger) * 100 / percentUsed, 0));
   }
 
   /** Returns how many were taken. */

@@ -95,13 +95,13 @@ class UpgradeTest {
   }
 
   @Test
-  void soDoesOneThatNearlyFillsIt() throws Exception {
+  void soDoesOneThatIsTooFullToBeRaisedToIt() throws Exception {
     List<Path> alder = layOutAlder();
     Files.writeString(alder.getLast().resolveSibling("jvm.options"), "-Xmx67m\n");
 
     assertThat(upgrade(alder, Samples.file("large/alder.twb")))
         .hasSize(3)
-        .allMatch(ledger -> ledger.usedBytes() > 800 << 10)
+        .allMatch(ledger -> ledger.usedBytes() > 512 << 10)
         .allMatch(ledger -> ledger.limits().memoryMib() == 1);
   }
 

@@ -32,7 +32,7 @@ public sealed interface Command {
           Command.SetPause,
           Command.Shipped,
           Command.Publish,
-          Command.Squeeze,
+          Command.MemoryShare,
           Command.ClearAlarms {}
 
   /** Opens a leaf account. Opening it again changes nothing. */
@@ -123,10 +123,16 @@ public sealed interface Command {
       implements Request {}
 
   /**
-   * A replica's process is short of memory, which no limit of one ledger can see. For a few seconds
-   * the ledger refuses some new work. It is logged so that every replica refuses the same.
+   * A replica tells a ledger that has no limit of its own what its process can spare. That is its
+   * limit for a few seconds. It is logged so that every replica refuses the same.
+   *
+   * @param takenBytes how much of the room counts as taken by the process's other ledgers
    */
-  record Squeeze(Shortage shortage) implements Request {}
+  record MemoryShare(long roomBytes, long takenBytes) implements Request {
+    public long percentFull(long usedBytes) {
+      return roomBytes <= 0 ? 100 : 100 * (usedBytes + takenBytes) / roomBytes;
+    }
+  }
 
   /**
    * A leader has put these pages of postings in the object store, and has read them back.

@@ -70,7 +70,8 @@ public final class CommandCodec {
       }
       case Command.Shipped(long tag, long first, long end) ->
           out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
-      case Command.Squeeze squeeze -> out.writeByte(26).writeEnum(squeeze.shortage());
+      case Command.MemoryShare share ->
+          out.writeByte(26).writeLong(share.roomBytes()).writeLong(share.takenBytes());
       case Command.Stop stop -> stop.write(out.writeByte(70));
       case Command.Publish(var bulletin, var edition) -> {
         bulletin.write(out.writeByte(90));
@@ -146,7 +147,7 @@ public final class CommandCodec {
       case 65 -> Carding.read(in);
       case 20 -> new Command.Admit(Newcomer.read(in));
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
-      case 26 -> new Command.Squeeze(in.readEnum(Shortage.values()));
+      case 26 -> new Command.MemoryShare(in.readLong(), in.readLong());
       case 28 -> new Command.Shipped(in.readLong(), in.readLong(), in.readLong());
       case 27 ->
           new Command.SetPause(

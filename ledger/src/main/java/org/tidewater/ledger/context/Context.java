@@ -279,7 +279,7 @@ public final class Context {
         Section.ofRecord(
             "totals-rule", TotalsRule.class, () -> totalsRule, rule -> totalsRule = rule),
         Section.flat("recent-credits", recentCredits::write, recentCredits::restore),
-        Section.flat("shortages", memory::write, memory::restore));
+        memory.section());
   }
 
   private Stored stored() {

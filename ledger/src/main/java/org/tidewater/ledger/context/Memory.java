@@ -1,13 +1,12 @@
 package org.tidewater.ledger.context;
 
-import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
-import org.tidewater.ledger.command.Shortage;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.section.Section;
 
 /**
  * How much of its memory limit a ledger uses. It is reckoned from what the tables hold and not from
@@ -19,8 +18,8 @@ public final class Memory {
   /** An EXPECT or a lock: its row, and its place in the indexes and timers. */
   public static final int RECORD_BYTES = 160;
 
-  /** A replica that is still short of memory repeats its squeeze well within this. */
-  public static final long SQUEEZE_MILLIS = 3_000;
+  /** A replica repeats a share well within this, for as long as the ledger is near it. */
+  public static final long SHARE_MILLIS = 3_000;
 
   public static final int ACCOUNTS_PERCENT = 85;
   public static final int NEW_WORK_PERCENT = 95;
@@ -33,10 +32,14 @@ public final class Memory {
   private LongSupplier usedBytes = () -> 0;
   private LongSupplier bookBytes = () -> 0;
 
-  private final Map<Shortage, Long> squeezedUntilMillis = new EnumMap<>(Shortage.class);
+  private record Share(Command.MemoryShare size, long untilMillis) {}
 
-  /** The latest of those, which is all that most work need ask. */
-  private long anySqueezedUntilMillis;
+  /** Replicas may offer different ones. The least counts, and after it the latest. */
+  private record Shares(Share least, Share latest) {}
+
+  private static final Share NO_SHARE = new Share(new Command.MemoryShare(0, 0), 0);
+
+  private Shares shares = new Shares(NO_SHARE, NO_SHARE);
 
   Memory(LoggedLimits limits, LongSupplier nowMillis) {
     this.limits = limits;
@@ -61,16 +64,16 @@ public final class Memory {
 
   /** Accounts are never closed, so they must leave room to trade in. */
   public boolean hasRoomForAccount() {
-    return !isSqueezed(Shortage.ACCOUNTS) && isBelow(ACCOUNTS_PERCENT);
+    return fitsShare(ACCOUNTS_PERCENT) && isBelow(ACCOUNTS_PERCENT);
   }
 
   public boolean hasRoomForInstruction() {
-    return !isSqueezed(Shortage.INSTRUCTIONS) && isBelow(NEW_WORK_PERCENT);
+    return fitsShare(NEW_WORK_PERCENT) && isBelow(NEW_WORK_PERCENT);
   }
 
-  /** For a child's. */
+  /** For a child's. A share may shrink, and must not cost a child the trades that it has taken. */
   public boolean hasRoomForExpect() {
-    return !isSqueezed(Shortage.EXPECTS) && isBelow(NEW_WORK_PERCENT);
+    return fitsShare(100) && isBelow(NEW_WORK_PERCENT);
   }
 
   public boolean hasRoomForLock() {
@@ -88,32 +91,29 @@ public final class Memory {
     return (int) Math.min(now.expectsPerChild(), Math.max(left, part) / 2 / RECORD_BYTES);
   }
 
-  public void squeeze(Shortage shortage) {
-    for (Shortage each : EnumSet.range(Shortage.ACCOUNTS, shortage)) {
-      squeeze(each, nowMillis.getAsLong() + SQUEEZE_MILLIS);
-    }
+  public Result takeShare(Command.MemoryShare size) {
+    Share latest = new Share(size, nowMillis.getAsLong() + SHARE_MILLIS);
+    Share before = Objects.requireNonNullElse(share(), latest);
+    boolean wasLess = before.size().percentFull(usedBytes()) > size.percentFull(usedBytes());
+    shares = new Shares(wasLess ? before : latest, latest);
+    return Result.DONE;
   }
 
-  private void squeeze(Shortage shortage, long untilMillis) {
-    squeezedUntilMillis.put(shortage, untilMillis);
-    anySqueezedUntilMillis = Math.max(anySqueezedUntilMillis, untilMillis);
-  }
-
-  private boolean isSqueezed(Shortage shortage) {
+  private @Nullable Share share() {
     long now = nowMillis.getAsLong();
-    return now < anySqueezedUntilMillis && now < squeezedUntilMillis.getOrDefault(shortage, 0L);
+    if (now >= shares.latest().untilMillis()) {
+      return null;
+    }
+    return now < shares.least().untilMillis() ? shares.least() : shares.latest();
   }
 
-  void write(ByteWriter out) {
-    for (Shortage each : Shortage.values()) {
-      out.writeLong(squeezedUntilMillis.getOrDefault(each, 0L));
-    }
+  private boolean fitsShare(int percent) {
+    Share share = share();
+    return share == null || share.size().percentFull(usedBytes()) < percent;
   }
 
-  void restore(ByteReader in) {
-    for (Shortage each : Shortage.values()) {
-      squeeze(each, in.readLong());
-    }
+  Section section() {
+    return Section.ofRecord("memory-shares", Shares.class, () -> shares, stored -> shares = stored);
   }
 
   private boolean isBelow(int percent) {

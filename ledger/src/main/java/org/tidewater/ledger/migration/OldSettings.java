@@ -68,7 +68,8 @@ final class OldSettings {
     books.sectionSince(2, "recent-credits", old -> old.list(() -> credits(old)));
     context.put("migratedMillis", nowMillis);
     put("context", context.put("upgradedMillis", books.version < 3 ? nowMillis : in.readLong()));
-    books.sectionSince(3, "shortages", old -> old.bytes(3 * Long.BYTES));
+    // Its shortages of memory lasted for seconds.
+    var _ = in.readRaw(books.version < 3 ? 0 : 3 * Long.BYTES);
     return nowMillis;
   }
 

@@ -31,7 +31,6 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
@@ -182,7 +181,7 @@ public final class Reception implements Clerk {
       case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
       case Command.Shipped pages -> journal.note(pages);
       case Command.Publish change -> publisher.publish(change);
-      case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
+      case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
@@ -225,11 +224,6 @@ public final class Reception implements Clerk {
       context.closures().set(child.name(), false);
     }
     return result;
-  }
-
-  private Result squeeze(Shortage shortage) {
-    context.memory().squeeze(shortage);
-    return Result.DONE;
   }
 
   private Result open(AccountPath account) {

@@ -51,7 +51,7 @@ public final class Heap {
   }
 
   /** The most heap that one copy of so many counted bytes takes, with requests beside it. */
-  static long busyBytes(long countedBytes) {
+  public static long busyBytes(long countedBytes) {
     return (((long) FIXED_MIB << 20) + countedBytes * PERCENT_OF_LIMIT / 100) / 2;
   }
 
@@ -95,11 +95,6 @@ public final class Heap {
     return bytes >> 20;
   }
 
-  /** Whether this process could hold ledgers whose limits come to so much. */
-  public static boolean holds(long memoryMib) {
-    return memoryMib == Limits.NO_MEMORY_LIMIT || neededMib(memoryMib) <= ownMib();
-  }
-
   public static String whyTooSmall(long memoryMib) {
     return "a memory limit of %d MiB needs a heap of %d MiB, and this process has %d; put -Xmx%dm in %s"
         .formatted(memoryMib, neededMib(memoryMib), ownMib(), neededMib(memoryMib), JVM_OPTIONS);
@@ -110,7 +105,13 @@ public final class Heap {
     return option("MaxHeapSize") >> 20;
   }
 
-  static long option(String name) {
+  /** The JVM's limit on memory outside the heap, which is the heap's unless one is set. */
+  public static long ownDirectMib() {
+    long bytes = option("MaxDirectMemorySize");
+    return bytes > 0 ? bytes >> 20 : ownMib();
+  }
+
+  private static long option(String name) {
     var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     return Long.parseLong(vm.getVMOption(name).getValue());
   }

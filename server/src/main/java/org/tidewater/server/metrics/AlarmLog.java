@@ -16,7 +16,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.server.config.Heap;
-import org.tidewater.server.config.HeapClaims;
+import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.Alarms;
 
 /**
@@ -54,7 +54,6 @@ public final class AlarmLog {
 
   private void check() {
     for (Replica replica : replicas) {
-      HeapClaims.OWN.note(replica.name(), replica.inspect().limits().memoryMib());
       // While it catches up, its books are old and every lock in them would look overdue.
       // One that has only lost its leader may be all that is left to raise the alarm.
       ReplicaStatus status = replica.status();
@@ -63,8 +62,8 @@ public final class AlarmLog {
         check(replica.name(), troubles(replica));
       }
     }
-    long totalMib = HeapClaims.OWN.totalMib();
-    if (totalMib != loggedMib && !Heap.holds(totalMib)) {
+    long totalMib = MemoryBudget.OWN.limitsMib();
+    if (totalMib != loggedMib && !MemoryBudget.OWN.holds(totalMib)) {
       LOG.warn("not ready: {}, and restart it", Heap.whyTooSmall(totalMib));
     }
     loggedMib = totalMib;

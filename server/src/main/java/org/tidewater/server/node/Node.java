@@ -21,7 +21,6 @@ import org.tidewater.server.bucket.ObjectStore;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
-import org.tidewater.server.config.DirectMemory;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.KeptBy;
@@ -31,6 +30,7 @@ import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NamedFiles;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.trust.Known;
 import org.tidewater.server.upgrade.FirstKeys;
 import org.tidewater.server.upgrade.LastSwitch;
@@ -72,7 +72,7 @@ public final class Node implements AutoCloseable {
     NodeConfig config = ConfigFiles.readNode(configFile);
     NamedFiles.check(config, configFile);
     ListenNames.check(config, configFile);
-    DirectMemory.warnIfLittle();
+    MemoryBudget.OWN.warning().ifPresent(LOG::warn);
     // Before recovery, which could run out of heap; and after it, since limits may have been
     // raised.
     long ledgers = config.loops().stream().mapToLong(loop -> loop.ledgers().size()).sum();
@@ -138,7 +138,7 @@ public final class Node implements AutoCloseable {
   }
 
   static void requireHeap(Path configFile, long memoryMib) throws ConfigException {
-    if (!Heap.holds(memoryMib)) {
+    if (!MemoryBudget.OWN.holds(memoryMib)) {
       throw new ConfigException(configFile, "limits: " + Heap.whyTooSmall(memoryMib), null);
     }
   }

@@ -34,19 +34,19 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.CredentialList;
-import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
-import org.tidewater.server.config.ProcessMemory;
 import org.tidewater.server.http.HttpApi;
 import org.tidewater.server.loop.BackgroundThreads;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.LoggingObserver;
 import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
+import org.tidewater.server.memory.MemoryBudget;
+import org.tidewater.server.memory.MemoryWatch;
 import org.tidewater.server.metrics.AlarmLog;
 import org.tidewater.server.metrics.Metrics;
 import org.tidewater.server.trust.Known;
@@ -198,15 +198,11 @@ final class RunningHost implements AutoCloseable {
   void serve() throws IOException {
     Host host = awaitRecovery();
     for (Replica replica : host.replicas()) {
-      HeapClaims.OWN.add(replica.name(), () -> freshMemoryMib(replica));
+      MemoryBudget.OWN.add(replica.name(), () -> freshMemoryMib(replica));
     }
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
-    MemoryWatch memory = new MemoryWatch(host.replicas(), clock, ProcessMemory.OWN);
-    IntConsumer onAdvance =
-        number -> {
-          memory.check(number);
-          marks.note(number);
-        };
+    MemoryWatch memory = new MemoryWatch(host.replicas(), clock, MemoryBudget.OWN);
+    IntConsumer onAdvance = marks::note;
     loop.drive(
         () -> {
           long dueMillis = host.turn();
@@ -306,7 +302,7 @@ final class RunningHost implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    hostConfig.replicas().forEach(replica -> HeapClaims.OWN.remove(replica.name()));
+    hostConfig.replicas().forEach(replica -> MemoryBudget.OWN.remove(replica.name()));
     Host host = recovery.awaitUninterruptibly().getNow();
     loop.close();
     background.close();

@@ -25,7 +25,7 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.config.HeapClaims;
+import org.tidewater.server.memory.MemoryBudget;
 
 /** Requests on one connection take effect in the order in which they were sent. */
 class RequestOrderTest extends WithClient {
@@ -143,7 +143,7 @@ class RequestOrderTest extends WithClient {
   void aWriteDoesNotOvertakeARaiseThatAsksTheProcesssOtherLedgers(String path) {
     LedgerName other = new LedgerName("housemate");
     CompletableFuture<Integer> itsLimit = new CompletableFuture<>();
-    HeapClaims.OWN.add(other, () -> itsLimit);
+    MemoryBudget.OWN.add(other, () -> itsLimit);
     try {
       ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
       EmbeddedChannel channel =
@@ -156,7 +156,7 @@ class RequestOrderTest extends WithClient {
       runOut(replica, channel);
       assertThat(statuses(replies(channel))).hasSize(2).endsWith(201);
     } finally {
-      HeapClaims.OWN.remove(other);
+      MemoryBudget.OWN.remove(other);
     }
   }
 

@@ -19,7 +19,7 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.server.config.ProcessMemory;
+import org.tidewater.server.memory.MemoryBudget;
 
 @Timeout(120)
 class SlowDownloadTest {
@@ -93,10 +93,7 @@ class SlowDownloadTest {
   }
 
   private static void noteCopyOf(long bytes) {
-    var _ =
-        ProcessMemory.OWN.shortageWith(
-            new LedgerName("neighbour"),
-            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, bytes, true));
+    var _ = MemoryBudget.OWN.noteUse(new LedgerName("neighbour"), bytes, true);
   }
 
   private static void fillWithMoreHistoryThanASocketHolds(ApiRig rig) {

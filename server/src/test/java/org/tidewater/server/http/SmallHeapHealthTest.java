@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.config.HeapClaims;
+import org.tidewater.server.memory.MemoryBudget;
 
 class SmallHeapHealthTest {
   private static final LedgerName RAISED = new LedgerName("raised");
@@ -18,13 +18,13 @@ class SmallHeapHealthTest {
     try (ApiRig rig = new ApiRig(folder, Limits.DEFAULT)) {
       assertThat(rig.send(ApiRig.OPERATOR, "GET", "health", "").statusCode()).isEqualTo(200);
 
-      HeapClaims.OWN.note(RAISED, Integer.MAX_VALUE);
+      MemoryBudget.OWN.noteLimit(RAISED, Integer.MAX_VALUE);
 
       assertThat(rig.send(ApiRig.OPERATOR, "GET", "/v1/ready", "").statusCode()).isEqualTo(503);
       assertThat(rig.send(ApiRig.OPERATOR, "GET", "health", "").body())
           .contains("unavailable", "-Xmx");
     } finally {
-      HeapClaims.OWN.remove(RAISED);
+      MemoryBudget.OWN.remove(RAISED);
     }
   }
 }

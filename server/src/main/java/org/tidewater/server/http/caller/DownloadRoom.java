@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.ledger.command.Rights;
-import org.tidewater.server.config.ProcessMemory;
+import org.tidewater.server.memory.MemoryBudget;
 
 /**
  * Bounds one replica's downloads, each of which has a thread. It is used on the loop.
@@ -31,32 +31,31 @@ public final class DownloadRoom {
     private final Caller caller;
     private final long sinceNanos;
     private final Runnable breakOff;
-    private long frozenBytes;
+    private final MemoryBudget.Lease frozen;
 
-    private Place(Caller caller, long sinceNanos, long frozenBytes, Runnable breakOff) {
+    private Place(Caller caller, long sinceNanos, MemoryBudget.Lease frozen, Runnable breakOff) {
       this.caller = caller;
       this.sinceNanos = sinceNanos;
-      this.frozenBytes = frozenBytes;
+      this.frozen = frozen;
       this.breakOff = breakOff;
     }
 
-    private boolean yieldsTo(Place newcomer) {
-      return frozenBytes > 0
+    private boolean yieldsTo(Caller newcomer, long nowNanos) {
+      return frozen.bytes() > 0
           && !caller.rights().include(Rights.OPERATOR)
-          && (newcomer.caller.rights().include(Rights.OPERATOR)
-              || newcomer.sinceNanos - sinceNanos > TENURE_NANOS);
+          && (newcomer.rights().include(Rights.OPERATOR) || nowNanos - sinceNanos > TENURE_NANOS);
     }
   }
 
   private final LongSupplier limitBytes;
   private final LongSupplier nanoTime;
-  private final ProcessMemory process;
+  private final MemoryBudget budget;
 
   /** Oldest first. */
   private final List<Place> places = new ArrayList<>();
 
-  DownloadRoom(LongSupplier limitBytes, LongSupplier nanoTime, ProcessMemory process) {
-    this.process = process;
+  DownloadRoom(LongSupplier limitBytes, LongSupplier nanoTime, MemoryBudget budget) {
+    this.budget = budget;
     this.limitBytes = limitBytes;
     this.nanoTime = nanoTime;
   }
@@ -73,19 +72,20 @@ public final class DownloadRoom {
         caller.subtree().isWhole()
             ? places.size() >= MOST
             : places.size() >= MOST_WITH_A_DESK || own >= MOST_OF_A_DESK;
-    Place place = new Place(caller, nanoTime.getAsLong(), frozenBytes, breakOff);
-    List<Place> staying = places.stream().filter(it -> !it.yieldsTo(place)).toList();
-    if (full || !fits(place, staying) || !fitsProcess(place, staying)) {
+    long nowNanos = nanoTime.getAsLong();
+    List<Place> staying = places.stream().filter(it -> !it.yieldsTo(caller, nowNanos)).toList();
+    if (full || !fits(caller, frozenBytes, staying)) {
       throw new ApiException(
           ErrorCode.OVERLOADED, null, "too many downloads are in progress here; try again shortly");
     }
     for (Place other : List.copyOf(places)) {
-      if (other.yieldsTo(place) && !(fits(place, places) && fitsProcess(place, places))) {
+      if (other.yieldsTo(caller, nowNanos) && !fits(caller, frozenBytes, places)) {
         breakOff(other);
       }
     }
+    Place place =
+        new Place(caller, nowNanos, budget.lease(MemoryBudget.Use.FROZEN, frozenBytes), breakOff);
     places.add(place);
-    process.addFrozen(frozenBytes);
     return place;
   }
 
@@ -98,44 +98,36 @@ public final class DownloadRoom {
   public void makeWayForCopies(long copyBytes) {
     for (Place place : List.copyOf(places)) {
       boolean overLimit = copyBytes > 0 && copyBytes + frozenBytes(places) > limitBytes.getAsLong();
-      if (place.frozenBytes > 0 && (overLimit || process.lacksRoomForCopies())) {
+      if (place.frozen.bytes() > 0 && (overLimit || budget.lacksRoomForCopies())) {
         breakOff(place);
       }
     }
   }
 
   private void breakOff(Place place) {
-    thaw(place);
+    place.frozen.close();
     place.breakOff.run();
   }
 
-  private void thaw(Place place) {
-    process.addFrozen(-place.frozenBytes);
-    place.frozenBytes = 0;
-  }
-
-  /** No desk's files can keep an operator from a backup, which at first shares all its pages. */
-  private boolean fitsProcess(Place newcomer, List<Place> staying) {
-    return newcomer.frozenBytes == 0
-        || newcomer.caller.rights().include(Rights.OPERATOR)
-        || process.hasRoomToFreeze(
-            newcomer.frozenBytes, frozenBytes(places) - frozenBytes(staying));
-  }
-
   private static long frozenBytes(List<Place> some) {
-    return some.stream().mapToLong(place -> place.frozenBytes).sum();
+    return some.stream().mapToLong(place -> place.frozen.bytes()).sum();
   }
 
-  /** One always fits, so that a ledger that is over its limit can still be backed up. */
-  private boolean fits(Place newcomer, List<Place> others) {
+  /**
+   * One always fits the limit, so that a ledger that is over it can still be backed up. And no
+   * desk's files can keep an operator from a backup, which at first shares all its pages.
+   */
+  private boolean fits(Caller newcomer, long bytes, List<Place> others) {
     long taken = frozenBytes(others);
-    return newcomer.frozenBytes == 0
-        || taken == 0
-        || taken + newcomer.frozenBytes <= limitBytes.getAsLong();
+    boolean fitsLimit = taken == 0 || taken + bytes <= limitBytes.getAsLong();
+    boolean fitsBudget =
+        newcomer.rights().include(Rights.OPERATOR)
+            || budget.hasRoom(MemoryBudget.Use.FROZEN, bytes, frozenBytes(places) - taken);
+    return bytes == 0 || (fitsLimit && fitsBudget);
   }
 
   public void leave(Place place) {
-    thaw(place);
+    place.frozen.close();
     places.remove(place);
   }
 }

@@ -1,16 +1,12 @@
 package org.tidewater.server.http.caller;
 
 import java.util.concurrent.atomic.AtomicLong;
-import org.tidewater.server.config.DirectMemory;
+import org.tidewater.server.memory.MemoryBudget;
 
 /** What all credentials together may hold of a process's heap. Any thread may use it. */
 public final class RequestRoom {
-  /** A body takes several times its size once it is read, and the room may fill twice over. */
-  private static final int PARTS_OF_THE_HEAP = 24;
-
   /** One for the process, as its loops share a heap. */
-  public static final RequestRoom SHARED =
-      new RequestRoom(DirectMemory.ownBytesForRequests() / PARTS_OF_THE_HEAP);
+  public static final RequestRoom SHARED = new RequestRoom(MemoryBudget.OWN.requestBytes());
 
   static final long LITTLE_BYTES = 64 << 10;
 

@@ -15,7 +15,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.server.config.Credential;
-import org.tidewater.server.config.ProcessMemory;
+import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.Refusals;
 
 /** One replica behind the API, with those who may call it and those who follow it. */
@@ -41,7 +41,7 @@ public final class ServedLedger {
     this.replica = replica;
     this.downloads =
         new DownloadRoom(
-            () -> replica.inspect().limits().memoryBytes(), System::nanoTime, ProcessMemory.OWN);
+            () -> replica.inspect().limits().memoryBytes(), System::nanoTime, MemoryBudget.OWN);
     this.authenticator = new Authenticator(this, credentials);
     replica.onEvents(streams::announceEvents);
   }

@@ -11,11 +11,11 @@ import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.server.config.Heap;
-import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.write.Write;
+import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 
@@ -46,7 +46,7 @@ public final class LimitEndpoints {
       next.run();
       return;
     }
-    CompletableFuture<Void> learning = HeapClaims.OWN.learnAllBut(caller.replica().name());
+    CompletableFuture<Void> learning = MemoryBudget.OWN.learnAllBut(caller.replica().name());
     Runnable decide =
         () -> {
           reserve(caller, raise.value());
@@ -67,8 +67,8 @@ public final class LimitEndpoints {
 
   private static void reserve(Caller caller, int limitMib) {
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    long totalMib = HeapClaims.OWN.reserve(caller.replica().name(), limitMib, nowMillis);
-    if (!HeapClaims.OWN.holds(totalMib)) {
+    long totalMib = MemoryBudget.OWN.reserve(caller.replica().name(), limitMib, nowMillis);
+    if (!MemoryBudget.OWN.holds(totalMib)) {
       long neededMib = Heap.neededMib(totalMib);
       throw Fields.invalid(
           "value",

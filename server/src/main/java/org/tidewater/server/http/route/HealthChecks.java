@@ -7,8 +7,8 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.server.config.Heap;
-import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.memory.MemoryBudget;
 
 /**
  * Liveness and readiness, for supervisors and load balancers. They need no token, and name nothing.
@@ -38,8 +38,8 @@ public final class HealthChecks {
 
   /** Null unless a raise that was asked elsewhere has outgrown it. */
   public static @Nullable ApiError whyHeapIsTooSmall() {
-    long totalMib = HeapClaims.OWN.totalMib();
-    return Heap.holds(totalMib)
+    long totalMib = MemoryBudget.OWN.limitsMib();
+    return MemoryBudget.OWN.holds(totalMib)
         ? null
         : ApiError.of(ErrorCode.UNAVAILABLE, null, Heap.whyTooSmall(totalMib));
   }

@@ -53,6 +53,7 @@ import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.side.ByteChunks;
 import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.FileRules;
 
 /** One instruction file: gathered on the loop, then read, carried out and answered off it. */
@@ -74,7 +75,7 @@ public final class Upload implements Body {
   private final Map<Total, BigDecimal> totals;
   private final @Nullable Charset encoding;
   private final UploadRoom room = UploadRoom.SHARED;
-  private final long roomTaken;
+  private final MemoryBudget.Lease roomTaken;
   private final ScheduledFuture<?> timer;
   private final ScheduledFuture<?> watch;
   private final ByteChunks file = new ByteChunks();
@@ -160,7 +161,7 @@ public final class Upload implements Body {
 
   private void giveBack() {
     watch.cancel(false);
-    room.giveBack(roomTaken);
+    roomTaken.close();
   }
 
   /** Its client sends it again to another replica, as after any lost answer. */

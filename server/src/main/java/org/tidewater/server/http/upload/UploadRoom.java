@@ -3,13 +3,12 @@ package org.tidewater.server.http.upload;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.files.instruct.InstructionFile;
-import org.tidewater.server.config.ProcessMemory;
+import org.tidewater.server.memory.MemoryBudget;
 
-/** The part of a heap that files may take, so that no number of them can exhaust it. */
+/** What a file may cost of the memory budget. */
 public final class UploadRoom {
   /** One for the process, as its loops share a heap. */
-  public static final UploadRoom SHARED =
-      new UploadRoom(Runtime.getRuntime().maxMemory() / 2, ProcessMemory.OWN);
+  public static final UploadRoom SHARED = new UploadRoom(MemoryBudget.OWN);
 
   /** A row, its verdict, and the longest form of its answer. */
   private static final long ROW_COST = 2_560;
@@ -18,12 +17,11 @@ public final class UploadRoom {
   private static final int MAX_FILES = 32;
 
   private final long capacity;
-  private final ProcessMemory process;
-  private long taken;
+  private final MemoryBudget budget;
 
-  UploadRoom(long capacity, ProcessMemory process) {
-    this.process = process;
-    this.capacity = capacity;
+  UploadRoom(MemoryBudget budget) {
+    this.budget = budget;
+    this.capacity = budget.fileBytes();
   }
 
   /** A body is held twice while its pieces are joined, and is gone before the answer is made. */
@@ -35,26 +33,20 @@ public final class UploadRoom {
     return (int) Math.min(InstructionFile.MAX_ROWS, capacity / ROW_COST);
   }
 
-  /** Makes room for the worst that a file of this size could need. Returns what to give back. */
-  synchronized long take(long bytes) {
+  /** Makes room for the worst that a file of this size could need. */
+  MemoryBudget.Lease take(long bytes) {
     long rows = Math.min(maxRows(), bytes / SHORTEST_ROW_BYTES);
     long cost = Math.clamp(2 * bytes + rows * ROW_COST, capacity / MAX_FILES, capacity);
-    if (taken + cost > capacity || !process.tryAddFile(cost)) {
-      throw new ApiException(
-          ErrorCode.OVERLOADED,
-          null,
-          "this replica is busy with other files or downloads; try again shortly");
-    }
-    taken += cost;
-    return cost;
+    return budget
+        .tryLease(MemoryBudget.Use.FILE, cost)
+        .orElseThrow(() ->
+            new ApiException(
+                ErrorCode.OVERLOADED,
+                null,
+                "this replica is busy with other files or downloads; try again shortly"));
   }
 
   boolean isInTheWayOfACopy() {
-    return process.lacksRoomForCopies();
-  }
-
-  synchronized void giveBack(long cost) {
-    taken -= cost;
-    process.removeFile(cost);
+    return budget.lacksRoomForCopies();
   }
 }

@@ -10,14 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.config.ProcessMemory;
+import org.tidewater.server.memory.MemoryBudget;
 
 class DownloadRoomTest {
   private final List<String> broken = new ArrayList<>();
   private long nanos;
-  private final ProcessMemory process = new ProcessMemory(64);
+  private final MemoryBudget process = new MemoryBudget(64, 64);
   private long limitBytes = 100;
   private final DownloadRoom room = new DownloadRoom(() -> limitBytes, () -> nanos, process);
 
@@ -71,12 +70,12 @@ class DownloadRoomTest {
 
   @Test
   void filesThatFillTheHeapKeepOutAllButAnOperator() {
-    assertThat(process.tryAddFile(32 << 20)).isTrue();
+    MemoryBudget.Lease file = process.tryLease(MemoryBudget.Use.FILE, 32 << 20).orElseThrow();
     assertRefused("a", Rights.READER, 40);
     enter("statement", Rights.READER, 0);
     enter("backup", Rights.OPERATOR, 40);
 
-    process.removeFile(32 << 20);
+    file.close();
     enter("a", Rights.READER, 40);
   }
 
@@ -110,10 +109,7 @@ class DownloadRoomTest {
   }
 
   private void use(String ledger, long mib, boolean copying) {
-    var _ =
-        process.shortageWith(
-            new LedgerName(ledger),
-            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, mib << 20, copying));
+    var _ = process.noteUse(new LedgerName(ledger), mib << 20, copying);
   }
 
   private void assertRefused(String client, Rights rights, long bytes) {

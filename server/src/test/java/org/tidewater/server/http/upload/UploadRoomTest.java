@@ -5,33 +5,32 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.config.ProcessMemory;
+import org.tidewater.server.memory.MemoryBudget;
 
 class UploadRoomTest {
-  private final ProcessMemory process = new ProcessMemory(128);
-  private final UploadRoom room = new UploadRoom(64 << 20, process);
+  private final MemoryBudget process = new MemoryBudget(128, 64);
+  private final UploadRoom room = new UploadRoom(process);
 
   @Test
   void theLargestFileFitsAloneAndOthersWaitForIt() {
-    long taken = room.take(room.maxBytes());
+    MemoryBudget.Lease largest = room.take(room.maxBytes());
+    long taken = largest.bytes();
     assertThatThrownBy(() -> room.take(1)).hasMessageContaining("overloaded");
-    room.giveBack(taken);
-    assertThat(room.take(1)).isLessThan(taken);
+    largest.close();
+    assertThat(room.take(1).bytes()).isLessThan(taken);
   }
 
   @Test
   void itAlsoWaitsForTheDownloadOfAFullLedger() {
     long ledgerBytes = 24 << 20;
-    var _ =
-        process.shortageWith(
-            new LedgerName("alder"), new ProcessMemory.Use(25, ledgerBytes, false));
-    room.giveBack(room.take(room.maxBytes()));
+    var _ = process.noteUse(new LedgerName("alder"), ledgerBytes, false);
+    room.take(room.maxBytes()).close();
 
-    process.addFrozen(ledgerBytes);
+    MemoryBudget.Lease frozen = process.lease(MemoryBudget.Use.FROZEN, ledgerBytes);
     assertThatThrownBy(() -> room.take(room.maxBytes())).hasMessageContaining("overloaded");
-    room.giveBack(room.take(100_000));
+    room.take(100_000).close();
 
-    process.addFrozen(-ledgerBytes);
-    assertThat(room.take(room.maxBytes())).isEqualTo(64 << 20);
+    frozen.close();
+    assertThat(room.take(room.maxBytes()).bytes()).isEqualTo(64 << 20);
   }
 }
