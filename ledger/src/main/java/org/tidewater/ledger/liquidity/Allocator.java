@@ -291,7 +291,7 @@ public final class Allocator {
   }
 
   /** A payment by one that had to wait shows that the line is moving, and so ends a doubt. */
-  public void paid(Claimant one) {
+  public void paid(Claimant one) { if (lines.isEmpty()) { return; }
     ResolvedLeg stake = one.stake(book);
     for (int share = 0; !lines.isEmpty() && share < stake.shares(); share++) {
       Line line = lines.find(stake, share);
@@ -339,12 +339,12 @@ public final class Allocator {
 
   /** Some account has less of this asset than it had. */
   public void debited(Asset asset) {
-    review.debited(asset);
+    if (!lines.isEmpty()) { review.debited(asset); }
   }
 
   /** Only starts the load that asking for this account's line will need. */
   public long touchLine(int account, long packedAsset) {
-    return lines.touch(account, packedAsset);
+    return lines.isEmpty() ? 0 : lines.touch(account, packedAsset);
   }
 
   public Pauses pauses() {
@@ -352,11 +352,11 @@ public final class Allocator {
   }
 
   public void runTimers() {
-    review.runTimers();
+    if (!lines.isEmpty()) { review.runTimers(); }
   }
 
   public long nextTimerMillis() {
-    return review.nextTimerMillis();
+    return lines.isEmpty() ? Timers.NEVER : review.nextTimerMillis();
   }
 
   /** Files an instruction that has been read from a snapshot. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.table;
 
+import java.util.function.IntToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +82,15 @@ public final class Timers {
     return boundMillis <= nowMillis;
   }
 
-  /** The slot of the first, or {@link Rows#NONE}. */
+  /** Each slot's time as it is now, for any thread to ask later. */
+public IntToLongFunction freeze() {
+  long[] copy = levels[0].clone();
+  return slot -> 2 * slot < copy.length ? copy[2 * slot] : NEVER;
+}
+
+public boolean isSet(int slot) { return 2 * slot < levels[0].length && levels[0][2 * slot] != NEVER; }
+
+/** The slot of the first, or {@link Rows#NONE}. */
   public int first() {
     var _ = nextMillis();
     return first;

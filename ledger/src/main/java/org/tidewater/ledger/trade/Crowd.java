@@ -1,5 +1,9 @@
 package org.tidewater.ledger.trade;
 
+import java.util.function.IntToLongFunction;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
+import java.util.function.Consumer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +22,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Dated and released parties, which fall due together and cannot be refused. They wait here with
- * nothing locked, the most urgent first, and each that settles makes room for the next. The number
+ * nothing locked, the most urgent first and then by hash, so that the two sides of a trade start together. Each that settles makes room for the next. The number
  * that may be open follows the lag, and its low aim leaves the network quick for everyone else.
  */
 final class Crowd {
@@ -32,7 +36,7 @@ final class Crowd {
   private static final long FIRST_SHARE = 25;
 
   /** Other trades make about six round trips, so a quarter of a margin on each is 375 ms. */
-  private static final long AIMS_A_MARGIN = 4;
+  private static final long AIMS_A_MARGIN = Long.getLong("aims",4);
 
   private static final long LEAST_MARGINS_OPEN = 3;
 
@@ -48,18 +52,16 @@ final class Crowd {
   /** A window that nobody has waited for in this long is forgotten. */
   private static final long KEPT_MILLIS = 2_000;
 
-  /**
-   * A turn is due halfway from joining to expiry. By expiry alone, payers whose receivers are away
-   * would take every turn with their retries.
-   */
-  private record Place(long dueMillis, long number) {}
+  
 
   private final Context context;
   private final LongSupplier lagMillis;
-  private final LongUnaryOperator expiryMillis;
-  private final NavigableSet<Place> waiting =
-      new TreeSet<>(Comparator.comparingLong(Place::dueMillis).thenComparingLong(Place::number));
-  private final Map<Long, Place> byNumber = new LinkedHashMap<>();
+  private final PartyTable table;
+
+/** A turn is due halfway from joining to expiry. By expiry alone, payers whose receivers are away would take every turn with their retries. */
+private final Timers turns = new Timers();
+
+private int waiting;
   private long window = FEW;
   private long open;
 
@@ -75,19 +77,10 @@ final class Crowd {
   private long advancedMillis;
   private long untilMillis;
 
-  /**
-   * {@code expiryMillis} gives the ladder's for the party with a number, which no widening moves.
-   */
-  Crowd(Context context, LongSupplier lagMillis, LongUnaryOperator expiryMillis) {
-    this.context = context;
-    this.lagMillis = lagMillis;
-    this.expiryMillis = expiryMillis;
-  }
+Crowd(Context context, PartyTable table, LongSupplier lagMillis) { this.context = context; this.table = table; this.lagMillis = lagMillis; }
 
   /** Whether this party may begin now. Otherwise it waits until it may. */
-  boolean takeTurn(long number) {
-    if (!hasRoom()) {
-      add(number);
+  boolean takeTurn(PartyRow row) { if (waiting == 0) { forgetIfIdle(); } if (!hasRoom()) { add(row);
       return false;
     }
     if (open >= window) {
@@ -97,15 +90,20 @@ final class Crowd {
     return true;
   }
 
-  void add(long number) {
-    add(new Place((context.nowMillis() + expiryMillis.applyAsLong(number)) / 2, number));
+private void forgetIfIdle() {
+  long nowMillis = context.nowMillis();
+  if (nowMillis >= untilMillis) {
+    untilMillis = nowMillis + KEPT_MILLIS; window = FEW; open = 0; owed = 0; quickMillis = nowMillis; searching = true;
   }
+  advancedMillis = nowMillis;
+}
 
-  private void add(Place place) {
-    if (byNumber.putIfAbsent(place.number(), place) == null) {
-      waiting.add(place);
-    }
-  }
+/** The ladder's, which no widening moves. */
+private long expiryMillis(PartyRow row) { return context.ladder().expiryMillis(row.deadline()); }
+
+void add(PartyRow row) { add(row, (context.nowMillis() + expiryMillis(row)) / 2); }
+
+private void add(PartyRow row, long dueMillis) { remove(row); turns.set(row.slot(), dueMillis, row.sharedRank()); waiting++; }
 
   private boolean hasRoom() {
     return open < window || owed >= PARTY;
@@ -115,29 +113,17 @@ final class Crowd {
     open = Math.max(0, open - PARTY);
   }
 
-  /** {@code parties} counts all that are open here: a date takes some time to reach them all. */
-  void runTimers(BooleanSupplier hasPace, LongConsumer advance, int parties) {
-    long nowMillis = context.nowMillis();
-    if (!waiting.isEmpty()) {
-      if (nowMillis > advancedMillis) {
-        resize(nowMillis, parties);
-      }
-      untilMillis = nowMillis + KEPT_MILLIS;
-      while (!waiting.isEmpty() && hasRoom() && hasPace.getAsBoolean()) {
-        long called = waiting.first().number();
-        remove(called);
-        advance.accept(called);
-      }
-    } else if (nowMillis >= untilMillis) {
-      untilMillis = nowMillis + KEPT_MILLIS;
-      window = FEW;
-      open = 0;
-      owed = 0;
-      quickMillis = nowMillis;
-      searching = true;
-    }
-    advancedMillis = nowMillis;
+/** All that are open here count, since a date takes some time to reach them all. */
+void runTimers(BooleanSupplier hasPace, Consumer<PartyRow> advance) {
+  long nowMillis = context.nowMillis();
+  if (waiting == 0) { return; }
+  if (nowMillis > advancedMillis) { resize(nowMillis, table.rows().size()); }
+  untilMillis = nowMillis + KEPT_MILLIS;
+  advancedMillis = nowMillis;
+  while (waiting > 0 && hasRoom() && hasPace.getAsBoolean()) {
+    PartyRow called = table.at(turns.first()); remove(called); advance.accept(called);
   }
+}
 
   private void resize(long nowMillis, int parties) {
     Ladder ladder = context.ladder();
@@ -156,9 +142,9 @@ final class Crowd {
       // A start makes most of its work some round trips later, so near the aim it must go gently.
       window += roomMillis < 0 ? change / 2 : change * roomMillis / aimMillis;
     }
-    long all = waiting.size() * PARTY;
+    long all = waiting * PARTY;
     long leftMillis =
-        expiryMillis.applyAsLong(waiting.first().number())
+        expiryMillis(table.at(turns.first()))
             - context.headroom().soonerMillis(Scope.NETWORK)
             - nowMillis;
     // A noisy machine shows lag with no load. A network that can finish the crowd in time can
@@ -188,24 +174,26 @@ final class Crowd {
   }
 
   long nextTimerMillis() {
-    return waiting.isEmpty() ? Timers.NEVER : context.nowMillis() + TURN_MILLIS;
+    return waiting == 0 ? Timers.NEVER : context.nowMillis() + TURN_MILLIS;
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty();
+    return waiting == 0;
   }
 
-  private boolean contains(long number) {
-    return !waiting.isEmpty() && byNumber.containsKey(number);
-  }
 
-  void remove(long number) {
-    if (contains(number)) {
-      waiting.remove(byNumber.remove(number));
-    }
-  }
 
-  void write(ByteWriter out) {
+void remove(PartyRow row) { if (turns.isSet(row.slot())) { turns.clear(row.slot()); waiting--; } }
+
+  Frozen freeze() {
+  if (waiting == 0) { return Frozen.copyOf(this::write); }
+  Rows<PartyDetails> rows = table.rows().freeze();
+  IntToLongFunction dueMillis = turns.freeze();
+  return Frozen.inOrder(Frozen.copyOf(this::write), out -> PartyTable.oldestFirst(rows, row -> dueMillis.applyAsLong(row.slot()) != Timers.NEVER)
+     .forEach(row -> out.writeLong(dueMillis.applyAsLong(row.slot())).writeLong(row.number())));
+}
+
+private void write(ByteWriter out) {
     out.writeLong(window)
         .writeLong(open)
         .writeLong(owed)
@@ -213,8 +201,7 @@ final class Crowd {
         .writeLong(quickMillis)
         .writeBoolean(searching);
     out.writeLong(advancedMillis).writeLong(untilMillis);
-    out.writeList(
-        waiting, (place, to) -> to.writeLong(place.dueMillis()).writeLong(place.number()));
+    out.writeInt(waiting);
   }
 
   void restore(ByteReader in) {
@@ -226,6 +213,6 @@ final class Crowd {
     searching = in.readBoolean();
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
-    in.readList(from -> new Place(from.readLong(), from.readLong())).forEach(this::add);
+    for (int left = in.readCount(); left > 0; left--) { long dueMillis = in.readLong(); add(table.get(in.readLong()), dueMillis); }
   }
 }

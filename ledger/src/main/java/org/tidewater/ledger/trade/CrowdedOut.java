@@ -1,5 +1,10 @@
 package org.tidewater.ledger.trade;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.protocol.value.Direction;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -32,17 +37,17 @@ final class CrowdedOut {
       comparingLong(Place::hash).thenComparingLong(Place::number);
 
   private final Context context;
-  private final PartyTable table;
+  private final PartyTable table; private final Tree tree;
   private final NavigableSet<Place> byHash = new TreeSet<>(BY_HASH);
   private final NavigableSet<Place> byExpiry =
       new TreeSet<>(comparingLong(Place::expiryMillis).thenComparing(BY_HASH));
 
-  /** Those that have an EXPECT out, and did not send it as they arrived. */
-  private final NavigableSet<Place> asking = new TreeSet<>(BY_HASH);
+  /** Those that {@link PartyRow#asksLate}. Most ledgers never lack room, and so never list them. */
+private @Nullable NavigableSet<Place> asking;
 
   private long roundEndsMillis;
 
-  CrowdedOut(Context context, PartyTable table) {
+  CrowdedOut(Context context, PartyTable table, Tree tree) { this.tree = tree;
     this.context = context;
     this.table = table;
   }
@@ -62,17 +67,16 @@ final class CrowdedOut {
   }
 
   void asks(PartyRow row) {
-    asking.add(placeOf(row));
+    row.setAsksLate(true); if (asking != null) { asking.add(placeOf(row)); }
   }
 
   /** It neither waits nor asks any more. */
   void remove(PartyRow row) {
-    if (!isEmpty() || !asking.isEmpty()) {
+    row.setAsksLate(false); if (!isEmpty()) {
       Place place = placeOf(row);
       byHash.remove(place);
       byExpiry.remove(place);
-      asking.remove(place);
-    }
+      } if (asking != null) { asking.remove(placeOf(row)); asking = isEmpty() && asking.isEmpty() ? null : asking; }
   }
 
   boolean isEmpty() {
@@ -101,11 +105,12 @@ final class CrowdedOut {
       return;
     }
     startRound();
-    for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE && !asking.isEmpty(); ) {
+    if (asking == null) { asking = new TreeSet<>(BY_HASH); PartyTable.oldestFirst(table.rows(), this::isAsking).forEach(this::asks); }
+for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE && !asking.isEmpty(); ) {
       Place last = requireNonNullElseGet(asking.lower(start(0)), asking::last);
       asking.remove(last);
       PartyRow row = table.get(last.number());
-      weight += row.weight();
+      row.setAsksLate(false); weight += row.weight();
       withdraw.accept(row);
     }
   }
@@ -130,10 +135,14 @@ final class CrowdedOut {
     return MARGINS_A_ROUND * context.ladder().hopMillis();
   }
 
-  void write(ByteWriter out) {
-    out.writeList(byHash, (place, to) -> to.writeLong(place.number()));
-    out.writeList(asking, (place, to) -> to.writeLong(place.number())).writeLong(roundEndsMillis);
-  }
+private boolean isAsking(PartyRow row) { return row.asksLate() && row.tree(Direction.IN) == tree; }
+
+Frozen freeze() {
+  Rows<PartyDetails> rows = table.rows().freeze();
+  return Frozen.inOrder(Frozen.copyOf(out -> out.writeList(byHash, (place, to) -> to.writeLong(place.number()))),
+     out -> out.writeList(PartyTable.oldestFirst(rows, this::isAsking), (row, to) -> to.writeLong(row.number())),
+     Frozen.copyOf(out -> out.writeLong(roundEndsMillis)));
+}
 
   void restore(ByteReader in) {
     in.readList(ByteReader::readLong).forEach(number -> add(table.get(number)));

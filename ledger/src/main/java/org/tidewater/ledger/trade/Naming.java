@@ -130,8 +130,7 @@ public final class Naming implements Principals {
     if (row.hasListing()) {
       matching.close(row.number());
     }
-    table.rehash(row, hash);
-    agreeOn(row, cashUnits);
+    parties.rehash(row, hash); agreeOn(row, cashUnits);
     row.become(Pairing.FOUND);
   }
 

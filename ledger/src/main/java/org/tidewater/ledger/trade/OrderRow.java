@@ -64,6 +64,9 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
 
   private final Rows<PartyDetails> rows;
 
+/** Its last posting and its outcome both want it. */
+private @Nullable Reference reference;
+
   OrderRow(Rows<PartyDetails> rows, int slot) {
     super(rows, slot);
     this.rows = rows;
@@ -143,7 +146,7 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
   }
 
   Reference reference() {
-    return details().reference();
+    reference = reference != null ? reference : details().reference(); return reference;
   }
 
   /** Under which {@link PartyTable} has it. */
@@ -174,7 +177,7 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
   }
 
   Cause.Origin origin() {
-    return details().origin();
+    return new Cause.Origin(client(), reference(), details().sharedDepth());
   }
 
   HashLock hash() {
@@ -185,7 +188,10 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
     return holdsSecret() == holdsSecret && holds(HASH, hash);
   }
 
-  boolean holdsSecret() {
+  /** Unique here, and almost always in the same order as its counterparty's. It has 59 bits. */
+long sharedRank() { return ((hash().word0() >>> 37) << Integer.SIZE) | Integer.toUnsignedLong((int) number()); }
+
+boolean holdsSecret() {
     return is(HOLDS_SECRET);
   }
 

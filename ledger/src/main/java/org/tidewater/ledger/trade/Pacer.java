@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -196,7 +197,7 @@ public final class Pacer {
       lane(row.route()).window().giveBack(places.millis(row), done);
       places.clear(row);
       if (done && row.isByName() && row.route() == Route.TRADE && calmMillis() == 0) {
-        ranks.settled(Ranks.of(row.order()));
+        ranks.settled(row.rank());
       }
     }
   }
@@ -233,15 +234,14 @@ public final class Pacer {
     }
   }
 
-  void callNext(BooleanSupplier hasPace, LongConsumer resume) {
+  void callNext(BooleanSupplier hasPace, Consumer<PartyRow> resume) {
     for (Lane lane : lanes) {
       while (!lane.line().isEmpty()
           && (lane.window().hasRoom() || isLastCall(lane))
           && hasPace.getAsBoolean()) {
         PartyRow row = table.at(lane.line().first());
         leaveLine(row);
-        called = table.enrol(row);
-        resume.accept(called);
+        called = row.number(); resume.accept(row);
       }
     }
     called = 0;

@@ -76,7 +76,7 @@ public final class Parties {
 
   private final ByteWriter scratch = new ByteWriter();
   private @Nullable LostWork lostWork;
-  private long lastNumber;
+  private @Nullable ClientId lastClient; private long lastNumber;
   private long weight;
   private long heapBytes;
 
@@ -105,7 +105,7 @@ public final class Parties {
             table,
             relays,
             lag,
-            number -> party(table.get(number)).resume(),
+            row -> party(row).resume(),
             row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
     this.naming = new Naming(context, this, archive, lag, counterparties);
@@ -143,9 +143,8 @@ public final class Parties {
 
   private PartyRow make(long number, Command.Instruct request) {
     PartyRow row = table.blank();
-    ClientId client = clients.computeIfAbsent(request.client(), Function.identity());
-    row.fill(number, client, request, book, scratch);
-    row.begin(((Order.Settle) request.order()).priority());
+    if (lastClient == null || !lastClient.equals(request.client())) { lastClient = clients.computeIfAbsent(request.client(), Function.identity()); } row.fill(number, lastClient, request, book, scratch);
+    row.begin((Order.Settle) request.order());
     days.begin(row, (Order.Settle) request.order());
     return row;
   }
@@ -253,7 +252,10 @@ public final class Parties {
     timers.set(row, millis);
   }
 
-  long touchTimer(int slot) {
+  /** For one that may be waiting in an order that follows its hash. */
+void rehash(PartyRow row, HashLock hash) { table.rehash(row, hash); timers.file(row); gate.rehashed(row); }
+
+long touchTimer(int slot) {
     return timers.touch(slot);
   }
 
@@ -290,11 +292,7 @@ public final class Parties {
     return requireNonNull(lostWork);
   }
 
-  List<PartyRow> oldestFirst() {
-    return Arrays.stream(table.rows().sortedBy(slot -> table.at(slot).number()))
-        .mapToObj(table::at)
-        .toList();
-  }
+List<PartyRow> oldestFirst() { return PartyTable.oldestFirst(table.rows(), _ -> true); }
 
   /** True if the client has an open party, and false if it never had one. */
   boolean hasSeen(ClientId client) {
@@ -412,7 +410,7 @@ public final class Parties {
   }
 
   public void runTimers() {
-    gate.runCrowds(size());
+    gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();
     allocator.runTimers();

@@ -43,9 +43,7 @@ record PartyDetails(
     return StoredOrder.reference(stored());
   }
 
-  Cause.Origin origin() {
-    return new Cause.Origin(client, reference(), sharedDepth);
-  }
+
 
   int storedBytes() {
     return stored.length;

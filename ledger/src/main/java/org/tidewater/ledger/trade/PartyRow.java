@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Order;
+import org.tidewater.protocol.value.Kind;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
@@ -51,11 +53,11 @@ final class PartyRow extends NamedRow {
   private static final Field COURSE = LAYOUT.bits(2);
   private static final Field PRIORITY = LAYOUT.bits(4);
   private static final Field HELD = LAYOUT.flag();
-  private static final Field SHADOWED = LAYOUT.flag();
+  private static final Field WAS_HELD = LAYOUT.flag(); private static final Field SHADOWED = LAYOUT.flag();
   private static final Field COUNTED = LAYOUT.flag();
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
   private static final Field ANSWERED = LAYOUT.flag();
-  private static final Field GETTING_CUTOFF = LAYOUT.moment();
+  private static final Field ASKS_LATE = LAYOUT.flag(); private static final Field GETTING_CUTOFF = LAYOUT.moment();
   private static final Field FAILURES = LAYOUT.bits(8);
   private static final Field PHASE = LAYOUT.bits(5);
   private static final Field REFUNDS = LAYOUT.bits(2);
@@ -68,7 +70,7 @@ final class PartyRow extends NamedRow {
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
   private static final Field ATTEMPTS = LAYOUT.bits(32);
-  private static final Field LOCKED = LAYOUT.word();
+  private static final Field RANK = LAYOUT.bits(32); private static final Field PLACE = LAYOUT.word(); private static final Field LOCKED = LAYOUT.word();
   private static final Field LAST_CUTOFF = LAYOUT.word();
   private static final Field RUNG = LAYOUT.word();
   private static final Field DECIDED = LAYOUT.word();
@@ -80,9 +82,9 @@ final class PartyRow extends NamedRow {
   }
 
   /** Sets the state in which a new row starts. */
-  void begin(int priority) {
+  void begin(Order.Settle order) { set(RANK, order.byName() != null && order.kind() == Kind.TRADE ? Ranks.of(order) : 0);
     setTimer(Timers.NEVER);
-    setPriority(priority);
+    setPriority(order.priority());
     setPriorityRevision(Revision.FIRST);
   }
 
@@ -199,23 +201,36 @@ final class PartyRow extends NamedRow {
     set(MAY_BE_WAITING, true);
   }
 
-  boolean isHeld() {
+  /** Whether it has an EXPECT out that it did not send as it arrived. */
+boolean asksLate() { return is(ASKS_LATE); }
+
+void setAsksLate(boolean asks) { set(ASKS_LATE, asks); }
+
+/** As {@link Places} codes it. */
+long place() { return get(PLACE); }
+
+void setPlace(long place) { set(PLACE, place); }
+
+/** Of a trade by name, as in {@link Ranks}. */
+long rank() { return get(RANK); }
+
+boolean isHeld() {
     return is(HELD);
   }
 
   /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
   boolean isDeferred() {
     return !scope().isInternal()
-        && (notBeforeMillis() > get(INSTRUCTED) || !hold().revision().equals(Revision.FIRST));
+        && (notBeforeMillis() > get(INSTRUCTED) || is(WAS_HELD));
   }
 
   HoldState hold() {
-    return details().hold();
+    return is(WAS_HELD) ? details().hold() : HoldState.NEVER_HELD;
   }
 
   void setHold(HoldState hold) {
     set(HELD, hold.isHeld());
-    if (!hold.equals(hold())) {
+    if (hold.isHeld() || hold.revision().number() != Revision.FIRST.number()) { set(WAS_HELD, true);
       replace(details().with(hold));
     }
   }

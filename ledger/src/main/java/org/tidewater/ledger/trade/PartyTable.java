@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import java.util.Comparator;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Predicate;
@@ -162,4 +164,7 @@ final class PartyTable {
         row.scope().stepsUp() == 0 ? firstPlayer(row.hash(), !row.holdsSecret(), _ -> true) : null;
     return Math.max(row.weight(), other == null ? 0 : other.weight());
   }
+
+static List<PartyRow> oldestFirst(Rows<PartyDetails> rows, Predicate<PartyRow> wanted) {
+return rows.slots().mapToObj(slot -> new PartyRow(rows, slot)).filter(wanted).sorted(Comparator.comparingLong(PartyRow::number)).toList(); }
 }

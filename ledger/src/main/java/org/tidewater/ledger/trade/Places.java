@@ -7,61 +7,53 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.wire.ByteReader;
 
-/** Where each party stands with the {@link Pacer}: nowhere, in line, or in a place. */
+/** Where each party stands with the {@link Pacer}: nowhere, in line, or in a place. Its row has twice a time, and one more if that is when it is due and not when it began. */
 final class Places {
-  private static final long PARITY = Long.MIN_VALUE;
+  
 
   private final PartyTable table;
 
-  /** For each slot, twice a time, and one more if that is when it is due and not when it began. */
-  private long[] words = new long[0];
+  
 
   Places(PartyTable table) {
     this.table = table;
   }
 
   boolean waits(PartyRow row) {
-    return word(words, row.slot()) % 2 == 1;
+    return row.place() % 2 == 1;
   }
 
   boolean hasBegun(PartyRow row) {
-    return word(words, row.slot()) != 0 && !waits(row);
+    return row.place() != 0 && !waits(row);
   }
 
   /** When its turn is due if it waits, and otherwise when it began. */
   long millis(PartyRow row) {
-    return word(words, row.slot()) / 2;
+    return row.place() / 2;
   }
 
   void noteWaiting(PartyRow row, long dueMillis) {
-    set(row, 2 * dueMillis + 1);
+    row.setPlace(2 * dueMillis + 1);
   }
 
   void noteBegun(PartyRow row, long nowMillis) {
-    set(row, 2 * nowMillis);
+    row.setPlace(2 * nowMillis);
   }
 
   void clear(PartyRow row) {
-    set(row, 0);
+    row.setPlace(0);
   }
 
-  private static long word(long[] words, int slot) {
-    return slot < words.length ? Damage.checkParity(words[slot], "a place") & ~PARITY : 0;
-  }
 
-  private void set(PartyRow row, long word) {
-    if (row.slot() >= words.length) {
-      words = Arrays.copyOf(words, 2 * row.slot() + 1);
-    }
-    words[row.slot()] = Damage.withParity(word, PARITY);
-  }
+
+
 
   Frozen freeze() {
-    long[] copy = words.clone();
+    
     Rows<PartyDetails> rows = table.rows().freeze();
     return out -> {
       for (int slot : oldestFirst(rows)) {
-        out.writeVarint(word(copy, slot));
+        out.writeVarint(new PartyRow(rows, slot).place());
       }
     };
   }
@@ -69,7 +61,7 @@ final class Places {
   void restore(ByteReader in, Consumer<PartyRow> restored) {
     for (int slot : oldestFirst(table.rows())) {
       PartyRow row = table.at(slot);
-      set(row, in.readVarint());
+      row.setPlace(in.readVarint());
       restored.accept(row);
     }
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.table.Frozen;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -29,7 +30,7 @@ final class StartGate {
   private final Context context;
   private final PartyTable table;
   private final Function<Tree, Relay> relays;
-  private final LongConsumer resume;
+  private final Consumer<PartyRow> resume;
   private final StrandedParties stranded;
 
   private final CrowdedOut noRoomInSecurities;
@@ -48,12 +49,15 @@ final class StartGate {
   /** The party that has just been given room for its EXPECT, within one command. */
   private long admitted;
 
+/** False only if none waits but in the pacer's line. Every command asks, and the queues are cold. */
+private boolean someMayWait = true;
+
   StartGate(
       Context context,
       PartyTable table,
       Function<Tree, Relay> relays,
       Lag lag,
-      LongConsumer resume,
+      Consumer<PartyRow> resume,
       Consumer<PartyRow> withdraw) {
     this.context = context;
     this.table = table;
@@ -62,14 +66,13 @@ final class StartGate {
     this.withdraw = withdraw;
     this.lag = lag;
     this.pacer = new Pacer(context, table, lag);
-    LongUnaryOperator expiryMillis =
-        number -> context.ladder().expiryMillis(table.get(number).deadline());
+    
     for (Route route : Route.values()) {
-      crowds.put(route, new Crowd(context, () -> lag.millis(route), expiryMillis));
+      crowds.put(route, new Crowd(context, table, () -> lag.millis(route)));
     }
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
-    this.noRoomInSecurities = new CrowdedOut(context, table);
-    this.noRoomInCash = new CrowdedOut(context, table);
+    this.noRoomInSecurities = new CrowdedOut(context, table, Tree.SECURITIES);
+    this.noRoomInCash = new CrowdedOut(context, table, Tree.CASH);
   }
 
   private CrowdedOut crowdedOut(Tree tree) {
@@ -87,11 +90,11 @@ final class StartGate {
     } else if (row.has(IN) && isCrowdedOut(row)) {
       crowdedOut(row.tree(IN)).add(row);
       row.dropTag();
-      return Phase.NO_ROOM;
+      someMayWait = true; return Phase.NO_ROOM;
     } else {
       return null;
     }
-    return Phase.STALLED;
+    someMayWait = true; return Phase.STALLED;
   }
 
   private boolean isCrowdedOut(PartyRow row) {
@@ -114,7 +117,7 @@ final class StartGate {
 
   /** Its EXPECT has ended. */
   void answered(PartyRow row) {
-    if (row.mayBeWaiting() && row.has(IN)) {
+    if (row.asksLate() || row.phase() == Phase.NO_ROOM) {
       crowdedOut(row.tree(IN)).remove(row);
     }
   }
@@ -126,12 +129,12 @@ final class StartGate {
       return null;
     } else if (!row.isDeferred()) {
       return !isPaced(row) || row.failures() > 0 || takeTurn(row) ? null : Phase.IN_LINE;
-    } else if (crowd(row.route()).takeTurn(table.enrol(row))) {
+    } else if (crowd(row.route()).takeTurn(row)) {
       return null;
     }
     // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
     row.dropTag();
-    return Phase.IN_CROWD;
+    someMayWait = true; return Phase.IN_CROWD;
   }
 
   private boolean takeTurn(PartyRow row) {
@@ -170,42 +173,41 @@ final class StartGate {
     switch (row.phase()) {
       case STALLED -> stranded.remove(row.number());
       case NO_ROOM -> crowdedOut(row.tree(IN)).remove(row);
-      case IN_CROWD -> crowd(row.route()).remove(row.number());
+      case IN_CROWD -> crowd(row.route()).remove(row);
       case IN_LINE, UNMATCHED -> pacer.leaveLine(row);
       default -> {}
     }
   }
 
-  private Crowd crowd(Route route) {
+  void rehashed(PartyRow row) { if (row.phase() == Phase.IN_CROWD) { crowd(row.route()).add(row); } }
+
+private Crowd crowd(Route route) {
     return requireNonNull(crowds.get(route));
   }
 
   boolean hasCrowd(Route route) {
-    return !crowd(route).isEmpty() || pacer.hasLine(route);
+    return (someMayWait && !crowd(route).isEmpty()) || pacer.hasLine(route);
   }
 
   /** The crowds' timers are apart, since they run before the parties' own. */
-  void runCrowds(int parties) {
+  void runCrowds() {
     pacer.advance();
-    for (Crowd crowd : crowds.values()) {
-      crowd.runTimers(this::hasPace, this::resume, parties);
-    }
+    if (someMayWait) { crowds.values().forEach(crowd -> crowd.runTimers(this::hasPace, this::resume)); }
     pacer.callNext(this::hasPace, this::resume);
   }
 
-  void runTimers() {
+  void runTimers() { if (!someMayWait) { return; }
     while (stranded.canResume() && hasPace()) {
-      resume(stranded.removeNext());
+      resume(table.get(stranded.removeNext()));
     }
     admit(Tree.SECURITIES);
-    admit(Tree.CASH);
+    admit(Tree.CASH); someMayWait = !stranded.isEmpty() || !noRoomInSecurities.isEmpty() || !noRoomInCash.isEmpty(); for (Crowd crowd : crowds.values()) { someMayWait |= !crowd.isEmpty(); }
   }
 
   private void admit(Tree tree) {
     crowdedOut(tree).makeRoom(withdraw);
     while (canAdmit(tree) && hasPace()) {
-      admitted = crowdedOut(tree).removeNext().number();
-      resume(admitted);
+      PartyRow next = crowdedOut(tree).removeNext(); admitted = next.number(); resume(next);
     }
     admitted = 0;
   }
@@ -220,12 +222,11 @@ final class StartGate {
     return pace.allowsStep(context.nowMillis());
   }
 
-  private void resume(long number) {
-    pace.step(context.nowMillis(), table.get(number).weight());
-    resume.accept(number);
+  private void resume(PartyRow row) {
+    pace.step(context.nowMillis(), row.weight()); resume.accept(row);
   }
 
-  long nextTimerMillis() {
+  long nextTimerMillis() { if (!someMayWait) { return pacer.nextTimerMillis(); }
     long nowMillis = context.nowMillis();
     boolean canResume = stranded.canResume() || canAdmit(Tree.SECURITIES) || canAdmit(Tree.CASH);
     long roundMillis =
@@ -242,12 +243,9 @@ final class StartGate {
   List<Section> sections() {
     return List.of(
         Section.flat("stranded", stranded::write, stranded::restore),
-        Section.flat(
-            "no-room-in-securities", noRoomInSecurities::write, noRoomInSecurities::restore),
-        Section.flat("no-room-in-cash", noRoomInCash::write, noRoomInCash::restore),
-        Section.flat(
-            "crowds",
-            out -> crowds.values().forEach(crowd -> crowd.write(out)),
+        new Section("no-room-in-securities", noRoomInSecurities::freeze, noRoomInSecurities::restore),
+        new Section("no-room-in-cash", noRoomInCash::freeze, noRoomInCash::restore),
+        new Section("crowds", () -> Frozen.inOrder(crowds.values().stream().map(Crowd::freeze).toArray(Frozen[]::new)),
             in -> crowds.values().forEach(crowd -> crowd.restore(in))),
         Section.flat("starting-pace", pace::write, pace::restore),
         pacer.section());

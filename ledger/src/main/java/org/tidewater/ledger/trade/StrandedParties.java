@@ -16,8 +16,7 @@ final class StrandedParties {
   private final NavigableSet<Long> inSecurities = new TreeSet<>();
   private final NavigableSet<Long> inCash = new TreeSet<>();
 
-  /** Every command asks, and the sets are cold. */
-  private boolean everUsed;
+  
 
   StrandedParties(Predicate<Tree> isBlocked) {
     this.isBlocked = isBlocked;
@@ -27,12 +26,12 @@ final class StrandedParties {
     return tree == Tree.CASH ? inCash : inSecurities;
   }
 
-  private boolean isEmpty() {
+  boolean isEmpty() {
     return inSecurities.isEmpty() && inCash.isEmpty();
   }
 
   void add(Tree tree, long number) {
-    everUsed = true;
+    
     in(tree).add(number);
   }
 
@@ -44,7 +43,7 @@ final class StrandedParties {
   }
 
   boolean canResume() {
-    return everUsed && (canResume(Tree.SECURITIES) || canResume(Tree.CASH));
+    return canResume(Tree.SECURITIES) || canResume(Tree.CASH);
   }
 
   private boolean canResume(Tree tree) {
