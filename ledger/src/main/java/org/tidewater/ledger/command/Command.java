@@ -54,9 +54,10 @@ public sealed interface Command {
       Order order,
       @Nullable Secret secret,
       long entropy,
-      Tag tag,
-      long afterRefusal)
-      implements Request {
+      Tag tag, long afterRefusal, LoggedOrder logged) implements Request {
+public Instruct(ClientId client, Reference reference, Order order, @Nullable Secret secret, long entropy, Tag tag, long afterRefusal) {
+this(client, reference, order, secret, entropy, tag, afterRefusal, LoggedOrder.NONE); }
+
     /** One that does not follow a refusal. */
     public Instruct(
         ClientId client,
@@ -79,8 +80,8 @@ public sealed interface Command {
       this(client, reference, order, secret, 0);
     }
 
-    public Instruct with(Order other) {
-      return new Instruct(client, reference, other, secret, entropy, tag, afterRefusal);
+    @SuppressWarnings("ReferenceEquality")
+public Instruct with(Order other) { return other == order ? this : new Instruct(client, reference, other, secret, entropy, tag, afterRefusal);
     }
   }
 

@@ -118,18 +118,20 @@ public final class CommandCodec {
     return tag == ACCESS ? AccessCodec.readUnsigned(in.readByte(), in) : decode(tag, in);
   }
 
-  private static Command decode(int tag, ByteReader in) {
+  private static Command.Instruct readInstruct(int form, ByteReader in) {
+ClientId client = ClientId.read(in);
+Reference reference = Reference.read(in);
+int before = in.remaining();
+Order order = OrderCodec.read(in);
+// A move may be kept until it is approved, and must not keep its whole entry.
+LoggedOrder logged = order instanceof Order.Settle ? in.shareLast(before - in.remaining(), LoggedOrder::new) : LoggedOrder.NONE;
+return new Command.Instruct(client, reference, order, in.readNullable(Secret::read), form == 2 ? 0 : in.readLong(), form >= TAGGED ? Tag.read(in) : Tag.NONE, form == AFTER_REFUSAL ? in.readLong() : 0, logged);
+}
+
+private static Command decode(int tag, ByteReader in) {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
-      case 2, 8, TAGGED, AFTER_REFUSAL ->
-          new Command.Instruct(
-              ClientId.read(in),
-              Reference.read(in),
-              OrderCodec.read(in),
-              in.readNullable(Secret::read),
-              tag == 2 ? 0 : in.readLong(),
-              tag >= TAGGED ? Tag.read(in) : Tag.NONE,
-              tag == AFTER_REFUSAL ? in.readLong() : 0);
+      case 2, 8, TAGGED, AFTER_REFUSAL -> readInstruct(tag, in);
       case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));

@@ -90,7 +90,7 @@ private @Nullable Reference reference;
         slot(),
         PartyDetails.of(
             Cause.Origin.of(client, request.reference(), order),
-            StoredOrder.encode(request.reference(), order, scratch),
+            StoredOrder.encode(request.reference(), order, request.logged(), scratch),
             fill(GIVES, order.gives(), book),
             fill(GETS, order.gets(), book)));
   }

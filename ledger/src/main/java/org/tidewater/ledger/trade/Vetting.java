@@ -64,22 +64,7 @@ final class Vetting {
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
   Optional<Refused> check(ClientId client, Order order, @Nullable HashLock drawn, long nowMillis) {
     return switch (order) {
-      case Order.Settle settle ->
-          checkSplit(settle.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
-              .or(() -> checkSplit(settle.cash(), Field.CURRENCY, Field.CASH_ACCOUNT))
-              .or(() ->
-                  unless(
-                      context.config().permits(settle.scope()),
-                      Refusal.NOT_INTERNAL,
-                      Field.INTERNAL))
-              .or(() -> checkOtherSide(client, settle, drawn))
-              .or(() -> checkRoutes(settle))
-              .or(() ->
-                  unless(
-                      !parties.days().namesAClosedDay(settle),
-                      Refusal.NOT_A_BUSINESS_DAY,
-                      Field.SETTLEMENT_DATE))
-              .or(() -> checkTimes(parties.days().timed(settle, nowMillis), nowMillis));
+      case Order.Settle settle -> checkSettle(client, settle, drawn, nowMillis);
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -95,7 +80,17 @@ final class Vetting {
     };
   }
 
-  private Optional<Refused> checkSplit(
+  private Optional<Refused> checkSettle(ClientId client, Order.Settle order, @Nullable HashLock drawn, long nowMillis) {
+Optional<Refused> first = checkSplit(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT);
+first = first.isPresent() ? first : checkSplit(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT);
+if (first.isPresent()) { return first; } else if (!context.config().permits(order.scope())) { return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL); }
+first = checkOtherSide(client, order, drawn);
+first = first.isPresent() ? first : checkRoutes(order);
+if (first.isPresent()) { return first; } else if (parties.days().namesAClosedDay(order)) { return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE); }
+return checkTimes(parties.days().timed(order, nowMillis), nowMillis);
+}
+
+private Optional<Refused> checkSplit(
       @Nullable Split split, Field assetField, Field accountField) {
     if (split == null) {
       return PASSED;
