@@ -89,7 +89,7 @@ class BusyCrowdTest {
   private Handle purchaseBehindAbsentees(Deadline deadline) {
     net.bids = false;
     many(8, () -> purchase(deadline, true));
-    return purchase(deadline, false);
+    return purchase(deadline, false, dateMillis + 1);
   }
 
   private Handle payment(Deadline deadline, boolean isAway) {
@@ -100,10 +100,14 @@ class BusyCrowdTest {
   }
 
   private Handle purchase(Deadline deadline, boolean isAway) {
+    return purchase(deadline, isAway, dateMillis);
+  }
+
+  private Handle purchase(Deadline deadline, boolean isAway, long dueMillis) {
     Handle seller =
         net.instruct("beta", Orders.sale(split(SHARE, 1), deadline, 0).deferred(0, isAway));
     return net.instruct(
-        "alpha", Orders.purchase(split(EURO, 1), seller, 0).deferred(dateMillis, false));
+        "alpha", Orders.purchase(split(EURO, 1), seller, 0).deferred(dueMillis, false));
   }
 
   /** Each PONG takes 400 ms, and so does all that is behind it. */

@@ -372,6 +372,24 @@ final class LoadModel {
         .toList();
   }
 
+  /** Instructs one date among all institutions, at a pace that they can take, and returns it. */
+  long addDateAmongAll(int crowd) {
+    long dateMillis = now() + 4_000L * crowd / capacity + 5_000;
+    for (int left = crowd; left > 0; ) {
+      int seller = anyInstitution();
+      int buyer = anyInstitution();
+      if (seller != buyer) {
+        send(add("i" + seller, "i" + buyer, dateMillis, termMillis));
+        left--;
+      }
+    }
+    offer(0, (dateMillis - now()) / 2);
+    Collections.shuffle(shuffled, random);
+    shuffled.forEach(Runnable::run);
+    offer(0, dateMillis - now());
+    return dateMillis;
+  }
+
   /** When the last trade that waited over a second was due. */
   long lastSlowMillis() {
     return trades.stream()

@@ -99,6 +99,18 @@ class OverloadTest {
     assertThat(model.p99(trade -> trade.sale.notBeforeMillis() == 0)).isLessThan(1_000);
   }
 
+  @Test
+  void aDateWhoseSidesCameInUnrelatedOrdersSettlesSteadilyFromItsFirstSecond() {
+    LoadModel model = model(Bottleneck.ALL_PROCESSORS);
+    model.shufflesBuyers = true;
+    long dateMillis = model.addDateAmongAll(5 * CAPACITY);
+    model.offer(0, 4_000);
+
+    for (long from = dateMillis; from < dateMillis + 4_000; from += 1_000) {
+      assertThat(model.settledASecond(from, from + 1_000)).isGreaterThan(CAPACITY * 2 / 3);
+    }
+  }
+
   /** The backlog of a stall of s seconds at load L takes s L / (1 - L) to drain. */
   @ParameterizedTest
   @EnumSource(mode = EXCLUDE, names = "BUYERS_CUSTODIAN")

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.command.LoggedOrder;
 import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.LoggedOrder;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Reference;
@@ -18,9 +18,12 @@ public final class StoredOrder {
   private StoredOrder() {}
 
   /** A ticket that only repeats the order's terms and the hash is left out. */
-  public static byte[] encode(Reference reference, Order order, ByteWriter scratch) { return encode(reference, order, LoggedOrder.NONE, scratch); }
+  public static byte[] encode(Reference reference, Order order, ByteWriter scratch) {
+    return encode(reference, order, LoggedOrder.NONE, scratch);
+  }
 
-public static byte[] encode(Reference reference, Order order, LoggedOrder logged, ByteWriter scratch) {
+  public static byte[] encode(
+      Reference reference, Order order, LoggedOrder logged, ByteWriter scratch) {
     scratch.clear();
     Compact.writeText(reference.value(), scratch);
     if (order instanceof Order.Settle settle) {

@@ -54,9 +54,20 @@ public sealed interface Command {
       Order order,
       @Nullable Secret secret,
       long entropy,
-      Tag tag, long afterRefusal, LoggedOrder logged) implements Request {
-public Instruct(ClientId client, Reference reference, Order order, @Nullable Secret secret, long entropy, Tag tag, long afterRefusal) {
-this(client, reference, order, secret, entropy, tag, afterRefusal, LoggedOrder.NONE); }
+      Tag tag,
+      long afterRefusal,
+      LoggedOrder logged)
+      implements Request {
+    public Instruct(
+        ClientId client,
+        Reference reference,
+        Order order,
+        @Nullable Secret secret,
+        long entropy,
+        Tag tag,
+        long afterRefusal) {
+      this(client, reference, order, secret, entropy, tag, afterRefusal, LoggedOrder.NONE);
+    }
 
     /** One that does not follow a refusal. */
     public Instruct(
@@ -81,7 +92,10 @@ this(client, reference, order, secret, entropy, tag, afterRefusal, LoggedOrder.N
     }
 
     @SuppressWarnings("ReferenceEquality")
-public Instruct with(Order other) { return other == order ? this : new Instruct(client, reference, other, secret, entropy, tag, afterRefusal);
+    public Instruct with(Order other) {
+      return other == order
+          ? this
+          : new Instruct(client, reference, other, secret, entropy, tag, afterRefusal);
     }
   }
 

@@ -119,16 +119,27 @@ public final class CommandCodec {
   }
 
   private static Command.Instruct readInstruct(int form, ByteReader in) {
-ClientId client = ClientId.read(in);
-Reference reference = Reference.read(in);
-int before = in.remaining();
-Order order = OrderCodec.read(in);
-// A move may be kept until it is approved, and must not keep its whole entry.
-LoggedOrder logged = order instanceof Order.Settle ? in.shareLast(before - in.remaining(), LoggedOrder::new) : LoggedOrder.NONE;
-return new Command.Instruct(client, reference, order, in.readNullable(Secret::read), form == 2 ? 0 : in.readLong(), form >= TAGGED ? Tag.read(in) : Tag.NONE, form == AFTER_REFUSAL ? in.readLong() : 0, logged);
-}
+    ClientId client = ClientId.read(in);
+    Reference reference = Reference.read(in);
+    int before = in.remaining();
+    Order order = OrderCodec.read(in);
+    // A move may be kept until it is approved, and must not keep its whole entry.
+    LoggedOrder logged =
+        order instanceof Order.Settle
+            ? in.shareLast(before - in.remaining(), LoggedOrder::new)
+            : LoggedOrder.NONE;
+    return new Command.Instruct(
+        client,
+        reference,
+        order,
+        in.readNullable(Secret::read),
+        form == 2 ? 0 : in.readLong(),
+        form >= TAGGED ? Tag.read(in) : Tag.NONE,
+        form == AFTER_REFUSAL ? in.readLong() : 0,
+        logged);
+  }
 
-private static Command decode(int tag, ByteReader in) {
+  private static Command decode(int tag, ByteReader in) {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
       case 2, 8, TAGGED, AFTER_REFUSAL -> readInstruct(tag, in);

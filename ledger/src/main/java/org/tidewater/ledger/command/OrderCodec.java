@@ -26,7 +26,8 @@ public final class OrderCodec {
   /** A level above the first, and then the order as it would be at the first. */
   private static final int LATER_LEVEL = 8;
 
-  private static final int SETTLE = 0x80; private static final int HASH_BYTES = 4 * Long.BYTES;
+  private static final int SETTLE = 0x80;
+  private static final int HASH_BYTES = 4 * Long.BYTES;
 
   // Flags beside SETTLE.
   private static final int RECEIVES = 0x01;
@@ -102,11 +103,14 @@ public final class OrderCodec {
 
   /** For a record that has the hash, from which a ticket that only repeats the terms follows. */
   public static void writeBesideItsHash(Order.Settle order, LoggedOrder logged, ByteWriter out) {
-int flags = logged.isPresent() ? logged.bytes()[logged.from()] : 0;
-if (has(flags, SETTLE)) {
-  int length = logged.to() - logged.from() - (has(flags, MATCHING_TICKET) ? HASH_BYTES : 0);
-  out.writeByte(flags & ~MATCHING_TICKET & 0xff).writeRaw(logged.bytes(), logged.from() + 1, length - 1);
-} else { write(order, false, out); }
+    int flags = logged.isPresent() ? logged.bytes()[logged.from()] : 0;
+    if (has(flags, SETTLE)) {
+      int length = logged.to() - logged.from() - (has(flags, MATCHING_TICKET) ? HASH_BYTES : 0);
+      out.writeByte(flags & ~MATCHING_TICKET & 0xff)
+          .writeRaw(logged.bytes(), logged.from() + 1, length - 1);
+    } else {
+      write(order, false, out);
+    }
   }
 
   private static void write(Order.Settle order, boolean withHash, ByteWriter out) {

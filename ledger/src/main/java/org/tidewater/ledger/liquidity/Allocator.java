@@ -291,7 +291,10 @@ public final class Allocator {
   }
 
   /** A payment by one that had to wait shows that the line is moving, and so ends a doubt. */
-  public void paid(Claimant one) { if (lines.isEmpty()) { return; }
+  public void paid(Claimant one) {
+    if (lines.isEmpty()) {
+      return;
+    }
     ResolvedLeg stake = one.stake(book);
     for (int share = 0; !lines.isEmpty() && share < stake.shares(); share++) {
       Line line = lines.find(stake, share);
@@ -339,7 +342,9 @@ public final class Allocator {
 
   /** Some account has less of this asset than it had. */
   public void debited(Asset asset) {
-    if (!lines.isEmpty()) { review.debited(asset); }
+    if (!lines.isEmpty()) {
+      review.debited(asset);
+    }
   }
 
   /** Only starts the load that asking for this account's line will need. */
@@ -352,7 +357,9 @@ public final class Allocator {
   }
 
   public void runTimers() {
-    if (!lines.isEmpty()) { review.runTimers(); }
+    if (!lines.isEmpty()) {
+      review.runTimers();
+    }
   }
 
   public long nextTimerMillis() {

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.table;
 
-import java.util.function.IntToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * One timer for each slot. They fire by time and then by rank, which no two may share, so every
@@ -83,14 +83,16 @@ public final class Timers {
   }
 
   /** Each slot's time as it is now, for any thread to ask later. */
-public IntToLongFunction freeze() {
-  long[] copy = levels[0].clone();
-  return slot -> 2 * slot < copy.length ? copy[2 * slot] : NEVER;
-}
+  public IntToLongFunction freeze() {
+    long[] copy = levels[0].clone();
+    return slot -> 2 * slot < copy.length ? copy[2 * slot] : NEVER;
+  }
 
-public boolean isSet(int slot) { return 2 * slot < levels[0].length && levels[0][2 * slot] != NEVER; }
+  public boolean isSet(int slot) {
+    return 2 * slot < levels[0].length && levels[0][2 * slot] != NEVER;
+  }
 
-/** The slot of the first, or {@link Rows#NONE}. */
+  /** The slot of the first, or {@link Rows#NONE}. */
   public int first() {
     var _ = nextMillis();
     return first;

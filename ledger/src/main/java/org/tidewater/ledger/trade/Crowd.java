@@ -1,19 +1,12 @@
 package org.tidewater.ledger.trade;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
+import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
-import java.util.function.Consumer;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
-import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Scope;
@@ -22,8 +15,9 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Dated and released parties, which fall due together and cannot be refused. They wait here with
- * nothing locked, the most urgent first and then by hash, so that the two sides of a trade start together. Each that settles makes room for the next. The number
- * that may be open follows the lag, and its low aim leaves the network quick for everyone else.
+ * nothing locked, the most urgent first and then by hash, so that the two sides of a trade start
+ * together. Each that settles makes room for the next. The number that may be open follows the lag,
+ * and its low aim leaves the network quick for everyone else.
  */
 final class Crowd {
   /** The window is in thousandths of a party, so that a millisecond can change a small one. */
@@ -36,7 +30,7 @@ final class Crowd {
   private static final long FIRST_SHARE = 25;
 
   /** Other trades make about six round trips, so a quarter of a margin on each is 375 ms. */
-  private static final long AIMS_A_MARGIN = Long.getLong("aims",4);
+  private static final long AIMS_A_MARGIN = 4;
 
   private static final long LEAST_MARGINS_OPEN = 3;
 
@@ -52,16 +46,17 @@ final class Crowd {
   /** A window that nobody has waited for in this long is forgotten. */
   private static final long KEPT_MILLIS = 2_000;
 
-  
-
   private final Context context;
   private final LongSupplier lagMillis;
   private final PartyTable table;
 
-/** A turn is due halfway from joining to expiry. By expiry alone, payers whose receivers are away would take every turn with their retries. */
-private final Timers turns = new Timers();
+  /**
+   * A turn is due halfway from joining to expiry. By expiry alone, payers whose receivers are away
+   * would take every turn with their retries.
+   */
+  private final Timers turns = new Timers();
 
-private int waiting;
+  private int waiting;
   private long window = FEW;
   private long open;
 
@@ -77,10 +72,19 @@ private int waiting;
   private long advancedMillis;
   private long untilMillis;
 
-Crowd(Context context, PartyTable table, LongSupplier lagMillis) { this.context = context; this.table = table; this.lagMillis = lagMillis; }
+  Crowd(Context context, PartyTable table, LongSupplier lagMillis) {
+    this.context = context;
+    this.table = table;
+    this.lagMillis = lagMillis;
+  }
 
   /** Whether this party may begin now. Otherwise it waits until it may. */
-  boolean takeTurn(PartyRow row) { if (waiting == 0) { forgetIfIdle(); } if (!hasRoom()) { add(row);
+  boolean takeTurn(PartyRow row) {
+    if (waiting == 0) {
+      forgetIfIdle();
+    }
+    if (!hasRoom()) {
+      add(row);
       return false;
     }
     if (open >= window) {
@@ -90,20 +94,33 @@ Crowd(Context context, PartyTable table, LongSupplier lagMillis) { this.context 
     return true;
   }
 
-private void forgetIfIdle() {
-  long nowMillis = context.nowMillis();
-  if (nowMillis >= untilMillis) {
-    untilMillis = nowMillis + KEPT_MILLIS; window = FEW; open = 0; owed = 0; quickMillis = nowMillis; searching = true;
+  private void forgetIfIdle() {
+    long nowMillis = context.nowMillis();
+    if (nowMillis >= untilMillis) {
+      untilMillis = nowMillis + KEPT_MILLIS;
+      window = FEW;
+      open = 0;
+      owed = 0;
+      quickMillis = nowMillis;
+      searching = true;
+    }
+    advancedMillis = nowMillis;
   }
-  advancedMillis = nowMillis;
-}
 
-/** The ladder's, which no widening moves. */
-private long expiryMillis(PartyRow row) { return context.ladder().expiryMillis(row.deadline()); }
+  /** The ladder's, which no widening moves. */
+  private long expiryMillis(PartyRow row) {
+    return context.ladder().expiryMillis(row.deadline());
+  }
 
-void add(PartyRow row) { add(row, (context.nowMillis() + expiryMillis(row)) / 2); }
+  void add(PartyRow row) {
+    add(row, (context.nowMillis() + expiryMillis(row)) / 2);
+  }
 
-private void add(PartyRow row, long dueMillis) { remove(row); turns.set(row.slot(), dueMillis, row.sharedRank()); waiting++; }
+  private void add(PartyRow row, long dueMillis) {
+    remove(row);
+    turns.set(row.slot(), dueMillis, row.sharedRank());
+    waiting++;
+  }
 
   private boolean hasRoom() {
     return open < window || owed >= PARTY;
@@ -113,17 +130,23 @@ private void add(PartyRow row, long dueMillis) { remove(row); turns.set(row.slot
     open = Math.max(0, open - PARTY);
   }
 
-/** All that are open here count, since a date takes some time to reach them all. */
-void runTimers(BooleanSupplier hasPace, Consumer<PartyRow> advance) {
-  long nowMillis = context.nowMillis();
-  if (waiting == 0) { return; }
-  if (nowMillis > advancedMillis) { resize(nowMillis, table.rows().size()); }
-  untilMillis = nowMillis + KEPT_MILLIS;
-  advancedMillis = nowMillis;
-  while (waiting > 0 && hasRoom() && hasPace.getAsBoolean()) {
-    PartyRow called = table.at(turns.first()); remove(called); advance.accept(called);
+  /** All that are open here count, since a date takes some time to reach them all. */
+  void runTimers(BooleanSupplier hasPace, Consumer<PartyRow> advance) {
+    long nowMillis = context.nowMillis();
+    if (waiting == 0) {
+      return;
+    }
+    if (nowMillis > advancedMillis) {
+      resize(nowMillis, table.rows().size());
+    }
+    untilMillis = nowMillis + KEPT_MILLIS;
+    advancedMillis = nowMillis;
+    while (waiting > 0 && hasRoom() && hasPace.getAsBoolean()) {
+      PartyRow called = table.at(turns.first());
+      remove(called);
+      advance.accept(called);
+    }
   }
-}
 
   private void resize(long nowMillis, int parties) {
     Ladder ladder = context.ladder();
@@ -181,19 +204,28 @@ void runTimers(BooleanSupplier hasPace, Consumer<PartyRow> advance) {
     return waiting == 0;
   }
 
-
-
-void remove(PartyRow row) { if (turns.isSet(row.slot())) { turns.clear(row.slot()); waiting--; } }
+  void remove(PartyRow row) {
+    if (turns.isSet(row.slot())) {
+      turns.clear(row.slot());
+      waiting--;
+    }
+  }
 
   Frozen freeze() {
-  if (waiting == 0) { return Frozen.copyOf(this::write); }
-  Rows<PartyDetails> rows = table.rows().freeze();
-  IntToLongFunction dueMillis = turns.freeze();
-  return Frozen.inOrder(Frozen.copyOf(this::write), out -> PartyTable.oldestFirst(rows, row -> dueMillis.applyAsLong(row.slot()) != Timers.NEVER)
-     .forEach(row -> out.writeLong(dueMillis.applyAsLong(row.slot())).writeLong(row.number())));
-}
+    if (waiting == 0) {
+      return Frozen.copyOf(this::write);
+    }
+    Rows<PartyDetails> rows = table.rows().freeze();
+    IntToLongFunction dueMillis = turns.freeze();
+    return Frozen.inOrder(
+        Frozen.copyOf(this::write),
+        out ->
+            PartyTable.oldestFirst(rows, row -> dueMillis.applyAsLong(row.slot()) != Timers.NEVER)
+                .forEach(row ->
+                    out.writeLong(dueMillis.applyAsLong(row.slot())).writeLong(row.number())));
+  }
 
-private void write(ByteWriter out) {
+  private void write(ByteWriter out) {
     out.writeLong(window)
         .writeLong(open)
         .writeLong(owed)
@@ -213,6 +245,9 @@ private void write(ByteWriter out) {
     searching = in.readBoolean();
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
-    for (int left = in.readCount(); left > 0; left--) { long dueMillis = in.readLong(); add(table.get(in.readLong()), dueMillis); }
+    for (int left = in.readCount(); left > 0; left--) {
+      long dueMillis = in.readLong();
+      add(table.get(in.readLong()), dueMillis);
+    }
   }
 }

@@ -1,10 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.ledger.table.Rows;
-import org.tidewater.ledger.table.Frozen;
-import org.tidewater.protocol.value.Direction;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -12,11 +7,15 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Funded parties whose EXPECT one parent has no room for. Their counterparties may be waiting for
@@ -37,17 +36,19 @@ final class CrowdedOut {
       comparingLong(Place::hash).thenComparingLong(Place::number);
 
   private final Context context;
-  private final PartyTable table; private final Tree tree;
+  private final PartyTable table;
+  private final Tree tree;
   private final NavigableSet<Place> byHash = new TreeSet<>(BY_HASH);
   private final NavigableSet<Place> byExpiry =
       new TreeSet<>(comparingLong(Place::expiryMillis).thenComparing(BY_HASH));
 
   /** Those that {@link PartyRow#asksLate}. Most ledgers never lack room, and so never list them. */
-private @Nullable NavigableSet<Place> asking;
+  private @Nullable NavigableSet<Place> asking;
 
   private long roundEndsMillis;
 
-  CrowdedOut(Context context, PartyTable table, Tree tree) { this.tree = tree;
+  CrowdedOut(Context context, PartyTable table, Tree tree) {
+    this.tree = tree;
     this.context = context;
     this.table = table;
   }
@@ -67,16 +68,24 @@ private @Nullable NavigableSet<Place> asking;
   }
 
   void asks(PartyRow row) {
-    row.setAsksLate(true); if (asking != null) { asking.add(placeOf(row)); }
+    row.setAsksLate(true);
+    if (asking != null) {
+      asking.add(placeOf(row));
+    }
   }
 
   /** It neither waits nor asks any more. */
   void remove(PartyRow row) {
-    row.setAsksLate(false); if (!isEmpty()) {
+    row.setAsksLate(false);
+    if (!isEmpty()) {
       Place place = placeOf(row);
       byHash.remove(place);
       byExpiry.remove(place);
-      } if (asking != null) { asking.remove(placeOf(row)); asking = isEmpty() && asking.isEmpty() ? null : asking; }
+    }
+    if (asking != null) {
+      asking.remove(placeOf(row));
+      asking = isEmpty() && asking.isEmpty() ? null : asking;
+    }
   }
 
   boolean isEmpty() {
@@ -105,12 +114,16 @@ private @Nullable NavigableSet<Place> asking;
       return;
     }
     startRound();
-    if (asking == null) { asking = new TreeSet<>(BY_HASH); PartyTable.oldestFirst(table.rows(), this::isAsking).forEach(this::asks); }
-for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE && !asking.isEmpty(); ) {
+    if (asking == null) {
+      asking = new TreeSet<>(BY_HASH);
+      PartyTable.oldestFirst(table.rows(), this::isAsking).forEach(this::asks);
+    }
+    for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE && !asking.isEmpty(); ) {
       Place last = requireNonNullElseGet(asking.lower(start(0)), asking::last);
       asking.remove(last);
       PartyRow row = table.get(last.number());
-      row.setAsksLate(false); weight += row.weight();
+      row.setAsksLate(false);
+      weight += row.weight();
       withdraw.accept(row);
     }
   }
@@ -135,14 +148,20 @@ for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE && !asking.isEmpty(); )
     return MARGINS_A_ROUND * context.ladder().hopMillis();
   }
 
-private boolean isAsking(PartyRow row) { return row.asksLate() && row.tree(Direction.IN) == tree; }
+  private boolean isAsking(PartyRow row) {
+    return row.asksLate() && row.tree(Direction.IN) == tree;
+  }
 
-Frozen freeze() {
-  Rows<PartyDetails> rows = table.rows().freeze();
-  return Frozen.inOrder(Frozen.copyOf(out -> out.writeList(byHash, (place, to) -> to.writeLong(place.number()))),
-     out -> out.writeList(PartyTable.oldestFirst(rows, this::isAsking), (row, to) -> to.writeLong(row.number())),
-     Frozen.copyOf(out -> out.writeLong(roundEndsMillis)));
-}
+  Frozen freeze() {
+    Rows<PartyDetails> rows = table.rows().freeze();
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> out.writeList(byHash, (place, to) -> to.writeLong(place.number()))),
+        out ->
+            out.writeList(
+                PartyTable.oldestFirst(rows, this::isAsking),
+                (row, to) -> to.writeLong(row.number())),
+        Frozen.copyOf(out -> out.writeLong(roundEndsMillis)));
+  }
 
   void restore(ByteReader in) {
     in.readList(ByteReader::readLong).forEach(number -> add(table.get(number)));

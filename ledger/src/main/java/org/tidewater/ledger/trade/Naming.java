@@ -130,7 +130,8 @@ public final class Naming implements Principals {
     if (row.hasListing()) {
       matching.close(row.number());
     }
-    parties.rehash(row, hash); agreeOn(row, cashUnits);
+    parties.rehash(row, hash);
+    agreeOn(row, cashUnits);
     row.become(Pairing.FOUND);
   }
 

@@ -64,8 +64,8 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
 
   private final Rows<PartyDetails> rows;
 
-/** Its last posting and its outcome both want it. */
-private @Nullable Reference reference;
+  /** Its last posting and its outcome both want it. */
+  private @Nullable Reference reference;
 
   OrderRow(Rows<PartyDetails> rows, int slot) {
     super(rows, slot);
@@ -146,7 +146,8 @@ private @Nullable Reference reference;
   }
 
   Reference reference() {
-    reference = reference != null ? reference : details().reference(); return reference;
+    reference = reference != null ? reference : details().reference();
+    return reference;
   }
 
   /** Under which {@link PartyTable} has it. */
@@ -189,9 +190,11 @@ private @Nullable Reference reference;
   }
 
   /** Unique here, and almost always in the same order as its counterparty's. It has 59 bits. */
-long sharedRank() { return ((hash().word0() >>> 37) << Integer.SIZE) | Integer.toUnsignedLong((int) number()); }
+  long sharedRank() {
+    return ((hash().word0() >>> 37) << Integer.SIZE) | Integer.toUnsignedLong((int) number());
+  }
 
-boolean holdsSecret() {
+  boolean holdsSecret() {
     return is(HOLDS_SECRET);
   }
 

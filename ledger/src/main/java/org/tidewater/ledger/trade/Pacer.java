@@ -1,9 +1,8 @@
 package org.tidewater.ledger.trade;
 
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
@@ -241,7 +240,8 @@ public final class Pacer {
           && hasPace.getAsBoolean()) {
         PartyRow row = table.at(lane.line().first());
         leaveLine(row);
-        called = row.number(); resume.accept(row);
+        called = row.number();
+        resume.accept(row);
       }
     }
     called = 0;

@@ -5,7 +5,6 @@ import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +75,8 @@ public final class Parties {
 
   private final ByteWriter scratch = new ByteWriter();
   private @Nullable LostWork lostWork;
-  private @Nullable ClientId lastClient; private long lastNumber;
+  private @Nullable ClientId lastClient;
+  private long lastNumber;
   private long weight;
   private long heapBytes;
 
@@ -101,12 +101,7 @@ public final class Parties {
     this.readiness = new Readiness(context, lag, allocator);
     this.gate =
         new StartGate(
-            context,
-            table,
-            relays,
-            lag,
-            row -> party(row).resume(),
-            row -> party(row).withdraw());
+            context, table, relays, lag, row -> party(row).resume(), row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
     this.naming = new Naming(context, this, archive, lag, counterparties);
   }
@@ -143,7 +138,10 @@ public final class Parties {
 
   private PartyRow make(long number, Command.Instruct request) {
     PartyRow row = table.blank();
-    if (lastClient == null || !lastClient.equals(request.client())) { lastClient = clients.computeIfAbsent(request.client(), Function.identity()); } row.fill(number, lastClient, request, book, scratch);
+    if (lastClient == null || !lastClient.equals(request.client())) {
+      lastClient = clients.computeIfAbsent(request.client(), Function.identity());
+    }
+    row.fill(number, lastClient, request, book, scratch);
     row.begin((Order.Settle) request.order());
     days.begin(row, (Order.Settle) request.order());
     return row;
@@ -253,9 +251,13 @@ public final class Parties {
   }
 
   /** For one that may be waiting in an order that follows its hash. */
-void rehash(PartyRow row, HashLock hash) { table.rehash(row, hash); timers.file(row); gate.rehashed(row); }
+  void rehash(PartyRow row, HashLock hash) {
+    table.rehash(row, hash);
+    timers.file(row);
+    gate.rehashed(row);
+  }
 
-long touchTimer(int slot) {
+  long touchTimer(int slot) {
     return timers.touch(slot);
   }
 
@@ -292,7 +294,9 @@ long touchTimer(int slot) {
     return requireNonNull(lostWork);
   }
 
-List<PartyRow> oldestFirst() { return PartyTable.oldestFirst(table.rows(), _ -> true); }
+  List<PartyRow> oldestFirst() {
+    return PartyTable.oldestFirst(table.rows(), _ -> true);
+  }
 
   /** True if the client has an open party, and false if it never had one. */
   boolean hasSeen(ClientId client) {

@@ -43,8 +43,6 @@ record PartyDetails(
     return StoredOrder.reference(stored());
   }
 
-
-
   int storedBytes() {
     return stored.length;
   }

@@ -1,10 +1,9 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Order;
-import org.tidewater.protocol.value.Kind;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.liquidity.Approach;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
 
 /** One open instruction, and how far it has come. {@link Party} is what it does. */
 final class PartyRow extends NamedRow {
@@ -53,11 +53,13 @@ final class PartyRow extends NamedRow {
   private static final Field COURSE = LAYOUT.bits(2);
   private static final Field PRIORITY = LAYOUT.bits(4);
   private static final Field HELD = LAYOUT.flag();
-  private static final Field WAS_HELD = LAYOUT.flag(); private static final Field SHADOWED = LAYOUT.flag();
+  private static final Field WAS_HELD = LAYOUT.flag();
+  private static final Field SHADOWED = LAYOUT.flag();
   private static final Field COUNTED = LAYOUT.flag();
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
   private static final Field ANSWERED = LAYOUT.flag();
-  private static final Field ASKS_LATE = LAYOUT.flag(); private static final Field GETTING_CUTOFF = LAYOUT.moment();
+  private static final Field ASKS_LATE = LAYOUT.flag();
+  private static final Field GETTING_CUTOFF = LAYOUT.moment();
   private static final Field FAILURES = LAYOUT.bits(8);
   private static final Field PHASE = LAYOUT.bits(5);
   private static final Field REFUNDS = LAYOUT.bits(2);
@@ -70,7 +72,9 @@ final class PartyRow extends NamedRow {
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
   private static final Field ATTEMPTS = LAYOUT.bits(32);
-  private static final Field RANK = LAYOUT.bits(32); private static final Field PLACE = LAYOUT.word(); private static final Field LOCKED = LAYOUT.word();
+  private static final Field RANK = LAYOUT.bits(32);
+  private static final Field PLACE = LAYOUT.word();
+  private static final Field LOCKED = LAYOUT.word();
   private static final Field LAST_CUTOFF = LAYOUT.word();
   private static final Field RUNG = LAYOUT.word();
   private static final Field DECIDED = LAYOUT.word();
@@ -82,7 +86,8 @@ final class PartyRow extends NamedRow {
   }
 
   /** Sets the state in which a new row starts. */
-  void begin(Order.Settle order) { set(RANK, order.byName() != null && order.kind() == Kind.TRADE ? Ranks.of(order) : 0);
+  void begin(Order.Settle order) {
+    set(RANK, order.byName() != null && order.kind() == Kind.TRADE ? Ranks.of(order) : 0);
     setTimer(Timers.NEVER);
     setPriority(order.priority());
     setPriorityRevision(Revision.FIRST);
@@ -202,26 +207,35 @@ final class PartyRow extends NamedRow {
   }
 
   /** Whether it has an EXPECT out that it did not send as it arrived. */
-boolean asksLate() { return is(ASKS_LATE); }
+  boolean asksLate() {
+    return is(ASKS_LATE);
+  }
 
-void setAsksLate(boolean asks) { set(ASKS_LATE, asks); }
+  void setAsksLate(boolean asks) {
+    set(ASKS_LATE, asks);
+  }
 
-/** As {@link Places} codes it. */
-long place() { return get(PLACE); }
+  /** As {@link Places} codes it. */
+  long place() {
+    return get(PLACE);
+  }
 
-void setPlace(long place) { set(PLACE, place); }
+  void setPlace(long place) {
+    set(PLACE, place);
+  }
 
-/** Of a trade by name, as in {@link Ranks}. */
-long rank() { return get(RANK); }
+  /** Of a trade by name, as in {@link Ranks}. */
+  long rank() {
+    return get(RANK);
+  }
 
-boolean isHeld() {
+  boolean isHeld() {
     return is(HELD);
   }
 
   /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
   boolean isDeferred() {
-    return !scope().isInternal()
-        && (notBeforeMillis() > get(INSTRUCTED) || is(WAS_HELD));
+    return !scope().isInternal() && (notBeforeMillis() > get(INSTRUCTED) || is(WAS_HELD));
   }
 
   HoldState hold() {
@@ -230,7 +244,8 @@ boolean isHeld() {
 
   void setHold(HoldState hold) {
     set(HELD, hold.isHeld());
-    if (hold.isHeld() || hold.revision().number() != Revision.FIRST.number()) { set(WAS_HELD, true);
+    if (hold.isHeld() || hold.revision().number() != Revision.FIRST.number()) {
+      set(WAS_HELD, true);
       replace(details().with(hold));
     }
   }

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.trade;
 
-import java.util.Comparator;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
@@ -165,6 +165,11 @@ final class PartyTable {
     return Math.max(row.weight(), other == null ? 0 : other.weight());
   }
 
-static List<PartyRow> oldestFirst(Rows<PartyDetails> rows, Predicate<PartyRow> wanted) {
-return rows.slots().mapToObj(slot -> new PartyRow(rows, slot)).filter(wanted).sorted(Comparator.comparingLong(PartyRow::number)).toList(); }
+  static List<PartyRow> oldestFirst(Rows<PartyDetails> rows, Predicate<PartyRow> wanted) {
+    return rows.slots()
+        .mapToObj(slot -> new PartyRow(rows, slot))
+        .filter(wanted)
+        .sorted(Comparator.comparingLong(PartyRow::number))
+        .toList();
+  }
 }

@@ -61,11 +61,12 @@ final class PartyTimers {
     timers.set(row.slot(), isRest(row) ? expiryMillis(row) : row.timerMillis(), rank(row));
   }
 
-/** A date opens for the highest priority first, and then in the order that both sides share. */
-private static long rank(PartyRow row) {
-  boolean opens = row.timerMillis() == row.notBeforeMillis() && !row.scope().isInternal();
-  return (long) (Order.Settle.MAX_PRIORITY - row.priority()) << NUMBER_BITS | (opens ? row.sharedRank() : row.number());
-}
+  /** A date opens for the highest priority first, and then in the order that both sides share. */
+  private static long rank(PartyRow row) {
+    boolean opens = row.timerMillis() == row.notBeforeMillis() && !row.scope().isInternal();
+    return (long) (Order.Settle.MAX_PRIORITY - row.priority()) << NUMBER_BITS
+        | (opens ? row.sharedRank() : row.number());
+  }
 
   /** Whether its timer is for a retry, and not for its date or its expiry. */
   private boolean isRest(PartyRow row) {

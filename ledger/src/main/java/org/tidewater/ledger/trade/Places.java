@@ -1,19 +1,17 @@
 package org.tidewater.ledger.trade;
 
-import java.util.Arrays;
 import java.util.function.Consumer;
-import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.wire.ByteReader;
 
-/** Where each party stands with the {@link Pacer}: nowhere, in line, or in a place. Its row has twice a time, and one more if that is when it is due and not when it began. */
+/**
+ * Where each party stands with the {@link Pacer}: nowhere, in line, or in a place. Its row has
+ * twice a time, and one more if that is when it is due and not when it began.
+ */
 final class Places {
-  
 
   private final PartyTable table;
-
-  
 
   Places(PartyTable table) {
     this.table = table;
@@ -44,12 +42,8 @@ final class Places {
     row.setPlace(0);
   }
 
-
-
-
-
   Frozen freeze() {
-    
+
     Rows<PartyDetails> rows = table.rows().freeze();
     return out -> {
       for (int slot : oldestFirst(rows)) {

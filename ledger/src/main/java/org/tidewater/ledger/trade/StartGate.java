@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.table.Frozen;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -10,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
@@ -19,6 +16,7 @@ import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Tree;
 
@@ -49,8 +47,10 @@ final class StartGate {
   /** The party that has just been given room for its EXPECT, within one command. */
   private long admitted;
 
-/** False only if none waits but in the pacer's line. Every command asks, and the queues are cold. */
-private boolean someMayWait = true;
+  /**
+   * False only if none waits but in the pacer's line. Every command asks, and the queues are cold.
+   */
+  private boolean someMayWait = true;
 
   StartGate(
       Context context,
@@ -66,7 +66,7 @@ private boolean someMayWait = true;
     this.withdraw = withdraw;
     this.lag = lag;
     this.pacer = new Pacer(context, table, lag);
-    
+
     for (Route route : Route.values()) {
       crowds.put(route, new Crowd(context, table, () -> lag.millis(route)));
     }
@@ -90,11 +90,13 @@ private boolean someMayWait = true;
     } else if (row.has(IN) && isCrowdedOut(row)) {
       crowdedOut(row.tree(IN)).add(row);
       row.dropTag();
-      someMayWait = true; return Phase.NO_ROOM;
+      someMayWait = true;
+      return Phase.NO_ROOM;
     } else {
       return null;
     }
-    someMayWait = true; return Phase.STALLED;
+    someMayWait = true;
+    return Phase.STALLED;
   }
 
   private boolean isCrowdedOut(PartyRow row) {
@@ -134,7 +136,8 @@ private boolean someMayWait = true;
     }
     // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
     row.dropTag();
-    someMayWait = true; return Phase.IN_CROWD;
+    someMayWait = true;
+    return Phase.IN_CROWD;
   }
 
   private boolean takeTurn(PartyRow row) {
@@ -179,9 +182,13 @@ private boolean someMayWait = true;
     }
   }
 
-  void rehashed(PartyRow row) { if (row.phase() == Phase.IN_CROWD) { crowd(row.route()).add(row); } }
+  void rehashed(PartyRow row) {
+    if (row.phase() == Phase.IN_CROWD) {
+      crowd(row.route()).add(row);
+    }
+  }
 
-private Crowd crowd(Route route) {
+  private Crowd crowd(Route route) {
     return requireNonNull(crowds.get(route));
   }
 
@@ -192,22 +199,33 @@ private Crowd crowd(Route route) {
   /** The crowds' timers are apart, since they run before the parties' own. */
   void runCrowds() {
     pacer.advance();
-    if (someMayWait) { crowds.values().forEach(crowd -> crowd.runTimers(this::hasPace, this::resume)); }
+    if (someMayWait) {
+      crowds.values().forEach(crowd -> crowd.runTimers(this::hasPace, this::resume));
+    }
     pacer.callNext(this::hasPace, this::resume);
   }
 
-  void runTimers() { if (!someMayWait) { return; }
+  void runTimers() {
+    if (!someMayWait) {
+      return;
+    }
     while (stranded.canResume() && hasPace()) {
       resume(table.get(stranded.removeNext()));
     }
     admit(Tree.SECURITIES);
-    admit(Tree.CASH); someMayWait = !stranded.isEmpty() || !noRoomInSecurities.isEmpty() || !noRoomInCash.isEmpty(); for (Crowd crowd : crowds.values()) { someMayWait |= !crowd.isEmpty(); }
+    admit(Tree.CASH);
+    someMayWait = !stranded.isEmpty() || !noRoomInSecurities.isEmpty() || !noRoomInCash.isEmpty();
+    for (Crowd crowd : crowds.values()) {
+      someMayWait |= !crowd.isEmpty();
+    }
   }
 
   private void admit(Tree tree) {
     crowdedOut(tree).makeRoom(withdraw);
     while (canAdmit(tree) && hasPace()) {
-      PartyRow next = crowdedOut(tree).removeNext(); admitted = next.number(); resume(next);
+      PartyRow next = crowdedOut(tree).removeNext();
+      admitted = next.number();
+      resume(next);
     }
     admitted = 0;
   }
@@ -223,10 +241,14 @@ private Crowd crowd(Route route) {
   }
 
   private void resume(PartyRow row) {
-    pace.step(context.nowMillis(), row.weight()); resume.accept(row);
+    pace.step(context.nowMillis(), row.weight());
+    resume.accept(row);
   }
 
-  long nextTimerMillis() { if (!someMayWait) { return pacer.nextTimerMillis(); }
+  long nextTimerMillis() {
+    if (!someMayWait) {
+      return pacer.nextTimerMillis();
+    }
     long nowMillis = context.nowMillis();
     boolean canResume = stranded.canResume() || canAdmit(Tree.SECURITIES) || canAdmit(Tree.CASH);
     long roundMillis =
@@ -243,9 +265,13 @@ private Crowd crowd(Route route) {
   List<Section> sections() {
     return List.of(
         Section.flat("stranded", stranded::write, stranded::restore),
-        new Section("no-room-in-securities", noRoomInSecurities::freeze, noRoomInSecurities::restore),
+        new Section(
+            "no-room-in-securities", noRoomInSecurities::freeze, noRoomInSecurities::restore),
         new Section("no-room-in-cash", noRoomInCash::freeze, noRoomInCash::restore),
-        new Section("crowds", () -> Frozen.inOrder(crowds.values().stream().map(Crowd::freeze).toArray(Frozen[]::new)),
+        new Section(
+            "crowds",
+            () ->
+                Frozen.inOrder(crowds.values().stream().map(Crowd::freeze).toArray(Frozen[]::new)),
             in -> crowds.values().forEach(crowd -> crowd.restore(in))),
         Section.flat("starting-pace", pace::write, pace::restore),
         pacer.section());

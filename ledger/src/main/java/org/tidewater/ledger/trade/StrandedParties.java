@@ -16,8 +16,6 @@ final class StrandedParties {
   private final NavigableSet<Long> inSecurities = new TreeSet<>();
   private final NavigableSet<Long> inCash = new TreeSet<>();
 
-  
-
   StrandedParties(Predicate<Tree> isBlocked) {
     this.isBlocked = isBlocked;
   }
@@ -31,7 +29,7 @@ final class StrandedParties {
   }
 
   void add(Tree tree, long number) {
-    
+
     in(tree).add(number);
   }
 

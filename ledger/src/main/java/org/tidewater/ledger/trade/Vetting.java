@@ -80,17 +80,27 @@ final class Vetting {
     };
   }
 
-  private Optional<Refused> checkSettle(ClientId client, Order.Settle order, @Nullable HashLock drawn, long nowMillis) {
-Optional<Refused> first = checkSplit(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT);
-first = first.isPresent() ? first : checkSplit(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT);
-if (first.isPresent()) { return first; } else if (!context.config().permits(order.scope())) { return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL); }
-first = checkOtherSide(client, order, drawn);
-first = first.isPresent() ? first : checkRoutes(order);
-if (first.isPresent()) { return first; } else if (parties.days().namesAClosedDay(order)) { return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE); }
-return checkTimes(parties.days().timed(order, nowMillis), nowMillis);
-}
+  private Optional<Refused> checkSettle(
+      ClientId client, Order.Settle order, @Nullable HashLock drawn, long nowMillis) {
+    Optional<Refused> first = checkSplit(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT);
+    first =
+        first.isPresent() ? first : checkSplit(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT);
+    if (first.isPresent()) {
+      return first;
+    } else if (!context.config().permits(order.scope())) {
+      return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL);
+    }
+    first = checkOtherSide(client, order, drawn);
+    first = first.isPresent() ? first : checkRoutes(order);
+    if (first.isPresent()) {
+      return first;
+    } else if (parties.days().namesAClosedDay(order)) {
+      return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
+    }
+    return checkTimes(parties.days().timed(order, nowMillis), nowMillis);
+  }
 
-private Optional<Refused> checkSplit(
+  private Optional<Refused> checkSplit(
       @Nullable Split split, Field assetField, Field accountField) {
     if (split == null) {
       return PASSED;

@@ -18,7 +18,8 @@ public final class ByteReader {
   private int position;
 
   private Iterator<ByteBuffer> laterChunks = Collections.emptyIterator();
-  private long laterBytes; private boolean isChunked;
+  private long laterBytes;
+  private boolean isChunked;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -33,7 +34,8 @@ public final class ByteReader {
   /** Reads the chunks as if they were one array, without making that array. */
   public static ByteReader ofChunks(List<ByteBuffer> chunks) {
     ByteReader reader = new ByteReader(new byte[0]);
-    reader.laterChunks = chunks.iterator(); reader.isChunked = true;
+    reader.laterChunks = chunks.iterator();
+    reader.isChunked = true;
     reader.laterBytes = chunks.stream().mapToLong(ByteBuffer::remaining).sum();
     return reader;
   }
@@ -114,9 +116,11 @@ public final class ByteReader {
   }
 
   /** The same for bytes that have just been read. There are none if it reads chunks. */
-public <T> T shareLast(int length, Keeper<T> keeper) { return keeper.keep(bytes, isChunked ? position : position - length, position); }
+  public <T> T shareLast(int length, Keeper<T> keeper) {
+    return keeper.keep(bytes, isChunked ? position : position - length, position);
+  }
 
-public byte[] readBytes() {
+  public byte[] readBytes() {
     return readRaw(readInt());
   }
 
