@@ -27,10 +27,11 @@ record TicketNames(PartyName ledger, Naming naming) {
         && other.names().stream().anyMatch(name -> mayName(ticket.issuer(), name, ticket));
   }
 
-  /** Where both sides name the other, the name in the ticket must be compared with something. */
+  /** Where two ledgers name each other, the name in the ticket must be compared with something. */
   boolean canTellWhoseItIs(Order.Settle order, Ticket ticket) {
     return order.names().counterparty() == null
         || order.names().party() != null
+        || order.scope().stepsUp() == 0
         || mayName(ticket.taker(), ledger, ticket);
   }
 
