@@ -13,6 +13,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.config.Arrival;
+import org.tidewater.replica.wire.LinkFrame;
 
 /** A covered ledger goes over to other rules. The rig's machines stand in for processes. */
 class SwitchTest extends KeptNetwork {
@@ -160,6 +161,23 @@ class SwitchTest extends KeptNetwork {
     rig.group(Rig.SELLER).forEach(machine -> machine.backgroundHeld = false);
 
     awaitNewBase();
+  }
+
+  @Test
+  void aBaseWithHistoryIsSentAgainIfTheKeeperSweepsItsPages() {
+    Orders.write(rig, rig.leader(Rig.CSD), "posted", 2_000);
+    upgrade(Rig.CSD, NEXT);
+    rig.group(Rig.CSD)
+        .forEach(machine -> machine.config = machine.config.under(FIRST).after(Arrival.NONE));
+    wipe(Rig.CSD);
+    // The run is named once the referee grants it, and by then the base is all there.
+    rig.drop = sent -> isBetweenRules(sent) || sent.envelope().frame() instanceof LinkFrame.Swapped;
+    rig.runUntil(() -> look(Rig.CSD, NEXT));
+    rig.run(3_000);
+    rig.drop = SwitchTest::isBetweenRules;
+    await(Rig.CSD, KeeperStatus.State.COVERED);
+
+    rig.runUntil(() -> !rig.leader(Rig.CSD).host.switchover().owesBase(Rig.CSD));
   }
 
   private void awaitNewBase() {

@@ -1,9 +1,9 @@
 package org.tidewater.replica.kept;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.tape.Extent;
@@ -30,8 +30,11 @@ final class BaseUpload {
   private final long stateId;
   private final List<BaseContents.Pages> history = new ArrayList<>();
 
-  /** Those that the keeper does not have yet. */
-  private final Deque<BaseContents.PagePart> pageParts = new ArrayDeque<>();
+  private final List<BaseContents.PagePart> pageParts = new ArrayList<>();
+  private int pagePartsStored;
+
+  /** Where the parts of each bundle begin among those. */
+  private final Map<Long, Integer> firstParts = new HashMap<>();
 
   /** None until they have been encoded. */
   private List<byte[]> chunks = List.of();
@@ -64,6 +67,7 @@ final class BaseUpload {
     // A bundle for each series, or the register would keep the others at the keeper for ever.
     for (Extent pages : unsent) {
       history.add(BaseContents.Pages.of(line.nonce(), pages, shelf.pageBytes()));
+      firstParts.put(history.getLast().bundle().id(), pageParts.size());
       pageParts.addAll(history.getLast().parts(shelf.pageBytes()));
     }
     store.inBackground(
@@ -93,13 +97,24 @@ final class BaseUpload {
     } else if (stored.bundle() == stateId && stored.parts() != chunksStored) {
       chunksStored = stored.parts();
       dueMillis = 0;
-    } else if (!pageParts.isEmpty()
-        && stored.bundle() == pageParts.element().bundle()
-        && stored.parts() > pageParts.element().part()) {
-      pageParts.remove();
-      dueMillis = 0;
+    } else if (firstParts.get(stored.bundle()) instanceof Integer first) {
+      notePages(stored.bundle(), first + stored.parts());
     }
     return null;
+  }
+
+  /** The keeper may have swept pages that it once had, even those of an earlier bundle. */
+  private void notePages(long bundle, int lacked) {
+    if (lacked < pagePartsStored
+        ? isOf(bundle, lacked)
+        : lacked > pagePartsStored && isOf(bundle, pagePartsStored)) {
+      pagePartsStored = lacked;
+      dueMillis = 0;
+    }
+  }
+
+  private boolean isOf(long bundle, int part) {
+    return part >= 0 && part < pageParts.size() && pageParts.get(part).bundle() == bundle;
   }
 
   /**
@@ -112,8 +127,8 @@ final class BaseUpload {
       return chunks.isEmpty() ? Long.MAX_VALUE : dueMillis;
     }
     // Pages go first, before the ledger lets its oldest go.
-    if (!pageParts.isEmpty()) {
-      sendPages(pageParts.element());
+    if (pagePartsStored < pageParts.size()) {
+      sendPages(pageParts.get(pagePartsStored));
     } else if (chunksStored < chunks.size()) {
       put(stateId, chunksStored, chunks.get(chunksStored));
     } else if (soundIndex >= position.index()) {
