@@ -258,7 +258,7 @@ final class ClientCalls {
   void tell() {
     reads.finishThrough(member.appliedIndex());
     retractions.step(member.ledger().recovery().protection(), loop.nowMillis());
-    if (member.fitness().isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
+    if (member.ledger().outcomeCount() != notifiedOutcomes && member.fitness().isCaughtUp()) {
       notifiedOutcomes = member.ledger().outcomeCount();
       eventListeners.forEach(loop.later());
     }

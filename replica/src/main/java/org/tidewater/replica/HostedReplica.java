@@ -38,6 +38,7 @@ final class HostedReplica {
   private final HostContext loop;
   private final int number;
   private final ReplicaConfig config;
+  private final List<HostId> members;
   private final GroupMember member;
   private final Submissions submissions;
   private final FreshReads reads;
@@ -56,6 +57,7 @@ final class HostedReplica {
     this.loop = loop;
     this.number = number;
     this.config = loop.config().replicas().get(number);
+    this.members = loop.outgoing().shared(config.members());
     LedgerName name = config.name();
     RandomGenerator ids = loop.ports().randomness().stream("calls/" + name);
     submissions = new Submissions(ids.nextLong(), loop.config().tuning().backlogRequests());
@@ -119,12 +121,12 @@ final class HostedReplica {
    * Whether the envelope's sender is a peer or a neighbour, lives on that host and may say this.
    */
   boolean admits(HostId host, Envelope envelope) {
-    boolean own = envelope.from().equals(name());
+    boolean own = envelope.from().equals(envelope.to());
     if (envelope.frame() instanceof KeeperFrame.Reply) {
       KeeperConfig keeper = config.keeper();
       return own && keeper != null && keeper.host().equals(host);
     }
-    List<HostId> hosts = own ? config.members() : uplink.hostsOf(envelope.from());
+    List<HostId> hosts = own ? members : uplink.hostsOf(envelope.from());
     return hosts != null
         && envelope.replica() < hosts.size()
         && hosts.get(envelope.replica()).equals(host)

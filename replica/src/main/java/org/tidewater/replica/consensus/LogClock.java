@@ -2,6 +2,7 @@ package org.tidewater.replica.consensus;
 
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.PeerMessage;
@@ -143,11 +144,12 @@ public final class LogClock {
    * a leap. An entry would do too, but could never be taken back if the time proved wrong. It saves
    * only as the time is heard, so no sync begins in the silence before an election.
    */
-  public void saveIfQuiet(long loggedMillis) {
+  public void saveIfQuiet(long loggedMillis, BooleanSupplier hasTimer) {
     if (justCarried && carried != null && isUsable(carried)) {
       long agreedMillis = clock.monotonicMillis() + carried.offsetMillis();
       if (agreedMillis - loggedMillis >= SAVE_MILLIS
-          && Math.abs(agreedMillis - store.timeMillis()) >= SAVE_MILLIS) {
+          && Math.abs(agreedMillis - store.timeMillis()) >= SAVE_MILLIS
+          && hasTimer.getAsBoolean()) {
         store.saveTime(agreedMillis);
       }
     }

@@ -43,7 +43,7 @@ public final class Uplink {
     Route route = outgoing.route(config.name(), self, neighbour, itsHosts);
     LinkCarrier carrier =
         new LinkCarrier(neighbour, route, self, config.members().size(), peers, ports.clock());
-    hosts.put(neighbour, itsHosts);
+    hosts.put(neighbour, outgoing.shared(itsHosts));
     carriers.put(neighbour, carrier);
     return carrier;
   }

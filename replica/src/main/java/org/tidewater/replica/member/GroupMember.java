@@ -338,8 +338,10 @@ public final class GroupMember {
     if (isDiverged()) {
       return Long.MAX_VALUE;
     }
-    if (stage == Stage.RUNNING && log.nextTimerMillis() != Long.MAX_VALUE) {
-      raft().clock().saveIfQuiet(ledger().nowMillis());
+    if (stage == Stage.RUNNING) {
+      raft()
+          .clock()
+          .saveIfQuiet(ledger().nowMillis(), () -> log.nextTimerMillis() != Long.MAX_VALUE);
     }
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
     // again.

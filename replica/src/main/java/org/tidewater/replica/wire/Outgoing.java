@@ -32,7 +32,13 @@ public final class Outgoing {
   private final Set<HostId> greetedNext = new HashSet<>();
 
   private final Set<HostId> greetedHeld = new HashSet<>();
+  private final Map<List<HostId>, List<HostId>> hostLists = new HashMap<>();
   private long frames;
+
+  /** One list for all ledgers on those hosts, so that it stays in the cache. */
+  public List<HostId> shared(List<HostId> hosts) {
+    return hostLists.computeIfAbsent(hosts, List::copyOf);
+  }
 
   /** The route from replica {@code replica} of {@code from} to the given hosts of {@code to}. */
   public Route route(LedgerName from, int replica, LedgerName to, List<HostId> hosts) {
