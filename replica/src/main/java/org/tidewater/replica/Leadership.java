@@ -24,6 +24,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.cover.Coverage;
 import org.tidewater.replica.cover.Referee;
 import org.tidewater.replica.cover.Turns;
 import org.tidewater.replica.link.DescentGauge;
@@ -67,6 +68,7 @@ final class Leadership {
   private final EntryBody body;
   private final Gate gate;
   private final LinkEnds links;
+  private final Coverage cover;
   private final Turns turns;
   private final Referee referee;
   private final Hearing hearing;
@@ -129,12 +131,13 @@ final class Leadership {
     this.gate = member.gate();
     this.links = new LinkEnds(ledger, uplink.carriers(), isCleared());
     this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
-    this.turns =
-        new Turns(
+    this.cover =
+        new Coverage(
             member, links, uplink, this::log, guard.mayBeOld(), tags, loop.ports().observer());
+    this.turns = cover.turns();
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers =
-        new Barriers(ledger, raft, confirmation, gate, turns::confirm, links, uplink::noncesFor);
+        new Barriers(ledger, raft, confirmation, gate, cover::confirm, links, uplink::noncesFor);
     this.pace =
         new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis, loop.beat());
     this.descent = new DescentGauge(ledger, loop.nowMillis());
@@ -209,27 +212,27 @@ final class Leadership {
 
   void vouch() {
     guard.vouch();
-    turns.vouch();
+    cover.vouch();
   }
 
   /** Whether clients are kept waiting for a parent that an operator's word could stand in for. */
   boolean awaitsParent() {
-    return ledger.recovery().awaitsParent() || turns.awaitsReferee();
+    return ledger.recovery().awaitsParent() || cover.awaitsReferee();
   }
 
   boolean mayAcceptLoss() {
-    return turns.mayAcceptLoss();
+    return cover.mayAcceptLoss();
   }
 
   /** Not while the keeper may have later books, unless an operator has given those up already. */
   boolean mayRebuild() {
     Recovery recovery = ledger.recovery();
     return ledger.rebuild().whyNot() == null
-        && (recovery.isServing() || recovery.protection().isAdrift() || turns.mayAcceptLoss());
+        && (recovery.isServing() || recovery.protection().isAdrift() || cover.mayAcceptLoss());
   }
 
   boolean giveUpMissingFunds() {
-    return turns.giveUpMissingFunds();
+    return cover.giveUpMissingFunds();
   }
 
   Hearing hearing() {
@@ -241,11 +244,11 @@ final class Leadership {
   }
 
   KeeperStatus keeper(long nowMillis) {
-    return turns.status(nowMillis);
+    return cover.status(nowMillis);
   }
 
   void receive(KeeperFrame.Reply reply, long nowMillis) {
-    turns.receive(reply, nowMillis);
+    cover.receive(reply, nowMillis);
   }
 
   boolean vouchForClocks() {
@@ -271,10 +274,8 @@ final class Leadership {
       uplink.withCourier(neighbour, carrier -> carrier.broadcast(answer));
       return;
     }
-    if ((frame instanceof LinkFrame.Positions || frame instanceof LinkFrame.Testified)
-        ? turns.awaitsRollCall(neighbour)
-        : frame instanceof LinkFrame.Messages && turns.isUncounted(neighbour)) {
-      return; // It will come again.
+    if (cover.holdsBack(neighbour, frame)) {
+      return;
     }
     boolean ofTurns = frame instanceof LinkFrame.Swap || frame instanceof LinkFrame.Swapped;
 
@@ -346,7 +347,7 @@ final class Leadership {
     if (ledger.recovery().protection().haltedBy() == Protecting.Cause.GIVEN_UP && isIdle()) {
       guard.acceptLoss();
     }
-    long due = Math.min(turns.step(nowMillis), lead(nowMillis));
+    long due = Math.min(cover.step(nowMillis), lead(nowMillis));
     return Math.min(due, turns.flush(nowMillis));
   }
 
@@ -381,7 +382,7 @@ final class Leadership {
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
     if (ledger.recovery().isServing() || hearing.needsTime()) {
-      due = Math.min(due, neighbourClocks.step(serving, turns.keeperTripMillis(), nowMillis));
+      due = Math.min(due, neighbourClocks.step(serving, cover.keeperTripMillis(), nowMillis));
     }
     if (!handover.isUnderWay()) {
       due = Math.min(due, hearing.step(nowMillis));
@@ -389,7 +390,7 @@ final class Leadership {
         stand.step(serving, nowMillis);
       }
     }
-    raft.setOpen(serving && turns.isOpen(nowMillis) && raft.clock().hasTime());
+    raft.setOpen(serving && cover.isOpen(nowMillis) && raft.clock().hasTime());
     if (!guard.isOpen()) {
       return due;
     }
@@ -437,7 +438,7 @@ final class Leadership {
       return 0;
     }
     long due = confirmation.lead(nowMillis);
-    if (confirmation.index() == workIndex && !turns.awaitsKeeper(workIndex)) {
+    if (confirmation.index() == workIndex && !cover.awaitsKeeper(workIndex)) {
       return 0;
     }
     return queuedMillis == Long.MAX_VALUE
@@ -464,7 +465,7 @@ final class Leadership {
   }
 
   private boolean takesRequests() {
-    return !ledger.recovery().awaitsParent() && turns.isLeased();
+    return !ledger.recovery().awaitsParent() && cover.isLeased();
   }
 
   private boolean isIdle() {

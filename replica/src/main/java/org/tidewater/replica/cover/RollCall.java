@@ -6,6 +6,8 @@ import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.operate.Protection;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.wire.LinkFrame;
 
@@ -22,6 +24,10 @@ final class RollCall {
   private static final int UNKNOWN = -1;
 
   private final LedgerReader ledger;
+
+  /** A view, which grows. */
+  private final List<Newcomer> joined;
+
   private final LongUnaryOperator masks;
   private final Reminder reminder;
   private final RandomGenerator nonces;
@@ -34,6 +40,7 @@ final class RollCall {
 
   RollCall(LedgerReader ledger, LongUnaryOperator masks, LinkEnd referee, RandomGenerator nonces) {
     this.ledger = ledger;
+    this.joined = ledger.joined();
     this.masks = masks;
     this.reminder = new Reminder(referee);
     this.nonces = nonces;
@@ -41,7 +48,7 @@ final class RollCall {
 
   CoverTag stamp(CoverTag random) {
     long rest = random.bits() & ~COUNT;
-    return new CoverTag(rest | ((masks.applyAsLong(rest) ^ (2L * ledger.joined().size())) & COUNT));
+    return new CoverTag(rest | ((masks.applyAsLong(rest) ^ (2L * joined.size())) & COUNT));
   }
 
   private int countIn(CoverTag tag) {
@@ -56,10 +63,31 @@ final class RollCall {
 
   /** The funds that have joined since that tag was drawn. */
   List<Newcomer> uncountedBy(CoverTag tag) {
-    List<Newcomer> joined = ledger.joined();
+
     return joined.isEmpty()
         ? joined
         : joined.subList(Math.min(countIn(tag), joined.size()), joined.size());
+  }
+
+  /** A fund that no granted tag counts is not heard, nor a referee by books that may lack one. */
+  boolean holdsBack(LedgerName neighbour, LinkFrame frame) {
+    return switch (frame) {
+      case LinkFrame.Messages _ -> !joined.isEmpty() && isUncounted(neighbour);
+      case LinkFrame.Positions _, LinkFrame.Testified _ ->
+          !ledger.recovery().isServing()
+              && !isComplete()
+              && neighbour.equals(ledger.recovery().protection().referee());
+      default -> false;
+    };
+  }
+
+  private boolean isUncounted(LedgerName child) {
+    Protection protection = ledger.recovery().protection();
+    List<Newcomer> uncounted = uncountedBy(protection.granted());
+    return !uncounted.isEmpty()
+        && protection.hasTurned()
+        && !protection.isWaived()
+        && uncounted.stream().anyMatch(fund -> fund.name().equals(child));
   }
 
   /** Asks the referee once in each spell in which the ledger does not serve. */
@@ -84,12 +112,12 @@ final class RollCall {
   }
 
   /** Whether books that do not serve are known to lack no fund. */
-  boolean isComplete() {
+  private boolean isComplete() {
     return owed != UNKNOWN && !isShort();
   }
 
   boolean isShort() {
-    return owed > ledger.joined().size();
+    return owed > joined.size();
   }
 
   /** An operator gives up the funds that are missing. */

@@ -1,34 +1,25 @@
 package org.tidewater.replica.cover;
 
-import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Protecting;
-import org.tidewater.ledger.config.Newcomer;
-import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
-import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.kept.Feed;
 import org.tidewater.replica.kept.KeeperLine;
-import org.tidewater.replica.kept.LastLook;
 import org.tidewater.replica.link.LinkEnd;
-import org.tidewater.replica.link.LinkEnds;
-import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.Observer;
-import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
- * A leader's care of its ledger's protection: it feeds the keeper, opens the gate, and takes each
- * turn to the referee. Every finding takes effect through the log, so a deposed leader's has none.
+ * A leader's changes of protection: it chooses the run to feed, and takes each turn to the referee.
+ * Every finding takes effect through the log, so a deposed leader's has none.
  */
 public final class Turns {
   /** How long a start waits for a new run to be level, before it goes on without. */
@@ -80,14 +71,12 @@ public final class Turns {
 
   private long renewalMillis;
   private boolean vouched;
-  private @Nullable LastLook lastLook;
 
   /** The last entry that this logged. Nothing more is decided until it is applied. */
   private long loggedIndex;
 
-  private final Fence fence = new Fence();
+  private final Fence fence;
   private boolean proved;
-  private long steppedMillis;
 
   /** A leader that may have gone back in time goes through these in order. */
   private enum Start {
@@ -96,11 +85,10 @@ public final class Turns {
     DONE
   }
 
-  /** {@code mayBeOld} says that the whole group may have gone back to old disks. */
-  public Turns(
+  Turns(
       GroupMember member,
-      LinkEnds links,
-      Uplink uplink,
+      Lines lines,
+      Fence fence,
       Proposer proposer,
       boolean mayBeOld,
       RandomGenerator tags,
@@ -109,21 +97,29 @@ public final class Turns {
     this.recovery = member.ledger().recovery();
     this.protection = recovery.protection();
     this.keeper = member.keeper();
-    LedgerName name = protection.referee();
-    this.referee = name == null ? null : new RefereeLine(links.to(name), uplink.noncesFor(name));
-    LedgerName above = name == null ? member.ledger().config().otherRoot() : name;
-    this.presence = above == null ? null : new Presence(links.to(above), uplink.noncesFor(above));
-    this.rollCall =
-        keeper == null || name == null || member.ledger().config().role() != Role.INSTITUTION
-            ? null
-            : new RollCall(member.ledger(), keeper::mask, links.to(name), uplink.noncesFor(name));
+    this.referee = lines.referee();
+    this.presence = lines.presence();
+    this.rollCall = lines.rollCall();
+    this.fence = fence;
     this.proposer = proposer;
     this.tags = tags;
     this.observer = observer;
     this.start = mayBeOld && isKept() ? Start.UNTURNED : Start.DONE;
   }
 
-  private boolean isKept() {
+  @Nullable Feed feed() {
+    return feed;
+  }
+
+  @Nullable Obstacle obstacle() {
+    return obstacle;
+  }
+
+  boolean mustTurn() {
+    return turnByMillis != NEVER;
+  }
+
+  boolean isKept() {
     return keeper != null || protection.hasTurned();
   }
 
@@ -137,55 +133,14 @@ public final class Turns {
     return !protection.hasTurned() && name != null && recovery.isUnheard(name);
   }
 
-  /** Machines that have been replaced hear nothing, and if uncovered have no gate to stop them. */
-  public boolean isLeased() {
-    return !needsLease() || heardMillis() > steppedMillis - LEASE_MILLIS;
-  }
-
-  private boolean needsLease() {
-    return isUncovered() && !protection.isWaived() && presence != null;
-  }
-
-  private boolean isUncovered() {
+  boolean isUncovered() {
     return protection.hasTurned() && !protection.isCovered();
   }
 
-  private long heardMillis() {
+  long heardMillis() {
     return Math.max(
         presence == null ? Long.MIN_VALUE : presence.heardMillis(),
         feed == null ? Long.MIN_VALUE : feed.openMillis());
-  }
-
-  /** Whether that child must not be heard yet, since the referee's tag does not count it. */
-  public boolean isUncounted(LedgerName child) {
-    if (rollCall == null || !protection.hasTurned() || protection.isWaived()) {
-      return false;
-    }
-    List<Newcomer> uncounted = rollCall.uncountedBy(protection.granted());
-    return !uncounted.isEmpty() && uncounted.stream().anyMatch(fund -> fund.name().equals(child));
-  }
-
-  /** Whether that neighbour must not confirm these books yet, since they may lack a fund. */
-  public boolean awaitsRollCall(LedgerName neighbour) {
-    return rollCall != null
-        && !recovery.isServing()
-        && !rollCall.isComplete()
-        && neighbour.equals(protection.referee());
-  }
-
-  /** Returns false unless these books are known to lack a fund. */
-  public boolean giveUpMissingFunds() {
-    if (rollCall == null || !rollCall.isShort()) {
-      return false;
-    }
-    warn("an operator has given up the funds that these books lack");
-    rollCall.waive();
-    return true;
-  }
-
-  /** Whether halted books may give up what they lack. */
-  public boolean mayAcceptLoss() {
-    return keeper == null || (lastLook != null && lastLook.obstacle() == null);
   }
 
   /** Whether the log shows any later leader what is still to be done for this start. */
@@ -198,7 +153,7 @@ public final class Turns {
     return proved && start == Start.DONE;
   }
 
-  private boolean isLogging() {
+  boolean isLogging() {
     return member.appliedIndex() < loggedIndex;
   }
 
@@ -206,38 +161,17 @@ public final class Turns {
     loggedIndex = proposer.propose(command);
   }
 
-  public void receive(KeeperFrame.Reply reply, long nowMillis) {
-    if (feed != null) {
-      feed.receive(reply, nowMillis);
-    } else if (lastLook != null) {
-      lastLook.receive(reply);
-    }
+  /** While the ledger does not serve. */
+  void rest(long nowMillis) {
+    dropFeed(nowMillis);
+    member.raft().holdAfter(NEVER);
   }
 
-  /** Decides what is due, before the leader proposes its work. Returns when more will be. */
-  public long step(long nowMillis) {
-    if (!isKept()) {
-      return NEVER;
-    }
-    steppedMillis = nowMillis;
-    if (!recovery.isServing()) {
-      dropFeed(nowMillis);
-      member.raft().holdAfter(NEVER);
-      if (keeper == null || (protection.haltedBy() == null && protection.isAdrift())) {
-        lastLook = null;
-        return NEVER;
-      }
-      lastLook = lastLook == null ? new LastLook(keeper, protection) : lastLook;
-      return lastLook.step(nowMillis);
-    }
+  /** Decides what is due, and returns when more will be. */
+  long step(long nowMillis) {
     if (!isLogging()) {
       decide(nowMillis);
     }
-    if (feed != null && isFeedingItsCover(feed) && protection.isInForce()) {
-      feed.name();
-      member.gate().clear(feed.keptIndex());
-    }
-    stepFence(nowMillis);
     if (nowMillis >= heldUntilMillis && feed == null) {
       heldUntilMillis = NEVER;
       member.raft().holdAfter(NEVER);
@@ -265,7 +199,7 @@ public final class Turns {
     return feed.isOver() ? nowMillis : due;
   }
 
-  private boolean isFeedingItsCover(Feed current) {
+  boolean isFeedingItsCover(Feed current) {
     return protection.isCovered() && current.run().equals(protection.tag());
   }
 
@@ -454,10 +388,10 @@ public final class Turns {
       mayResume = false;
       obstacle = null;
     } else if (feed != null && feed.opens() && feed.isLevel()) {
-      turn(feed.run(), true);
+      turn(feed.run(), true, nowMillis);
     } else if ((nowMillis >= turnByMillis || keeper == null) && mayUncover(nowMillis)) {
       warn("goes on without its keeper" + (obstacle == null ? "" : ", since " + obstacle.text()));
-      turn(newTag(), false);
+      turn(newTag(), false, nowMillis);
     }
   }
 
@@ -469,7 +403,7 @@ public final class Turns {
   }
 
   /** Whether it would give up its keeper, and needs a neighbour's word first. */
-  private boolean isUncovering() {
+  boolean isUncovering() {
     return turnByMillis != NEVER
         && protection.isCovered()
         && (referee == null || (start == Start.DONE && protection.isGranted()))
@@ -495,13 +429,13 @@ public final class Turns {
       return;
     }
     if (referee == null || protection.isWaived() || referee.hasJustAnswered(nowMillis)) {
-      turn(feed.run(), true);
+      turn(feed.run(), true, nowMillis);
     } else if (!referee.isAsking()) {
       referee.ask(protection.tag(), protection.tag(), nowMillis);
     }
   }
 
-  private void turn(CoverTag tag, boolean covers) {
+  private void turn(CoverTag tag, boolean covers, long nowMillis) {
     if (start == Start.UNTURNED) {
       KeptRun run = member.reachedRun();
       proved =
@@ -514,8 +448,8 @@ public final class Turns {
     start = start == Start.UNTURNED ? Start.UNGRANTED : start;
     obstacle = covers ? null : obstacle;
     if (feed != null && !feed.opens()) {
-      dropFeed(steppedMillis);
-      feedNotBeforeMillis = steppedMillis + RETRY_MILLIS;
+      dropFeed(nowMillis);
+      feedNotBeforeMillis = nowMillis + RETRY_MILLIS;
     }
     turnByMillis = NEVER;
     mayResume = false;
@@ -580,106 +514,22 @@ public final class Turns {
     turnBy(nowMillis + Feed.PATIENCE_MILLIS);
   }
 
-  /** Runs {@code done} once it is known that no other machines had taken over before this call. */
-  public void confirm(Runnable done) {
-    if (isKept()) {
-      fence.await(done);
-      stepFence(steppedMillis);
-    } else {
-      done.run();
-    }
-  }
-
-  private void stepFence(long nowMillis) {
-    if (!fence.isAwaited() || !isStarted() || !protection.isInForce() || turnByMillis != NEVER) {
-      return;
-    }
-    if (protection.isCovered()) {
-      if (feed != null && isFeedingItsCover(feed)) {
-        fence.askKeeper(feed);
-      }
-    } else if (referee == null || !protection.hasTurned() || protection.isWaived()) {
-      if (isLeased()) {
-        fence.pass();
-      }
-    } else if (!isLogging()) {
-      fence.askReferee(referee, protection.tag(), nowMillis);
-    }
-  }
-
-  /** Whether answers can leave, or soon will. */
-  public boolean isOpen(long nowMillis) {
-    return isStarted()
-        && !isForsaken(nowMillis)
-        && (protection.isInForce() || referee == null || !referee.isSilent(nowMillis));
-  }
-
-  private boolean isForsaken(long nowMillis) {
-    return presence != null && presence.isSilent(nowMillis) && (isUncovering() || !isLeased());
-  }
-
-  public boolean awaitsReferee() {
-    return recovery.isServing()
-        && isKept()
-        && (!isStarted() || !protection.isInForce() || isForsaken(steppedMillis));
-  }
-
-  /** An operator's word stands in for a referee that is gone. */
-  public void vouch() {
+  void vouch(boolean awaitsReferee) {
     if (!recovery.isServing()) {
       return;
     }
     if (!protection.hasTurned() && !protection.owesTurn()) {
       start = Start.DONE;
     } else {
-      vouched |= awaitsReferee();
+      vouched |= awaitsReferee;
     }
-  }
-
-  public KeeperStatus status(long nowMillis) {
-    KeeperStatus logged = CoverStatus.of(member);
-    if (rollCall != null && rollCall.isShort() && logged.state() != State.HALTED) {
-      return new KeeperStatus(State.TURNING, 0, Obstacle.FUND_MISSING);
-    }
-    boolean silent = isForsaken(nowMillis) || (referee != null && referee.isSilent(nowMillis));
-    Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
-    long kept = feed == null ? 0 : feed.keptIndex();
-    return switch (logged.state()) {
-      case NONE, ASKING, LOADING -> logged;
-      case HALTED ->
-          mayAcceptLoss()
-              ? logged
-              : new KeeperStatus(
-                  State.HALTED, 0, lastLook == null ? Obstacle.KEEPER_SILENT : lastLook.obstacle());
-      case TURNING -> new KeeperStatus(State.TURNING, kept, why);
-      case UNCOVERED ->
-          new KeeperStatus(
-              isStarted() ? State.UNCOVERED : State.TURNING,
-              0,
-              obstacle != null && isLeased() ? obstacle : why);
-      case COVERED ->
-          new KeeperStatus(
-              isStarted() && kept > 0 ? State.COVERED : State.TURNING,
-              kept,
-              isForsaken(nowMillis) ? why : obstacle);
-    };
-  }
-
-  /** Whether the keeper has been sent that entry, and its answer is all that the gate lacks. */
-  public boolean awaitsKeeper(long index) {
-    return feed != null && !feed.isOver() && feed.keptIndex() == index - 1;
-  }
-
-  /** How long the keeper last took to answer, if anybody waits for it. */
-  public long keeperTripMillis() {
-    return feed != null && isFeedingItsCover(feed) ? feed.tripMillis() : 0;
   }
 
   private void notice(String text) {
     observer.notice(member.ledger().config().name() + ": " + text);
   }
 
-  private void warn(String text) {
+  void warn(String text) {
     observer.warn(member.ledger().config().name() + ": " + text);
   }
 }

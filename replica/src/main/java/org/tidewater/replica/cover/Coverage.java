@@ -1,0 +1,218 @@
+package org.tidewater.replica.cover;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.operate.Protection;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.KeeperStatus;
+import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.kept.Feed;
+import org.tidewater.replica.kept.KeeperLine;
+import org.tidewater.replica.kept.LastLook;
+import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.link.Uplink;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.LinkFrame;
+
+/** What a ledger's protection lets its leader do. {@link Turns} changes that protection. */
+public final class Coverage {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final GroupMember member;
+  private final Recovery recovery;
+  private final Protection protection;
+  private final @Nullable KeeperLine keeper;
+  private final @Nullable RefereeLine referee;
+  private final @Nullable Presence presence;
+  private final @Nullable RollCall rollCall;
+  private final Fence fence = new Fence();
+  private final Turns turns;
+  private @Nullable LastLook lastLook;
+  private long steppedMillis;
+
+  /** {@code mayBeOld} says that the whole group may have gone back to old disks. */
+  public Coverage(
+      GroupMember member,
+      LinkEnds links,
+      Uplink uplink,
+      Proposer proposer,
+      boolean mayBeOld,
+      RandomGenerator tags,
+      Observer observer) {
+    Lines lines = Lines.of(member, links, uplink);
+    this.member = member;
+    this.recovery = member.ledger().recovery();
+    this.protection = recovery.protection();
+    this.keeper = member.keeper();
+    this.referee = lines.referee();
+    this.presence = lines.presence();
+    this.rollCall = lines.rollCall();
+    this.turns = new Turns(member, lines, fence, proposer, mayBeOld, tags, observer);
+  }
+
+  public Turns turns() {
+    return turns;
+  }
+
+  /** Opens the gate, before the leader proposes its work. Returns when more is due. */
+  public long step(long nowMillis) {
+    if (!turns.isKept()) {
+      return NEVER;
+    }
+    steppedMillis = nowMillis;
+    if (!recovery.isServing()) {
+      turns.rest(nowMillis);
+      if (keeper == null || (protection.haltedBy() == null && protection.isAdrift())) {
+        lastLook = null;
+        return NEVER;
+      }
+      lastLook = lastLook == null ? new LastLook(keeper, protection) : lastLook;
+      return lastLook.step(nowMillis);
+    }
+    long due = turns.step(nowMillis);
+    Feed feed = turns.feed();
+    if (feed != null && turns.isFeedingItsCover(feed) && protection.isInForce()) {
+      feed.name();
+      member.gate().clear(feed.keptIndex());
+    }
+    stepFence(nowMillis);
+    return due;
+  }
+
+  /** Whether this frame must go unheard until the funds have been counted. It will come again. */
+  public boolean holdsBack(LedgerName neighbour, LinkFrame frame) {
+    return rollCall != null && rollCall.holdsBack(neighbour, frame);
+  }
+
+  /** An operator's word stands in for a referee that is gone. */
+  public void vouch() {
+    turns.vouch(awaitsReferee());
+  }
+
+  /** Machines that have been replaced hear nothing, and if uncovered have no gate to stop them. */
+  public boolean isLeased() {
+    return !needsLease() || turns.heardMillis() > steppedMillis - Turns.LEASE_MILLIS;
+  }
+
+  private boolean needsLease() {
+    return turns.isUncovered() && !protection.isWaived() && presence != null;
+  }
+
+  /** Returns false unless these books are known to lack a fund. */
+  public boolean giveUpMissingFunds() {
+    if (rollCall == null || !rollCall.isShort()) {
+      return false;
+    }
+    turns.warn("an operator has given up the funds that these books lack");
+    rollCall.waive();
+    return true;
+  }
+
+  /** Whether halted books may give up what they lack. */
+  public boolean mayAcceptLoss() {
+    return keeper == null || (lastLook != null && lastLook.obstacle() == null);
+  }
+
+  public void receive(KeeperFrame.Reply reply, long nowMillis) {
+    Feed feed = turns.feed();
+    if (feed != null) {
+      feed.receive(reply, nowMillis);
+    } else if (lastLook != null) {
+      lastLook.receive(reply);
+    }
+  }
+
+  /** Runs {@code done} once it is known that no other machines had taken over before this call. */
+  public void confirm(Runnable done) {
+    if (turns.isKept()) {
+      fence.await(done);
+      stepFence(steppedMillis);
+    } else {
+      done.run();
+    }
+  }
+
+  private void stepFence(long nowMillis) {
+    Feed feed = turns.feed();
+    if (!fence.isAwaited() || !turns.isStarted() || !protection.isInForce() || turns.mustTurn()) {
+      return;
+    }
+    if (protection.isCovered()) {
+      if (feed != null && turns.isFeedingItsCover(feed)) {
+        fence.askKeeper(feed);
+      }
+    } else if (referee == null || !protection.hasTurned() || protection.isWaived()) {
+      if (isLeased()) {
+        fence.pass();
+      }
+    } else if (!turns.isLogging()) {
+      fence.askReferee(referee, protection.tag(), nowMillis);
+    }
+  }
+
+  /** Whether answers can leave, or soon will. */
+  public boolean isOpen(long nowMillis) {
+    return turns.isStarted()
+        && !isForsaken(nowMillis)
+        && (protection.isInForce() || referee == null || !referee.isSilent(nowMillis));
+  }
+
+  private boolean isForsaken(long nowMillis) {
+    return presence != null
+        && presence.isSilent(nowMillis)
+        && (turns.isUncovering() || !isLeased());
+  }
+
+  public boolean awaitsReferee() {
+    return recovery.isServing()
+        && turns.isKept()
+        && (!turns.isStarted() || !protection.isInForce() || isForsaken(steppedMillis));
+  }
+
+  public KeeperStatus status(long nowMillis) {
+    Feed feed = turns.feed();
+    KeeperStatus logged = CoverStatus.of(member);
+    if (rollCall != null && rollCall.isShort() && logged.state() != State.HALTED) {
+      return new KeeperStatus(State.TURNING, 0, Obstacle.FUND_MISSING);
+    }
+    boolean silent = isForsaken(nowMillis) || (referee != null && referee.isSilent(nowMillis));
+    Obstacle obstacle = turns.obstacle();
+    Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
+    long kept = feed == null ? 0 : feed.keptIndex();
+    return switch (logged.state()) {
+      case NONE, ASKING, LOADING -> logged;
+      case HALTED ->
+          mayAcceptLoss()
+              ? logged
+              : new KeeperStatus(
+                  State.HALTED, 0, lastLook == null ? Obstacle.KEEPER_SILENT : lastLook.obstacle());
+      case TURNING -> new KeeperStatus(State.TURNING, kept, why);
+      case UNCOVERED ->
+          new KeeperStatus(
+              turns.isStarted() ? State.UNCOVERED : State.TURNING,
+              0,
+              obstacle != null && isLeased() ? obstacle : why);
+      case COVERED ->
+          new KeeperStatus(
+              turns.isStarted() && kept > 0 ? State.COVERED : State.TURNING,
+              kept,
+              isForsaken(nowMillis) ? why : obstacle);
+    };
+  }
+
+  /** Whether the keeper has been sent that entry, and its answer is all that the gate lacks. */
+  public boolean awaitsKeeper(long index) {
+    Feed feed = turns.feed();
+    return feed != null && !feed.isOver() && feed.keptIndex() == index - 1;
+  }
+
+  /** How long the keeper last took to answer, if anybody waits for it. */
+  public long keeperTripMillis() {
+    Feed feed = turns.feed();
+    return feed != null && turns.isFeedingItsCover(feed) ? feed.tripMillis() : 0;
+  }
+}

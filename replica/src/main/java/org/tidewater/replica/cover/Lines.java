@@ -1,0 +1,27 @@
+package org.tidewater.replica.cover;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.kept.KeeperLine;
+import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.link.Uplink;
+import org.tidewater.replica.member.GroupMember;
+
+/** A leader's questions to its referee. The cash root has only the depository's presence. */
+record Lines(
+    @Nullable RefereeLine referee, @Nullable Presence presence, @Nullable RollCall rollCall) {
+  static Lines of(GroupMember member, LinkEnds links, Uplink uplink) {
+    LedgerReader ledger = member.ledger();
+    KeeperLine keeper = member.keeper();
+    LedgerName name = ledger.recovery().protection().referee();
+    LedgerName above = name == null ? ledger.config().otherRoot() : name;
+    return new Lines(
+        name == null ? null : new RefereeLine(links.to(name), uplink.noncesFor(name)),
+        above == null ? null : new Presence(links.to(above), uplink.noncesFor(above)),
+        keeper == null || name == null || ledger.config().role() != Role.INSTITUTION
+            ? null
+            : new RollCall(ledger, keeper::mask, links.to(name), uplink.noncesFor(name)));
+  }
+}
