@@ -37,7 +37,7 @@ public final class Store implements Closeable {
    * A longer log would save under a hundredth of the processor time. But every segment is first
    * written blank, and disks that allocate on demand slow down as they grow.
    */
-  private static final int LOG_PER_SNAPSHOT_BYTE = 16;
+  private static final int LOG_PER_SNAPSHOT_BYTE = 8;
 
   /** A longer log takes more disk, and longer to replay. */
   private static final int MOST_STRETCH = 4;
