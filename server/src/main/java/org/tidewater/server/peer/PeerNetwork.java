@@ -57,7 +57,10 @@ public final class PeerNetwork implements Network {
   /**
    * Children that have never been seen share one dialling in this time. They dial as they start.
    */
-  private static final long ABSENTEE_MILLIS = 20;
+  private static final long ABSENTEE_MILLIS = 100;
+
+  /** So many are dialled as any other host is. */
+  private static final int FEW_ABSENTEES = 128;
 
   private final HostId self;
   private final Directory directory;
@@ -381,7 +384,7 @@ public final class PeerNetwork implements Network {
         return 0;
       }
       absentees.add(host);
-      return ABSENTEE_MILLIS * absentees.size();
+      return ABSENTEE_MILLIS * Math.max(0, absentees.size() - FEW_ABSENTEES);
     }
 
     @Override
