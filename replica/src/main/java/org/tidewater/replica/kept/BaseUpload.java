@@ -97,8 +97,8 @@ final class BaseUpload {
     } else if (stored.bundle() == stateId && stored.parts() != chunksStored) {
       chunksStored = stored.parts();
       dueMillis = 0;
-    } else if (firstParts.get(stored.bundle()) instanceof Integer first) {
-      notePages(stored.bundle(), first + stored.parts());
+    } else if (firstParts.containsKey(stored.bundle())) {
+      notePages(stored.bundle(), firstParts.get(stored.bundle()) + stored.parts());
     }
     return null;
   }
