@@ -1,7 +1,7 @@
 package org.tidewater.ledger.link;
 
-import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.table.Damage;
@@ -42,7 +42,7 @@ public final class Link {
   private final RunningDigest digest;
   private final int number;
   private final Outbox outbox;
-  private final BitSet changed;
+  private final IntConsumer onMove;
 
   private long acknowledged;
   private long received;
@@ -52,8 +52,8 @@ public final class Link {
   /** Of those two positions, which reads state and neighbours are told. */
   private long checksum;
 
-  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox, BitSet changed) {
-    this.changed = changed;
+  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox, IntConsumer onMove) {
+    this.onMove = onMove;
     this.outbox = outbox;
     this.number = number;
     this.neighbour = neighbour;
@@ -135,7 +135,7 @@ public final class Link {
       return 0;
     }
     int fresh = (int) (first + count - 1 - received);
-    changed.set(number);
+    onMove.accept(number);
     received += fresh;
     checksum += fresh;
     return fresh;
@@ -151,7 +151,7 @@ public final class Link {
       return;
     }
     outbox.drop((int) (position - acknowledged));
-    changed.set(number);
+    onMove.accept(number);
     checksum += position - acknowledged;
     acknowledged = position;
   }
@@ -161,7 +161,7 @@ public final class Link {
   }
 
   public void become(State next) {
-    changed.set(number);
+    onMove.accept(number);
     cuts = new Cuts(next, cutBy(), restarts(), cuts.receivedBefore(), cuts.receivedAfter());
   }
 
@@ -203,7 +203,7 @@ public final class Link {
   /** Drops the outbox, and goes on after these positions. */
   public void restart(long lastSent, long lastReceived) {
     outbox.drop(backlog());
-    changed.set(number);
+    onMove.accept(number);
     acknowledged = lastSent;
     received = lastReceived;
     checksum = acknowledged + received;

@@ -3,7 +3,7 @@ package org.tidewater.ledger.link;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -28,7 +28,8 @@ public final class Links {
   private final Map<LedgerName, Link> links = new LinkedHashMap<>();
   private final RunningDigest digest;
   private final List<Outbox> unchecked = new ArrayList<>();
-  private final BitSet changed = new BitSet();
+  private final IntConsumer onMove = this::noteMove;
+  private int[] moves = new int[2];
   private long backlog;
 
   public Links(SortedSet<LedgerName> neighbours, RunningDigest digest) {
@@ -38,22 +39,26 @@ public final class Links {
 
   public void add(LedgerName neighbour) {
     int number = links.size();
+    moves = number < moves.length ? moves : Arrays.copyOf(moves, 2 * number);
     Outbox outbox =
         new Outbox(
             more -> backlog += more,
             added -> {
               unchecked.add(added);
-              changed.set(number);
+              noteMove(number);
             });
-    links.put(neighbour, new Link(neighbour, number, digest, outbox, changed));
+    links.put(neighbour, new Link(neighbour, number, digest, outbox, onMove));
   }
 
-  /** For the leader: the number of each link that has moved since the last call. It is no state. */
-  public void takeChanged(IntConsumer taker) {
-    for (int number = changed.nextSetBit(0); number >= 0; number = changed.nextSetBit(number + 1)) {
-      taker.accept(number);
-    }
-    changed.clear();
+  private void noteMove(int number) {
+    moves[number]++;
+  }
+
+  /**
+   * Changes whenever that link does, so that a leader need not look at the rest. It is no state.
+   */
+  public int moves(int number) {
+    return moves[number];
   }
 
   /** Puts what an entry has sent under its checksums. */

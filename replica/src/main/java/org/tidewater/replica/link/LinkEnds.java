@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -16,8 +15,8 @@ import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryWeight;
 
 /**
- * A leader's ends of all its ledger's links. A hub has thousands, so a step reads only two arrays
- * of times, and visits the ends that have work.
+ * A leader's ends of all its ledger's links. A hub has thousands, so a step reads only three
+ * arrays, and visits the ends that have work.
  */
 public final class LinkEnds {
   private static final long NEVER = Long.MAX_VALUE;
@@ -25,13 +24,13 @@ public final class LinkEnds {
   private final LedgerReader ledger;
   private final Links links;
   private final Map<LedgerName, LinkEnd> byNeighbour = new HashMap<>();
-  private final IntConsumer stirrer = this::stir;
 
   // By each link's number.
   private final List<LinkEnd> ends = new ArrayList<>();
   private final BitSet unacknowledged = new BitSet();
   private long[] stepMillis = {};
   private long[] entryMillis = {};
+  private int[] movesSeen = {};
 
   private int nextToServe;
   private boolean needsEntry;
@@ -53,6 +52,7 @@ public final class LinkEnds {
     if (ends.size() == stepMillis.length) {
       stepMillis = Arrays.copyOf(stepMillis, links.count());
       entryMillis = Arrays.copyOf(entryMillis, links.count());
+      movesSeen = Arrays.copyOf(movesSeen, links.count());
     }
     LinkEnd end = new LinkEnd(this, ledger, link, carrier, cleared);
     byNeighbour.put(neighbour, end);
@@ -65,21 +65,20 @@ public final class LinkEnds {
     return end;
   }
 
-  /** Has the next step visit that end, if it has been met. */
+  /** Has the next step visit that end. */
   void stir(int number) {
-    if (number < stepMillis.length) {
-      stepMillis[number] = 0;
-    }
+    stepMillis[number] = 0;
   }
 
   /** Sends all that is due from the entries that may leave, and returns when more will be. */
   public long step(long applied, long cleared, long released, long nowMillis) {
-    links.takeChanged(stirrer);
+
     long due = NEVER;
     needsEntry = false;
     messagesWaiting = 0;
     for (int number = 0; number < ends.size(); number++) {
-      if (stepMillis[number] <= nowMillis) {
+      if (stepMillis[number] <= nowMillis || movesSeen[number] != links.moves(number)) {
+        movesSeen[number] = links.moves(number);
         LinkEnd end = ends.get(number);
         end.clear(applied, cleared, released);
         long itsDue = end.step(nowMillis);
