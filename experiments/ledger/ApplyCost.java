@@ -98,6 +98,7 @@ public final class ApplyCost {
       deliveries.forEach(one -> cost.inputs += ((Command.Deliver) one).messages().size());
       List.of(requests, callbacks, deliveries).forEach(List::clear);
       logged += entry.length;
+      Replay.record(ledger.config(), nowMillis, entry);
 
       cost.bytes -= threads.getCurrentThreadAllocatedBytes();
       long start = System.nanoTime();
@@ -142,7 +143,7 @@ public final class ApplyCost {
     for (LedgerName name : topology.names()) {
       nodes.put(name, new Node(configs.of(name)));
       nodes.get(name).request(new Command.Open(ISSUER), _ -> {});
-      nodes.get(name).ledger.apply(nowMillis, new Command.SealKey(new Secret(1, 2, 3, nodes.size())));
+      nodes.get(name).request(new Command.SealKey(new Secret(1, 2, 3, nodes.size())), _ -> {});
     }
     NamedTrades.introduce(workload, (ledger, card) -> nodes.get(ledger).request(card, _ -> {}));
   }
@@ -302,5 +303,6 @@ public final class ApplyCost {
     run.fund(workload.holdings());
     run.replay(workload.trades());
     run.printDigest();
+    Replay.endRecording();
   }
 }
