@@ -95,7 +95,7 @@ public final class ApplyCost {
       Cost cost = costs.computeIfAbsent(ledger.config().role(), _ -> new Cost());
       cost.entries++;
       cost.inputs += requests.size();
-      deliveries.forEach(one -> cost.inputs += ((Command.Deliver) one).messages().size());
+      deliveries.forEach(one -> cost.inputs += one instanceof Command.Deliver run ? run.messages().size() : 0);
       List.of(requests, callbacks, deliveries).forEach(List::clear);
       logged += entry.length;
       Replay.record(ledger.config(), nowMillis, entry);
@@ -143,7 +143,7 @@ public final class ApplyCost {
     for (LedgerName name : topology.names()) {
       nodes.put(name, new Node(configs.of(name)));
       nodes.get(name).request(new Command.Open(ISSUER), _ -> {});
-      nodes.get(name).request(new Command.SealKey(new Secret(1, 2, 3, nodes.size())), _ -> {});
+      nodes.get(name).deliveries.add(new Command.SealKey(new Secret(1, 2, 3, nodes.size())));
     }
     NamedTrades.introduce(workload, (ledger, card) -> nodes.get(ledger).request(card, _ -> {}));
   }

@@ -2,6 +2,7 @@ package org.tidewater.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Rebuilding;
@@ -9,6 +10,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 
 /** Applies a log entry's commands: the one way in which a ledger changes. */
 final class Applier {
@@ -109,13 +111,21 @@ final class Applier {
     int count = delivery.messages().size();
     for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
       parts.context.setMessagePosition(++position);
-      Message message = inputs.message(first + i);
-      if (message instanceof Message.Published piece) {
-        parts.gazette.receive(link, piece);
-      } else if (!parts.rebuild.receive(link, message)) {
-        parts.trees.receive(link, message);
+      MessageView relayed = inputs.relayed(first + i);
+      if (relayed != null) {
+        parts.trees.receive(link, relayed);
+      } else {
+        receive(link, inputs.other(first + i));
       }
       parts.context.runErrands();
+    }
+  }
+
+  private void receive(Link link, @Nullable Message message) {
+    if (message instanceof Message.Published piece) {
+      parts.gazette.receive(link, piece);
+    } else if (!parts.rebuild.receive(link, message)) {
+      parts.trees.receive(link, message);
     }
   }
 

@@ -9,6 +9,7 @@ import org.tidewater.ledger.context.Invariant;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageRun;
+import org.tidewater.protocol.message.MessageView;
 
 /**
  * An entry's inputs in order, from 0: each message of a delivery, and each other command. They are
@@ -27,6 +28,8 @@ final class Inputs {
   private final @Nullable Lookahead ahead;
 
   /** Of the stretch, which holds the inputs from {@code start} to just before {@code end}. */
+  private final @Nullable MessageView[] relayed;
+
   private final @Nullable Message[] messages;
 
   private int start;
@@ -42,10 +45,14 @@ final class Inputs {
     int count = 0;
     for (Command command : commands) {
       count += countIn(command);
+      // Finding a link is a chain of cache misses, which overlap here.
+      Link link = command instanceof Command.Deliver run ? parts.links.find(run.from()) : null;
+      loaded += link == null ? 0 : link.backlog();
     }
     this.parts = parts;
     this.commands = commands.iterator();
     this.messages = new Message[Math.min(count, STRETCH)];
+    this.relayed = new MessageView[messages.length];
     this.ahead = count < FEWEST_AHEAD ? null : new Lookahead(timeMillis, parts, messages.length);
   }
 
@@ -60,9 +67,14 @@ final class Inputs {
     }
   }
 
-  /** The same for a message. It is null if its fields are impossible. */
-  @Nullable Message message(int input) {
+  /** The same for a message, which it returns if that is a sound one about a relay's record. */
+  @Nullable MessageView relayed(int input) {
     reach(input);
+    return relayed[input - start];
+  }
+
+  /** The message for which that gave null. It is null too if its fields are impossible. */
+  @Nullable Message other(int input) {
     return messages[input - start];
   }
 
@@ -87,10 +99,15 @@ final class Inputs {
   }
 
   private void readMessage(MessageRun.Decoder decoder) {
-    Message message = decoder.next();
+    boolean isRelayed = decoder.isNextRelayed();
+    MessageView view = isRelayed ? decoder.nextView() : null;
+    Message message = isRelayed ? null : decoder.next();
+    relayed[end - start] = view;
     messages[end++ - start] = message;
-    if (ahead != null && sender != null) {
-      ahead.note(sender, message);
+    if (ahead != null && sender != null && view != null) {
+      ahead.note(sender, view);
+    } else if (ahead != null && message != null) {
+      ahead.note(message);
     }
   }
 

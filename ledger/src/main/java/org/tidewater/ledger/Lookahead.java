@@ -16,6 +16,7 @@ import org.tidewater.ledger.match.VenueLookahead;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.trade.PartyLookahead;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -52,9 +53,10 @@ final class Lookahead {
             : null;
     securities =
         role.isIn(Tree.SECURITIES)
-            ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, most)
+            ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, venue, most)
             : null;
-    cash = role.isIn(Tree.CASH) ? parts.trees.relay(Tree.CASH).lookahead(holdings, most) : null;
+    cash =
+        role.isIn(Tree.CASH) ? parts.trees.relay(Tree.CASH).lookahead(holdings, venue, most) : null;
     parties =
         role == Role.INSTITUTION
             ? new PartyLookahead(context, parts.parties, parts.archive, holdings, most)
@@ -109,59 +111,52 @@ final class Lookahead {
     }
   }
 
-  void note(Link sender, @Nullable Message message) {
-    if (venue != null) {
-      venue.note(message);
+  void note(Link sender, MessageView message) {
+    RecordLookahead records = in(message.tree());
+    if (records == null) {
+      return;
     }
-    switch (message) {
-      case Message.Settled m when m.direction() == Direction.OUT ->
-          payment(m.tree(), m.attempt(), POST);
-      case Message.Settled m -> receiver(m.tree(), m.attempt().hash(), POST);
-      case Message.Expect m -> receiver(m.tree(), m.hash(), ADD);
-      case Message.Lock m -> lock(sender, m);
-      case Message.Locked m -> answeredByLock(m.tree(), m.attempt());
-      case Message.Ready m -> answeredByLock(m.tree(), m.attempt());
-      case Message.Claim m when isRoot -> decide(m.tree(), m.attempt());
-      case Message.Claim m -> receiver(m.tree(), m.attempt().hash(), READ);
-      case Message.Decided m when isRoot -> decide(Tree.SECURITIES, m.attempt());
-      case Message.Matched m when isRoot -> decide(Tree.CASH, m.attempt());
-      case Message.Wanted m -> receiver(Tree.CASH, m.hash(), READ);
-      case Message.Gone m -> receiver(m.tree(), m.hash(), READ);
-      case Message.Withdraw m -> receiver(m.tree(), m.hash(), READ);
-      case Message.Refunded _, Message.Decline _, Message.Unwanted _ -> {} // Too rare to pay.
-      case Message.Allowance _,
-          Message.Speaks _,
-          Message.Published _,
-          Message.Probe _,
-          Message.Watermark _,
-          Message.Hold _,
-          Message.Resumed _,
-          Message.Restated _,
-          Message.Seek _,
-          Message.Unseen _,
-          Message.Release _ -> {} // They name no record.
-      case Message.Decided _, Message.Matched _ -> {} // Only a root is sent them.
-      case Message.Mail _ -> {}
-      case null -> {}
-    }
-  }
-
-  private void lock(Link sender, Message.Lock lock) {
-    RecordLookahead records = in(lock.tree());
-    if (records != null) {
-      records.payment(lock.attempt(), ADD);
-      records.omnibus(sender, lock.terms().leg().asset());
-      if (isRoot) {
-        records.receiver(lock.attempt().hash(), READ);
+    HashLock hash = message.hash();
+    switch (message.type()) {
+      case EXPECT -> records.receiver(hash, ADD);
+      case LOCK -> lock(sender, message, records);
+      case READY, LOCKED -> answeredByLock(message, records);
+      case CLAIM, WITHDRAW, GONE, DECLINE -> records.receiver(hash, READ);
+      case SETTLED, REFUNDED -> {
+        if (message.direction() == Direction.OUT) {
+          records.payment(hash, message.cutoffMillis(), POST);
+        } else {
+          records.receiver(hash, POST);
+        }
       }
     }
   }
 
+  /** A trade's MATCHED has further to come than its CLAIM, so that is what decides it. */
+  void note(Message message) {
+    if (isRoot && message instanceof Message.Matched shares) {
+      decide(Tree.CASH, shares.attempt());
+    } else if (isRoot && message instanceof Message.Decided decided) {
+      decide(Tree.SECURITIES, decided.attempt());
+    } else if (message instanceof Message.Wanted buyer) {
+      receiver(Tree.CASH, buyer.hash(), READ);
+    }
+  }
+
+  private void lock(Link sender, MessageView lock, RecordLookahead records) {
+    records.payment(lock.hash(), lock.cutoffMillis(), ADD);
+    records.omnibus(sender, lock.asset());
+    if (venue != null) {
+      venue.noteLock(lock);
+      records.receiver(lock.hash(), READ);
+    }
+  }
+
   /** A seller answers READY and LOCKED, which come down the cash tree, by locking its shares. */
-  private void answeredByLock(Tree tree, Attempt attempt) {
-    receiver(tree, attempt.hash(), READ);
-    if (tree == Tree.CASH) {
-      payment(Tree.SECURITIES, attempt, ADD);
+  private void answeredByLock(MessageView message, RecordLookahead records) {
+    records.receiver(message.hash(), READ);
+    if (message.tree() == Tree.CASH && securities != null) {
+      securities.payment(message.hash(), message.cutoffMillis(), ADD);
     }
   }
 

@@ -39,6 +39,7 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -81,7 +82,13 @@ final class Trees implements Recovery.Children {
       }
       Relay relay =
           new Relay(
-              context, tree, branch, links, book, owners, message -> wake(tree).fromRelay(message));
+              context,
+              tree,
+              branch,
+              links,
+              book,
+              owners,
+              (message, record) -> wake(tree).fromRelay(message, record));
       relays.put(tree, relay);
       if (config.role().isRoot() || config.role() == Role.INSTITUTION) {
         venues.put(tree, newVenue(tree, relay));
@@ -142,13 +149,19 @@ final class Trees implements Recovery.Children {
     return requireNonNull(venues.get(tree), "this ledger decides nothing");
   }
 
-  /** Null stands for a message that could not be read. */
+  void receive(Link sender, MessageView message) {
+    Relay relay = find(message.tree());
+    if (relay != null) {
+      relay.fromNeighbour(sender, message);
+    } else {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    }
+  }
+
+  /** Any other message. Null stands for a message that could not be read. */
   void receive(Link sender, @Nullable Message message) {
     LedgerConfig config = context.config();
     switch (message) {
-      case Message.Up up when find(up.tree()) != null -> relay(up.tree()).fromChild(sender, up);
-      case Message.Down down when find(down.tree()) != null ->
-          relay(down.tree()).fromParent(sender, down);
       case Message.Allowance allowance when find(allowance.tree()) != null ->
           relay(allowance.tree()).fromParent(sender, allowance);
       case Message.Speaks speaks -> context.levels().hear(sender.neighbour(), speaks);
@@ -318,7 +331,7 @@ final class Trees implements Recovery.Children {
                 () -> venue.freeze(relay(tree).records().freeze()),
                 in -> wake(tree).restore(in))));
     relays.forEach((tree, relay) -> sections.add(relay.marks(tag(tree, "marks"))));
-    venues.values().forEach(venue -> sections.add(venue.marks()));
+    venues.values().forEach(venue -> sections.addAll(venue.marks()));
     return sections;
   }
 

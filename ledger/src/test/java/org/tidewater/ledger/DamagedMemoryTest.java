@@ -83,7 +83,7 @@ class DamagedMemoryTest {
     }
 
     assertThat(wrong).isEmpty();
-    assertThat(caught).contains("Rows.pages", "Tape.tail", "AccountNames.pages", "Outbox.starts");
+    assertThat(caught).contains("Rows.pages", "Tape.tail", "AccountNames.pages", "Outbox.runs");
     assertThat(reads.stream().map(Supplier::get).toList()).isEqualTo(sound);
   }
 

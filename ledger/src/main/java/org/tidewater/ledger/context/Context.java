@@ -47,7 +47,6 @@ public final class Context {
 
   private long nowMillis;
   private long upgradedMillis;
-  private long migratedMillis;
   private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
@@ -205,11 +204,6 @@ public final class Context {
   }
 
   /** The time of the last entry that an earlier release applied, or 0. */
-  public long migratedMillis() {
-    return migratedMillis;
-  }
-
-  /** The same for a release before 0.3.0. */
   public long upgradedMillis() {
     return upgradedMillis;
   }
@@ -267,8 +261,7 @@ public final class Context {
       Map<Limit, Integer> raisedLimits,
       Revision alarmRevision,
       Map<Alarm, Long> alarms,
-      long upgradedMillis,
-      long migratedMillis) {}
+      long upgradedMillis) {}
 
   public List<Section> sections() {
     return List.of(
@@ -284,12 +277,7 @@ public final class Context {
 
   private Stored stored() {
     return new Stored(
-        nowMillis,
-        limits.raised(),
-        alarmRevision,
-        new EnumMap<>(alarms),
-        upgradedMillis,
-        migratedMillis);
+        nowMillis, limits.raised(), alarmRevision, new EnumMap<>(alarms), upgradedMillis);
   }
 
   private void restore(Stored stored) {
@@ -298,6 +286,5 @@ public final class Context {
     alarmRevision = stored.alarmRevision();
     alarms.putAll(stored.alarms());
     upgradedMillis = stored.upgradedMillis();
-    migratedMillis = stored.migratedMillis();
   }
 }

@@ -5,7 +5,6 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Terms;
 
@@ -46,10 +45,14 @@ public final class RunningDigest {
     mix(amount);
   }
 
-  public void sent(LedgerName neighbour, Message message) {
+  public void sent(int neighbourHash, long sumOfFields) {
+    mix(neighbourHash + sumOfFields);
+  }
+
+  public void sent(int neighbourHash, Message message) {
     // Not the records' own hash codes: an enum's differs from one JVM to the next.
     mix(
-        neighbour.value().hashCode()
+        neighbourHash
             + switch (message) {
               case Message.Expect m ->
                   1 + m.hash().word0() + of(m.terms()) + m.via().bits() + m.tag().bits();

@@ -9,7 +9,13 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.message.MessageRun;
+import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -41,6 +47,7 @@ public final class Link {
   private final LedgerName neighbour;
   private final RunningDigest digest;
   private final int number;
+  private final int nameHash;
   private final Outbox outbox;
   private final IntConsumer onMove;
 
@@ -57,6 +64,7 @@ public final class Link {
     this.outbox = outbox;
     this.number = number;
     this.neighbour = neighbour;
+    this.nameHash = neighbour.value().hashCode();
     this.digest = digest;
   }
 
@@ -122,7 +130,24 @@ public final class Link {
 
   public void send(Message message) {
     outbox.add(message);
-    digest.sent(neighbour, message);
+    digest.sent(nameHash, message);
+  }
+
+  /** Sends the parent a message from below, under this ledger's own via. */
+  public void passUp(MessageView message, Via own) {
+    message.writeForParent(own, outbox.next());
+    digest.sent(nameHash, message.sum() + own.bits());
+  }
+
+  public void sendLocked(Tree tree, HashLock hash, long cutoffMillis, long proof, long seal) {
+    MessageCodec.writeLocked(tree, hash, cutoffMillis, proof, seal, outbox.next());
+    digest.sent(nameHash, hash.word0() + cutoffMillis + proof + seal);
+  }
+
+  public void sendSettled(
+      Tree tree, long cutoffMillis, Direction direction, Secret secret, long balance, long seal) {
+    MessageCodec.writeSettled(tree, cutoffMillis, direction, secret, balance, seal, outbox.next());
+    digest.sent(nameHash, secret.word0() + cutoffMillis + (balance << 5) + seal);
   }
 
   /** Returns how many of a delivery's messages, its last, are new, and counts them as applied. */

@@ -9,29 +9,38 @@ import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** Messages that a neighbour has yet to acknowledge, already as the bytes that it will be sent. */
+/**
+ * Messages that a neighbour has yet to acknowledge, already as the bytes that it will be sent. They
+ * are checksummed in runs, since the running digest has a message as it was made, and not as it is
+ * sent. Most copies and acknowledgements end where a run does.
+ */
 final class Outbox {
-  private static final int FEWEST = 16;
   private static final String WHAT = "a message in an outbox";
 
   /** An empty outbox that once held more than this gives its memory back. */
-  private static final int MOST_KEPT = 1 << 13;
+  private static final int MOST_BYTES_KEPT = 1 << 19;
+
+  /** A smaller one is seldom worth closing up, since it soon empties. */
+  private static final int FEWEST_BYTES_MOVED = 1 << 12;
 
   /** So that sending a few messages never checks many. */
   private static final int MOST_IN_A_RUN = 64;
+
+  // A run is how many messages and bytes lie before its end, and its checksum.
+  private static final int MESSAGES = 0;
+  private static final int BYTES = 1;
+  private static final int CHECKSUM = 2;
+  private static final int WIDTH = 3;
+  private static final int FEWEST_RUNS = 4;
 
   private final IntConsumer onGrowth;
   private final Consumer<Outbox> onUnchecked;
   private ByteWriter bytes = new ByteWriter();
 
-  /** Where each message starts, and then where the last one ends. */
-  private int[] starts = new int[FEWEST];
+  /** The first is empty, and stands for the beginning. */
+  private int[] runs = new int[FEWEST_RUNS * WIDTH];
 
-  /**
-   * At the first message of each run, its length above its checksum, and elsewhere 0. The running
-   * digest has a message as it was made, and not as it is sent.
-   */
-  private long[] runs = new long[FEWEST];
+  private int lastRun;
 
   /** How many are in runs. The rest were added by the entry that is being applied. */
   private int checked;
@@ -51,92 +60,136 @@ final class Outbox {
   }
 
   long touch() {
-    return (long) starts[count] + bytes.size();
+    byte[] all = bytes.array();
+    // A message may reach into the next line of the cache.
+    return (long) all[Math.min(bytes.size(), all.length - 1)]
+        + all[Math.min(bytes.size() + 64, all.length - 1)]
+        + get(lastRun, CHECKSUM);
   }
 
-  void add(Message message) {
+  /** Counts one more message, which the caller must write here at once. */
+  ByteWriter next() {
     onGrowth.accept(1);
     if (checked == count) {
       onUnchecked.accept(this);
+    } else if (count - checked == MOST_IN_A_RUN) {
+      closeRun();
     }
-    MessageCodec.write(message, bytes);
-    if (++count == starts.length) {
-      starts = Arrays.copyOf(starts, 2 * count);
-      runs = Arrays.copyOf(runs, 2 * count);
-    }
-    starts[count] = bytes.size();
+    count++;
+    return bytes;
+  }
+
+  void add(Message message) {
+    MessageCodec.write(message, next());
   }
 
   /**
-   * Takes the checksum of what has been added. To read a message just after writing it would wait
-   * for every earlier store that has missed the cache.
+   * Takes the checksum of what has been added. To read each message just after writing it would
+   * wait for every earlier store that has missed the cache.
    */
   void closeRun() {
-    while (checked < count) {
-      int end = Math.min(count, checked + MOST_IN_A_RUN);
-      runs[checked] =
-          (long) (end - checked) << Integer.SIZE | Integer.toUnsignedLong(checksum(checked, end));
-      checked = end;
+    if (checked == count) {
+      return;
     }
+    if (++lastRun * WIDTH == runs.length) {
+      runs = Arrays.copyOf(runs, 2 * runs.length);
+    }
+    runs[lastRun * WIDTH + MESSAGES] = count;
+    runs[lastRun * WIDTH + BYTES] = bytes.size();
+    runs[lastRun * WIDTH + CHECKSUM] = checksumOf(lastRun);
+    checked = count;
   }
 
-  private int checksum(int from, int to) {
-    return Damage.checksum(bytes.view().array(), starts[from], starts[to] - starts[from]);
+  private int get(int run, int field) {
+    return runs[run * WIDTH + field];
   }
 
-  private int startOfRun(int message) {
-    int first = message;
-    while (first > 0 && first < checked && runs[first] == 0) {
-      first--;
+  private int checksumOf(int run) {
+    int from = get(run - 1, BYTES);
+    int to = get(run, BYTES);
+    Damage.check(0 <= from && from < to && to <= bytes.size(), WHAT);
+    return Damage.checksum(bytes.array(), from, to - from)
+        + (get(run, MESSAGES) - get(run - 1, MESSAGES));
+  }
+
+  private void verify(int run) {
+    Damage.check(run <= lastRun && checksumOf(run) == get(run, CHECKSUM), WHAT);
+  }
+
+  /** The last run that ends at or before this message. */
+  private int runBefore(int message) {
+    int low = 0;
+    for (int high = lastRun; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (get(middle, MESSAGES) <= message) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
     }
-    return first;
+    return low;
   }
 
   MessageRun copy(int skipped, int limit) {
     closeRun();
     int from = spent + skipped;
     int to = from + Math.min(limit, count - from);
-    byte[] copy = bytes.copy(starts[from], starts[to]);
-    for (int first = startOfRun(from); first < to; ) {
-      int end = first + (int) (runs[first] >>> Integer.SIZE);
-      Damage.check(first < end && end <= count && checksum(first, end) == (int) runs[first], WHAT);
-      first = end;
+    if (from == to) {
+      return MessageRun.EMPTY;
     }
-    checkStart(from);
-    checkStart(to);
-    return MessageRun.wrap(copy, to - from);
+    int before = runBefore(from);
+    int last = before;
+    do {
+      verify(++last);
+    } while (get(last, MESSAGES) < to);
+    int end = startOf(to, get(last, MESSAGES) == to ? last : last - 1);
+    return MessageRun.wrap(bytes.copy(startOf(from, before), end), to - from);
   }
 
-  /** A run's checksum says nothing of where the messages inside it start. */
-  private void checkStart(int message) {
-    if (message < count && runs[message] == 0) {
-      int before = starts[message - 1];
-      Damage.check(
-          starts[message] == before + MessageCodec.bytesOf(bytes.view().get(before)), WHAT);
-    }
+  private int startOf(int message, int runBefore) {
+    return MessageRun.skip(
+        bytes.array(), get(runBefore, BYTES), message - get(runBefore, MESSAGES));
   }
 
   void drop(int oldest) {
     onGrowth.accept(-oldest);
     spent += oldest;
-    int whole = spent < size() ? 0 : startOfRun(spent);
+    if (spent == count) {
+      clear();
+    } else if (spent >= size() && bytes.size() > FEWEST_BYTES_MOVED) {
+      dropRuns(runBefore(spent));
+    }
+  }
+
+  private void clear() {
+    bytes.clear();
+    lastRun = 0;
+    count = 0;
+    spent = 0;
+    checked = 0;
+    if (bytes.array().length > MOST_BYTES_KEPT) {
+      bytes = new ByteWriter();
+      runs = new int[FEWEST_RUNS * WIDTH];
+    }
+  }
+
+  private void dropRuns(int whole) {
     if (whole == 0) {
       return;
     }
-    int dropped = starts[whole];
-    bytes.discard(dropped);
-    count -= whole;
-    for (int i = 0; i <= count; i++) {
-      starts[i] = starts[whole + i] - dropped;
+    // What is left will be measured from this run's end.
+    verify(whole);
+    int messages = get(whole, MESSAGES);
+    int length = get(whole, BYTES);
+    bytes.discard(length);
+    lastRun -= whole;
+    for (int run = 1; run <= lastRun; run++) {
+      runs[run * WIDTH + MESSAGES] = get(whole + run, MESSAGES) - messages;
+      runs[run * WIDTH + BYTES] = get(whole + run, BYTES) - length;
+      runs[run * WIDTH + CHECKSUM] = get(whole + run, CHECKSUM);
     }
-    System.arraycopy(runs, whole, runs, 0, count);
-    Arrays.fill(runs, count, count + whole, 0);
-    spent -= whole;
-    checked = Math.max(0, checked - whole);
-    if (count == 0 && starts.length > MOST_KEPT) {
-      bytes = new ByteWriter();
-      starts = new int[FEWEST];
-      runs = new long[FEWEST];
-    }
+    count -= messages;
+    spent -= messages;
+    checked -= messages;
   }
 }

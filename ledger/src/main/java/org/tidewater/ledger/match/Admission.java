@@ -28,7 +28,7 @@ import org.tidewater.protocol.wire.ByteReader;
  * child with less than an equal share of them always gets one, and an idle attempt gives its own
  * up.
  */
-final class Admission implements Matcher.Listener {
+final class Admission {
 
   /** One child's part. It exists only while it has a place or a queue. */
   private static final class Lane {
@@ -84,8 +84,7 @@ final class Admission implements Matcher.Listener {
     lane(place.child()).places++;
   }
 
-  @Override
-  public void attemptEnded(OpenRecord record) {
+  void attemptEnded(OpenRecord record) {
     if (!places.isEmpty()) {
       giveUp(places.remove(record.hash()));
     }
@@ -151,8 +150,7 @@ final class Admission implements Matcher.Listener {
     return offer;
   }
 
-  @Override
-  public void offerEnded(OpenRecord offer) {
+  void offerEnded(OpenRecord offer) {
     if (queued.get(offer.slot())) {
       queued.clear(offer.slot());
       LedgerName child = relay.senderOf(offer);

@@ -1,21 +1,19 @@
 package org.tidewater.ledger.match;
 
 import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Memo;
-import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.wire.ByteReader;
 
-/** The bids that the cash root holds, one at most for a hash. */
+/** The bids that have no seller, one at most for a hash. */
 final class Bids {
   private final Rows<Void> rows = new Rows<>(Bid.WIDTH);
   private final Index index = new Index();
@@ -42,32 +40,13 @@ final class Bids {
     return null;
   }
 
-  @Nullable Bid find(Attempt attempt) {
-    Bid bid = find(attempt.hash());
-    return bid != null && bid.cutoffMillis() == attempt.cutoff().epochMillis() ? bid : null;
-  }
-
-  Index index() {
-    return index;
-  }
-
-  /** Only starts the loads of a bid and its timer. */
-  long touch(int slot) {
-    return rows.touch(slot) + ends.touch(slot);
-  }
-
   /** The hash must have no bid. */
-  Bid add(Attempt attempt, Tag tag, long refundMillis) {
+  Bid add(Attempt attempt, Tag tag, long refundMillis, Stage stage) {
     Bid bid = new Bid(rows, rows.add());
-    bid.fill(++lastSerial, attempt, tag, refundMillis);
+    bid.fill(++lastSerial, attempt, tag, refundMillis, stage);
     index.add(salt.of(attempt.hash(), 0), bid.slot());
-    move(bid, Bid.Stage.WAITING);
+    ends.set(bid.slot(), refundMillis, lastSerial);
     return bid;
-  }
-
-  void move(Bid bid, Bid.Stage stage) {
-    bid.become(stage);
-    ends.set(bid.slot(), bid.endMillis(), bid.serial());
   }
 
   void remove(Bid bid) {
@@ -85,30 +64,14 @@ final class Bids {
     return ends.nextMillis(latestMillis);
   }
 
-  Frozen freeze() {
+  Supplier<Stream<StoredTrade>> freeze() {
     Rows<Void> frozen = rows.freeze();
-    return out -> {
-      out.writeInt(frozen.size());
-      oldestFirst(frozen).forEach(bid -> bid.write(out));
-    };
+    return () -> oldestFirst(frozen).map(Bid::stored);
   }
 
-  void restore(ByteReader in) {
-    for (int left = in.readCount(); left > 0; left--) {
-      Bid bid = add(Attempt.read(in), Tag.read(in), in.readLong());
-      move(bid, in.readEnum(Bid.STAGES));
-      bid.setSecret(Secret.read(in));
-    }
-  }
-
-  /** The memos of the bids, in their order. */
-  Frozen freezeMemos() {
-    Rows<Void> frozen = rows.freeze();
-    return out -> oldestFirst(frozen).forEach(bid -> bid.memo().write(out));
-  }
-
-  void restoreMemos(ByteReader in) {
-    oldestFirst(rows).forEach(bid -> bid.setMemo(Memo.read(in)));
+  void restore(StoredTrade bid) {
+    add(bid.attempt(), bid.tag(), bid.refundMillis(), bid.stage())
+        .setProof(new Proof(bid.kept().word0()));
   }
 
   private static Stream<Bid> oldestFirst(Rows<Void> table) {

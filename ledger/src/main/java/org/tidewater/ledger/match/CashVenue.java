@@ -2,12 +2,14 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
+import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.OpenRecord.AtVenue;
@@ -18,14 +20,16 @@ import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** C. It opens each attempt, and its log decides, once, whether that attempt settles. */
@@ -42,10 +46,7 @@ public final class CashVenue implements Venue {
   private final Matcher matcher;
   private Hashes wanted;
   private final Bids bids;
-
-  /** The attempts that began with READY, and have had their claim or their MATCHED. */
-  private final Bids readied;
-
+  private final Decisions decisions = new Decisions();
   private final Admission admission;
   private long nextWatermarkMillis;
 
@@ -55,22 +56,33 @@ public final class CashVenue implements Venue {
     this.relay = relay;
     this.toSecurities = toSecurities;
     this.bids = new Bids(context.salt());
-    this.readied = new Bids(context.salt());
     this.wanted = new Hashes(context.salt());
     this.admission = new Admission(context, relay);
-    this.matcher = new Matcher(context, Tree.CASH, relay, admission);
+    this.matcher = new Matcher(context, relay, new Endings());
     this.nextWatermarkMillis = toSecurities.isRemote() ? 0 : Timers.NEVER;
   }
 
+  private final class Endings implements Matcher.Listener {
+    @Override
+    public void offerEnded(OpenRecord record) {
+      admission.offerEnded(record);
+    }
+
+    @Override
+    public void attemptEnded(OpenRecord record) {
+      admission.attemptEnded(record);
+      decisions.end(record);
+    }
+  }
+
   @Override
-  public void fromRelay(Message.Up message) {
-    switch (message) {
-      case Message.Expect expect -> expect(expect);
-      case Message.Withdraw withdraw -> matcher.withdraw(matcher.offer(withdraw.hash()));
-      case Message.Lock lock when lock.tag().isPresent() -> bid(lock);
-      case Message.Lock lock -> matcher.answer(lock, offerThatAccepts(lock));
-      case Message.Decline decline -> decline(decline.attempt());
-      case Message.Claim claim -> claim(claim);
+  public void fromRelay(MessageView message, OpenRecord record) {
+    switch (message.type()) {
+      case EXPECT -> expect(message.hash(), record);
+      case LOCK -> lock(message, record);
+      case CLAIM -> claim(record, message.secret());
+      case DECLINE -> decline(record);
+      default -> matcher.withdraw(record);
     }
     openAttempts();
   }
@@ -96,17 +108,29 @@ public final class CashVenue implements Venue {
     openAttempts();
   }
 
-  private void expect(Message.Expect expect) {
-    OpenRecord offer = matcher.add(expect.hash());
-    Bid bid = bids.find(expect.hash());
-    if (bid != null
-        && bid.stage() == Bid.Stage.WAITING
-        && requireNonNull(relay.records().lock(bid.attempt(), Direction.OUT))
-            .hasTerms(expect.terms())) {
-      offerBid(bid, offer);
+  private void expect(HashLock hash, OpenRecord offer) {
+    matcher.add(offer);
+    Bid bid = bids.find(hash);
+    if (bid != null && bid.stage() == Stage.WAITING) {
+      OpenRecord payment = matcher.payment(bid.attempt());
+      if (takesBid(offer, payment)) {
+        bids.remove(bid);
+        offerBid(offer, payment, bid.tag(), bid.proof(), bid.refundMillis());
+      }
     }
-    if (offer.atVenue() == AtVenue.OFFERED && wanted.contains(expect.hash())) {
+    if (offer.atVenue() == AtVenue.OFFERED && wanted.contains(hash)) {
       bothPresent(offer);
+    }
+  }
+
+  private void lock(MessageView lock, OpenRecord payment) {
+    OpenRecord seller = relay.records().receiver(lock.hash());
+    if (lock.tag().isPresent()) {
+      bid(lock, payment, seller);
+    } else if (seller != null && accepts(seller, payment)) {
+      matcher.pair(seller, payment, lock.proof());
+    } else {
+      relay.refund(payment);
     }
   }
 
@@ -115,37 +139,45 @@ public final class CashVenue implements Venue {
    * within that moment, it is refunded at the end of it, so that the buyer cannot tell a seller who
    * was away from one who was short.
    */
-  private void bid(Message.Lock lock) {
-    Attempt attempt = lock.attempt();
+  private void bid(MessageView bid, OpenRecord payment, @Nullable OpenRecord seller) {
     long nowMillis = context.nowMillis();
-    long cutoffMillis = attempt.cutoff().epochMillis();
-    if (cutoffMillis > context.ladder().cutoff(nowMillis, lock.terms().deadline()).epochMillis()
-        || bids.find(attempt.hash()) != null
-        || !matcher.use(attempt)) {
-      matcher.refundPayer(attempt);
+    long cutoffMillis = bid.cutoffMillis();
+    if (cutoffMillis > context.ladder().cutoff(nowMillis, bid.deadline()).epochMillis()
+        || bids.find(bid.hash()) != null
+        || (seller != null && bidTakenBy(seller) != null)
+        || !matcher.use(bid.hash(), cutoffMillis)) {
+      relay.refund(payment);
       return;
     }
-    long refundMillis = Math.min(nowMillis + waitMillis(lock), cutoffMillis);
-    Bid bid = bids.add(attempt, lock.tag(), refundMillis);
-    bid.setProof(lock.proof());
-    offerBid(bid, matcher.offerFor(lock));
+    long refundMillis = Math.min(nowMillis + waitMillis(bid.deadline()), cutoffMillis);
+    if (seller != null && takesBid(seller, payment)) {
+      offerBid(seller, payment, bid.tag(), bid.proof(), refundMillis);
+    } else {
+      bids.add(bid.attempt(), bid.tag(), refundMillis, Stage.WAITING).setProof(bid.proof());
+    }
   }
 
   /** A seller's EXPECT may be queueing behind a busier link than the bid took. */
-  private long waitMillis(Message.Lock bid) {
+  private long waitMillis(Deadline deadline) {
     return context.ladder().bidWaitMillis()
-        + context
-            .ladder()
-            .graceMillis(context.nowMillis(), bid.terms().deadline(), lagBelowMillis.getAsLong());
+        + context.ladder().graceMillis(context.nowMillis(), deadline, lagBelowMillis.getAsLong());
   }
 
   /** Rule 15: an EXPECT that READY has bound belongs to that attempt. */
-  private void offerBid(Bid bid, @Nullable OpenRecord offer) {
-    if (offer != null && offer.atVenue() == AtVenue.OFFERED && mayOpen(offer)) {
-      bids.move(bid, Bid.Stage.TAKEN);
-      admission.opening(offer, attemptsCounted());
-      matcher.pair(bid.attempt(), bid.proof(), offer);
-    }
+  private boolean takesBid(OpenRecord offer, OpenRecord payment) {
+    return offer.atVenue() == AtVenue.OFFERED && matcher.fits(offer, payment) && mayOpen(offer);
+  }
+
+  private void offerBid(
+      OpenRecord offer, OpenRecord payment, Tag tag, Proof proof, long refundMillis) {
+    var _ = decisions.begin(offer, tag, refundMillis);
+    admission.opening(offer, attemptsCounted());
+    matcher.pair(offer, payment, proof);
+  }
+
+  private @Nullable Decision bidTakenBy(OpenRecord seller) {
+    Decision decision = decisions.of(seller);
+    return decision != null && decision.tag().isPresent() ? decision : null;
   }
 
   private void bothPresent(@Nullable OpenRecord offer) {
@@ -200,10 +232,11 @@ public final class CashVenue implements Venue {
     long earliestMillis = Math.max(context.nowMillis(), latestMillis - MAX_SIBLING_CUTOFFS);
     for (long millis = latestMillis; matcher.isLive(offer) && millis > earliestMillis; millis--) {
       Attempt attempt = new Attempt(offer.hash(), new Cutoff(millis));
-      if (matcher.use(attempt)) {
+      if (matcher.use(attempt.hash(), millis)) {
         admission.opening(offer, attemptsCounted());
         matcher.bind(offer, attempt.cutoff());
-        relay.fromVenue(new Message.Ready(attempt), offer);
+        var _ = decisions.begin(offer, Tag.NONE, millis);
+        relay.ready(offer, attempt);
         return;
       }
     }
@@ -211,25 +244,20 @@ public final class CashVenue implements Venue {
   }
 
   /** A trade's lock needs the T that READY bound, and a transfer's needs an unused one. */
-  private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
-    OpenRecord offer = matcher.offerFor(lock);
-    Cutoff cutoff = lock.attempt().cutoff();
-    if (offer == null || cutoff.hasPassed(context.nowMillis())) {
-      return null;
+  private boolean accepts(OpenRecord offer, OpenRecord payment) {
+    if (context.nowMillis() >= payment.cutoffMillis() || !matcher.fits(offer, payment)) {
+      return false;
     }
-    boolean accepts =
-        offer.kind() == Kind.TRADE
-            ? offer.atVenue() == AtVenue.BOUND && offer.cutoffMillis() == cutoff.epochMillis()
-            : matcher.use(lock.attempt());
-    return accepts ? offer : null;
+    return offer.kind() == Kind.TRADE
+        ? offer.atVenue() == AtVenue.BOUND && offer.cutoffMillis() == payment.cutoffMillis()
+        : offer.atVenue() == AtVenue.OFFERED && matcher.use(offer.hash(), payment.cutoffMillis());
   }
 
-  private void decline(Attempt attempt) {
-    OpenRecord match = matcher.match(attempt);
-    Bid bid = bids.find(attempt);
-    if (match != null && bid != null) {
+  private void decline(OpenRecord match) {
+    Decision bid = bidTakenBy(match);
+    if (bid != null) {
+      var _ = bids.add(match.attempt(), bid.tag(), bid.refundMillis(), Stage.DECLINED);
       matcher.refundReceiver(match);
-      bids.move(bid, Bid.Stage.DECLINED);
       endBids();
     } else {
       matcher.refund(match);
@@ -240,72 +268,41 @@ public final class CashVenue implements Venue {
    * Rule 13: a trade also needs MATCHED. A bidder has not seen the shares locked, and whoever has
    * may lose its books. With the memo, this root can give the lock back to the other.
    */
-  private void claim(Message.Claim claim) {
-    Attempt attempt = claim.attempt();
-    OpenRecord match = matcher.match(attempt);
-    if (match == null) {
-      return;
-    }
+  private void claim(OpenRecord match, Secret secret) {
+    Decision decision = decisions.of(match);
     if (match.kind() == Kind.TRANSFER) {
-      matcher.settle(match, claim.secret(), null);
-      return;
-    }
-    Bid bid = bids.find(attempt);
-    Bid trade = bid != null ? bid : readied(attempt);
-    if (trade.stage() == Bid.Stage.VOUCHED) {
-      decide(trade, claim.secret(), trade.memo());
-    } else if (trade.stage() == Bid.Stage.TAKEN) {
-      trade.setSecret(claim.secret());
-      trade.become(Bid.Stage.CLAIMED);
+      matcher.settle(match, secret, null);
+    } else if (decision == null) {
+      // An earlier release left it open after READY, and sent no MATCHED.
+      decide(match, secret, Memo.NONE);
+    } else if (decision.stage() == Stage.VOUCHED) {
+      decide(match, secret, decision.memo());
+    } else {
+      decision.claimed(secret);
     }
   }
 
   /** Rule 14: only the tag shows that the shares go to the bidder. */
   private void vouch(Message.Matched shares) {
-    Bid trade = bids.find(shares.attempt());
-    if (trade == null ? !isReadied(shares.attempt()) : !trade.tag().equals(shares.tag())) {
+    OpenRecord seller = relay.records().receiver(shares.attempt().hash());
+    if (seller == null || seller.cutoffMillis() != shares.attempt().cutoff().epochMillis()) {
       return;
     }
-    trade = trade != null ? trade : readied(shares.attempt());
-    if (trade.stage() == Bid.Stage.CLAIMED) {
-      decide(trade, trade.secret(), shares.memo());
-    } else if (trade.stage() == Bid.Stage.TAKEN) {
-      trade.setMemo(shares.memo());
-      trade.become(Bid.Stage.VOUCHED);
+    Decision decision = decisions.of(seller);
+    if (decision == null || !decision.goesWith(shares.tag())) {
+      return;
     }
-  }
-
-  private boolean isReadied(Attempt attempt) {
-    OpenRecord seller = relay.records().receiver(attempt.hash());
-    return seller != null
-        && seller.kind() == Kind.TRADE
-        && seller.cutoffMillis() == attempt.cutoff().epochMillis();
-  }
-
-  private Bid readied(Attempt attempt) {
-    Bid kept = readied.find(attempt.hash());
-    if (kept != null && kept.cutoffMillis() == attempt.cutoff().epochMillis()) {
-      return kept;
+    if (decision.stage() == Stage.CLAIMED) {
+      decide(seller, decision.secret(), shares.memo());
+    } else if (decision.stage() == Stage.TAKEN) {
+      decision.vouched(shares.memo());
     }
-    if (kept != null) {
-      readied.remove(kept);
-    }
-    Bid trade = readied.add(attempt, Tag.NONE, attempt.cutoff().epochMillis());
-    // An earlier release sent no MATCHED for the attempts that it left open.
-    long lastOldMillis = context.migratedMillis() + context.ladder().longestAttemptMillis();
-    trade.become(attempt.cutoff().hasPassed(lastOldMillis) ? Bid.Stage.VOUCHED : Bid.Stage.TAKEN);
-    return trade;
   }
 
   /** Timers run before each command, so a match that is still here is before its T. */
-  private void decide(Bid trade, Secret secret, Memo shares) {
-    Attempt attempt = trade.attempt();
-    OpenRecord match = matcher.match(attempt);
-    if (match == null) {
-      return;
-    }
-    (trade.tag().isPresent() ? bids : readied).remove(trade);
-    toSecurities.send(new Message.Decided(attempt, secret, relay.memoOf(attempt, match)));
+  private void decide(OpenRecord match, Secret secret, Memo shares) {
+    Memo cash = relay.memoOf(relay.records().paymentOf(match), match);
+    toSecurities.send(new Message.Decided(match.attempt(), secret, cash));
     matcher.settle(
         match,
         secret,
@@ -317,18 +314,14 @@ public final class CashVenue implements Venue {
   private void endBids() {
     long nowMillis = context.nowMillis();
     for (Bid bid = bids.pollDue(nowMillis); bid != null; bid = bids.pollDue(nowMillis)) {
-      if (bid.hasSeller()) {
-        matcher.refund(matcher.match(bid.attempt()));
-      } else {
-        matcher.refundPayer(bid.attempt());
-      }
+      relay.refund(matcher.payment(bid.attempt()));
       bids.remove(bid);
     }
   }
 
   @Override
   public VenueLookahead lookahead(int mostMessages) {
-    return new VenueLookahead(context.salt(), matcher.used(), bids, mostMessages);
+    return new VenueLookahead(matcher, decisions, mostMessages);
   }
 
   @Override
@@ -338,9 +331,6 @@ public final class CashVenue implements Venue {
     endBids();
     matcher.closeUpTo(nowMillis);
     matcher.expireOffers();
-    for (Bid old = readied.pollDue(nowMillis); old != null; old = readied.pollDue(nowMillis)) {
-      readied.remove(old);
-    }
     admission.runTimers();
     admission.lapsed(openBefore - matcher.openAttempts());
     if (nowMillis >= nextWatermarkMillis) {
@@ -382,17 +372,20 @@ public final class CashVenue implements Venue {
   public long heapBytes() {
     return matcher.used().heapBytes()
         + (long) WANTED_BYTES * wanted.size()
-        + (long) Memory.RECORD_BYTES * (bids.size() + readied.size() + admission.entries());
+        + (long) Memory.RECORD_BYTES * (bids.size() + admission.entries())
+        + decisions.heapBytes();
   }
 
   @Override
   public Frozen freeze(FrozenRecords records) {
+    var unsold = bids.freeze();
+    var sold = decisions.freeze(records);
     return Frozen.inOrder(
         Frozen.copyOf(out -> out.writeLong(nextWatermarkMillis)),
         wanted.freeze(),
         admission.freeze(records),
         matcher.freeze(records),
-        bids.freeze());
+        out -> out.writeList(Stream.concat(unsold.get(), sold.get()).toList(), StoredTrade::write));
   }
 
   @Override
@@ -401,19 +394,18 @@ public final class CashVenue implements Venue {
     wanted.restore(in);
     admission.restore(in);
     matcher.restore(in);
-    bids.restore(in);
+    for (StoredTrade trade : in.readList(StoredTrade::read)) {
+      if (trade.stage().hasSeller()) {
+        decisions.restore(requireNonNull(relay.records().receiver(trade.attempt().hash())), trade);
+      } else {
+        bids.restore(trade);
+      }
+    }
   }
 
   @Override
-  public Section marks() {
-    return new Section(
-        "memos",
-        () -> Frozen.inOrder(bids.freezeMemos(), readied.freeze(), readied.freezeMemos()),
-        in -> {
-          bids.restoreMemos(in);
-          readied.restore(in);
-          readied.restoreMemos(in);
-        });
+  public List<Section> marks() {
+    return List.of();
   }
 
   @Override

@@ -16,7 +16,6 @@ import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -25,7 +24,6 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -44,7 +42,6 @@ final class Matcher {
   }
 
   private final Context context;
-  private final Tree tree;
   private final Relay relay;
   private final Records records;
   private final Listener listener;
@@ -67,9 +64,8 @@ final class Matcher {
   private int openRecords;
   private int openAttempts;
 
-  Matcher(Context context, Tree tree, Relay relay, Listener listener) {
+  Matcher(Context context, Relay relay, Listener listener) {
     this.context = context;
-    this.tree = tree;
     this.relay = relay;
     this.records = relay.records();
     this.listener = listener;
@@ -86,12 +82,10 @@ final class Matcher {
   }
 
   /** Takes the EXPECT that the relay has just recorded. */
-  OpenRecord add(HashLock hash) {
-    OpenRecord offer = requireNonNull(records.receiver(hash));
+  void add(OpenRecord offer) {
     offer.setAtVenue(AtVenue.OFFERED);
     expiries.set(offer.slot(), context.ladder().expiryMillis(offer.deadline()), offer.serial());
     openRecords++;
-    return offer;
   }
 
   /** Rule 3: only a lock with this cut-off matches the offer, which now ends then. */
@@ -102,12 +96,12 @@ final class Matcher {
     openAttempts++;
   }
 
-  /** Ends an EXPECT with GONE, if it is still here. */
-  void withdraw(@Nullable OpenRecord offer) {
-    if (offer != null) {
+  /** Ends an EXPECT with GONE, if it is on offer. */
+  void withdraw(OpenRecord offer) {
+    if (isOffer(offer)) {
       endOffer(offer);
       listener.attemptEnded(offer);
-      relay.fromVenue(new Message.Gone(tree, offer.hash()), offer);
+      relay.gone(offer);
     }
   }
 
@@ -120,18 +114,22 @@ final class Matcher {
   }
 
   /** Rule 10: true the first time only, until the deciding clock passes the attempt's cut-off. */
-  boolean use(Attempt attempt) {
-    return used.add(attempt);
+  boolean use(HashLock hash, long cutoffMillis) {
+    return used.add(hash, cutoffMillis);
+  }
+
+  /** Only starts their loads. */
+  long touchTimers(int slot) {
+    return expiries.touch(slot) + cutoffs.touch(slot);
   }
 
   UsedAttempts used() {
     return used;
   }
 
-  /** Rule 5: the EXPECT for this lock's hash, if every term is the same. */
-  @Nullable OpenRecord offerFor(Message.Lock lock) {
-    OpenRecord offer = offer(lock.attempt().hash());
-    return offer != null && isLive(offer) && offer.hasTerms(lock.terms()) ? offer : null;
+  /** Rule 5: every term is the same. */
+  boolean fits(OpenRecord offer, OpenRecord payment) {
+    return isLive(offer) && offer.hasTermsOf(payment);
   }
 
   /** One of a crowd may still be here after its time, waiting for its GONE. */
@@ -140,34 +138,27 @@ final class Matcher {
         || context.nowMillis() < context.ladder().expiryMillis(offer.deadline());
   }
 
-  /** Consumes the EXPECT that accepts the lock. Given none, it refunds the lock at once. */
-  void answer(Message.Lock lock, @Nullable OpenRecord offer) {
-    if (offer != null) {
-      pair(lock.attempt(), lock.proof(), offer);
-    } else {
-      refundPayer(lock.attempt());
-    }
-  }
-
-  void pair(Attempt attempt, Proof proof, OpenRecord offer) {
+  /** Consumes the EXPECT that accepts a lock. */
+  void pair(OpenRecord offer, OpenRecord payment, Proof proof) {
     endOffer(offer);
-    addMatch(offer, attempt.cutoff());
-    relay.fromVenue(new Message.Locked(tree, attempt, proof), offer);
+    addMatch(offer, payment);
+    relay.match(offer, payment, proof);
   }
 
-  /** For a lock that has no receiver. */
-  void refundPayer(Attempt attempt) {
-    relay.fromVenue(new Message.Refunded(tree, attempt, Direction.OUT));
+  /** The outgoing lock of an attempt that is open. */
+  OpenRecord payment(Attempt attempt) {
+    return requireNonNull(records.lock(attempt, Direction.OUT), "an attempt has no payer");
   }
 
   /** Leaves the payer's lock with no receiver. */
   void refundReceiver(OpenRecord match) {
-    relay.fromVenue(new Message.Refunded(tree, endMatch(match), Direction.IN), match);
+    endMatch(match);
+    relay.refund(match);
   }
 
-  private void addMatch(OpenRecord record, Cutoff cutoff) {
-    record.setAtVenue(AtVenue.MATCHED);
-    cutoffsOf(record).set(record.slot(), cutoff.epochMillis(), record.serial());
+  private void addMatch(OpenRecord record, OpenRecord payment) {
+    record.match(payment);
+    cutoffsOf(record).set(record.slot(), payment.cutoffMillis(), record.serial());
     openRecords++;
     openAttempts += record.kind() == Kind.TRADE ? 1 : 0;
   }
@@ -179,17 +170,17 @@ final class Matcher {
   /** The incoming lock of an attempt that waits for the decision. */
   @Nullable OpenRecord match(Attempt attempt) {
     OpenRecord record = records.lock(attempt, Direction.IN);
-    return record != null && record.atVenue() == AtVenue.MATCHED ? record : null;
+    return record != null && record.isMatched() ? record : null;
   }
 
   void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
-    var _ = endMatch(match);
+    endMatch(match);
     relay.settle(match, secret, decision);
   }
 
   void refund(@Nullable OpenRecord match) {
-    if (match != null) {
-      refundPayer(match.attempt());
+    if (match != null && match.isMatched()) {
+      relay.refund(records.paymentOf(match));
       refundReceiver(match);
     }
   }
@@ -207,7 +198,7 @@ final class Matcher {
         in -> held.addAll(in.readList(Attempt::read)));
   }
 
-  private Attempt endMatch(OpenRecord match) {
+  private void endMatch(OpenRecord match) {
     if (!held.isEmpty()) {
       held.remove(match.attempt());
     }
@@ -215,7 +206,6 @@ final class Matcher {
     openRecords--;
     openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
     listener.attemptEnded(match);
-    return match.attempt();
   }
 
   /** Ends, and forgets, every attempt whose cut-off the deciding clock has passed. */
@@ -268,7 +258,7 @@ final class Matcher {
         out -> out.writeList(frozen.oldestFirst(Matcher::isOffer), Matcher::writeOffer),
         out ->
             out.writeList(
-                frozen.oldestFirst(record -> record.atVenue() == AtVenue.MATCHED),
+                frozen.oldestFirst(OpenRecord::isMatched),
                 (match, _) -> match.attempt().write(out)),
         used.freeze(),
         Frozen.copyOf(expiring::write));
@@ -285,7 +275,8 @@ final class Matcher {
 
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      OpenRecord offer = add(HashLock.read(in));
+      OpenRecord offer = requireNonNull(records.receiver(HashLock.read(in)));
+      add(offer);
       Cutoff bound = in.readNullable(Cutoff::read);
       if (bound != null) {
         bind(offer, bound);
@@ -295,7 +286,7 @@ final class Matcher {
     }
     for (int left = in.readCount(); left > 0; left--) {
       Attempt attempt = Attempt.read(in);
-      addMatch(requireNonNull(records.lock(attempt, Direction.IN)), attempt.cutoff());
+      addMatch(requireNonNull(records.lock(attempt, Direction.IN)), payment(attempt));
     }
     used.restore(in);
     expiring.restore(in);

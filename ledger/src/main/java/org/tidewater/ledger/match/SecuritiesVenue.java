@@ -1,7 +1,6 @@
 package org.tidewater.ledger.match;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
@@ -15,12 +14,12 @@ import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -43,7 +42,6 @@ public final class SecuritiesVenue implements Venue {
     this.matcher =
         new Matcher(
             context,
-            Tree.SECURITIES,
             relay,
             offer -> {
               if (isWanted(offer)) {
@@ -58,24 +56,24 @@ public final class SecuritiesVenue implements Venue {
   }
 
   @Override
-  public void fromRelay(Message.Up message) {
-    switch (message) {
-      case Message.Expect expect -> expect(expect);
-      case Message.Withdraw withdraw -> matcher.withdraw(matcher.offer(withdraw.hash()));
-      case Message.Lock lock -> lock(lock);
-      case Message.Decline decline -> matcher.refund(matcher.match(decline.attempt()));
+  public void fromRelay(MessageView message, OpenRecord record) {
+    switch (message.type()) {
+      case EXPECT -> expect(message, record);
+      case LOCK -> lock(record, message.hash(), message.proof());
       // A trade is claimed on its cash leg only. Settling it here would deliver one leg.
-      case Message.Claim claim -> settle(Kind.TRANSFER, claim.attempt(), claim.secret(), null);
+      case CLAIM -> settle(Kind.TRANSFER, record, message.secret(), null);
+      case DECLINE -> matcher.refund(record);
+      default -> matcher.withdraw(record);
     }
   }
 
-  private void expect(Message.Expect expect) {
+  private void expect(MessageView expect, OpenRecord offer) {
     // WANTED is never dropped, so buyers are turned away before it is due.
-    if (expect.terms().kind() == Kind.TRADE && toCash.isFull()) {
-      relay.fromVenue(new Message.Gone(Tree.SECURITIES, expect.hash()));
+    if (offer.kind() == Kind.TRADE && toCash.isFull()) {
+      relay.gone(offer);
       return;
     }
-    OpenRecord offer = matcher.add(expect.hash());
+    matcher.add(offer);
     offer.setTag(expect.tag());
     if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
@@ -83,23 +81,26 @@ public final class SecuritiesVenue implements Venue {
     EarlyLocks.Held waiting = early.take(expect.hash());
     if (waiting != null && !expect.tag().isPresent()) {
       // The bid that this lock answered has ended.
-      matcher.refundPayer(waiting.attempt());
+      relay.refund(matcher.payment(waiting.attempt()));
     } else if (waiting != null) {
-      OpenRecord payer = requireNonNull(relay.records().lock(waiting.attempt(), Direction.OUT));
-      lock(new Message.Lock(waiting.attempt(), payer.terms(), Tag.NONE, waiting.proof()));
+      lock(matcher.payment(waiting.attempt()), expect.hash(), waiting.proof());
     }
   }
 
-  private void lock(Message.Lock lock) {
-    OpenRecord offer = offerThatAccepts(lock);
-    if (offer == null && waitsForBuyer(lock)) {
-      return;
+  private void lock(OpenRecord payment, HashLock hash, Proof proof) {
+    OpenRecord offer = matcher.offer(hash);
+    if (offer != null
+        && isCurrent(payment)
+        && matcher.fits(offer, payment)
+        && matcher.use(hash, payment.cutoffMillis())) {
+      if (offer.kind() == Kind.TRADE) {
+        toCash.send(
+            new Message.Matched(payment.attempt(), offer.tag(), relay.memoOf(payment, offer)));
+      }
+      matcher.pair(offer, payment, proof);
+    } else if (offer != null || !waitsForBuyer(payment, proof)) {
+      relay.refund(payment);
     }
-    if (offer != null && offer.kind() == Kind.TRADE) {
-      toCash.send(
-          new Message.Matched(lock.attempt(), offer.tag(), relay.memoOf(lock.attempt(), offer)));
-    }
-    matcher.answer(lock, offer);
   }
 
   /**
@@ -107,27 +108,20 @@ public final class SecuritiesVenue implements Venue {
    * took together, even where nothing queues. So the lock waits a hop's margin. To wait longer
    * behind a queue kept locks whose buyers had been withdrawn, and slowed recovery from a stall.
    */
-  private boolean waitsForBuyer(Message.Lock lock) {
+  private boolean waitsForBuyer(OpenRecord lock, Proof proof) {
     long lagMillis = context.ladder().hopMillis() / 2;
     long graceMillis =
-        context.ladder().graceMillis(context.nowMillis(), lock.terms().deadline(), lagMillis);
+        context.ladder().graceMillis(context.nowMillis(), lock.deadline(), lagMillis);
     return graceMillis > 0
         && toCash.isRemote()
-        && lock.terms().kind() == Kind.TRADE
+        && lock.kind() == Kind.TRADE
         && isCurrent(lock)
-        && matcher.offer(lock.attempt().hash()) == null
-        && early.tryHold(lock.attempt(), lock.proof(), context.nowMillis() + graceMillis);
-  }
-
-  private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
-    OpenRecord offer = isCurrent(lock) ? matcher.offerFor(lock) : null;
-    return offer != null && matcher.use(lock.attempt()) ? offer : null;
+        && early.tryHold(lock.attempt(), proof, context.nowMillis() + graceMillis);
   }
 
   private void settle(
-      Kind kind, Attempt attempt, Secret secret, Receipt.@Nullable Decision decision) {
-    OpenRecord match = matcher.match(attempt);
-    if (match != null && match.kind() == kind) {
+      Kind kind, @Nullable OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
+    if (match != null && match.isMatched() && match.kind() == kind) {
       matcher.settle(match, secret, decision);
     }
   }
@@ -136,10 +130,10 @@ public final class SecuritiesVenue implements Venue {
    * A trade's lock made while the watermark is stale could be held for as long as the outage lasts.
    * A transfer's ends by this ledger's own clock.
    */
-  private boolean isCurrent(Message.Lock lock) {
-    return !lock.attempt().cutoff().hasPassed(decidingMillis())
+  private boolean isCurrent(OpenRecord lock) {
+    return decidingMillis() < lock.cutoffMillis()
         && (!toCash.isRemote()
-            || lock.terms().kind() == Kind.TRANSFER
+            || lock.kind() == Kind.TRANSFER
             || context.nowMillis() <= freshUntilMillis);
   }
 
@@ -153,7 +147,7 @@ public final class SecuritiesVenue implements Venue {
       case Message.Decided decided ->
           settle(
               Kind.TRADE,
-              decided.attempt(),
+              matcher.match(decided.attempt()),
               decided.secret(),
               toCash.isRemote()
                   ? new Receipt.Decision(context.messagePosition(), decided.memo())
@@ -188,7 +182,7 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(int mostMessages) {
-    return new VenueLookahead(context.salt(), matcher.used(), null, mostMessages);
+    return new VenueLookahead(matcher, null, mostMessages);
   }
 
   @Override
@@ -196,7 +190,7 @@ public final class SecuritiesVenue implements Venue {
     for (Attempt due = early.pollDue(context.nowMillis());
         due != null;
         due = early.pollDue(context.nowMillis())) {
-      matcher.refundPayer(due);
+      relay.refund(matcher.payment(due));
     }
     matcher.expireOffers();
     matcher.closeUpTo(decidingMillis());
@@ -236,8 +230,8 @@ public final class SecuritiesVenue implements Venue {
   }
 
   @Override
-  public Section marks() {
-    return matcher.holds();
+  public List<Section> marks() {
+    return List.of(matcher.holds());
   }
 
   @Override

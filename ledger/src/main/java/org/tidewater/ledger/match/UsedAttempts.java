@@ -14,6 +14,7 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -33,18 +34,23 @@ final class UsedAttempts {
     static final RowLayout LAYOUT = new RowLayout();
     static final RowLayout.Wide HASH = LAYOUT.wide();
     static final RowLayout.Field CUTOFF = LAYOUT.word();
+    static final int WIDTH = LAYOUT.words();
 
     Member(Rows<Void> rows, int slot) {
-      super(rows, slot);
+      super(rows, slot, WIDTH);
     }
 
     Attempt attempt() {
       return new Attempt(getHash(HASH), new Cutoff(get(CUTOFF)));
     }
 
-    void fill(Attempt attempt) {
-      set(HASH, attempt.hash());
-      set(CUTOFF, attempt.cutoff().epochMillis());
+    void fill(HashLock hash, long cutoffMillis) {
+      set(HASH, hash);
+      set(CUTOFF, cutoffMillis);
+    }
+
+    boolean is(HashLock hash, long cutoffMillis) {
+      return holds(HASH, hash) && get(CUTOFF) == cutoffMillis;
     }
   }
 
@@ -69,16 +75,20 @@ final class UsedAttempts {
 
   /** True the first time only. */
   boolean add(Attempt attempt) {
-    Second second = at(endOf(attempt.cutoff()));
+    return add(attempt.hash(), attempt.cutoff().epochMillis());
+  }
+
+  boolean add(HashLock hash, long cutoffMillis) {
+    Second second = at(endOf(cutoffMillis));
     Index index = second.index();
-    long digest = digestOf(attempt);
+    long digest = digestOf(hash, cutoffMillis);
     for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
-      if (new Member(second.rows(), index.slot(at)).attempt().equals(attempt)) {
+      if (new Member(second.rows(), index.slot(at)).is(hash, cutoffMillis)) {
         return false;
       }
     }
     int slot = second.rows().add();
-    new Member(second.rows(), slot).fill(attempt);
+    new Member(second.rows(), slot).fill(hash, cutoffMillis);
     index.add(digest, slot);
     size++;
     return true;
@@ -90,17 +100,17 @@ final class UsedAttempts {
         .flatMap(rows -> rows.slots().mapToObj(slot -> new Member(rows, slot).attempt()));
   }
 
-  long digestOf(Attempt attempt) {
-    return salt.of(attempt.hash(), attempt.cutoff().epochMillis());
+  long digestOf(HashLock hash, long cutoffMillis) {
+    return salt.of(hash, cutoffMillis);
   }
 
-  @Nullable Index indexOf(Cutoff cutoff) {
-    Second second = find(endOf(cutoff));
+  @Nullable Index indexOf(long cutoffMillis) {
+    Second second = find(endOf(cutoffMillis));
     return second == null ? null : second.index();
   }
 
-  private static long endOf(Cutoff cutoff) {
-    return Math.ceilDiv(cutoff.epochMillis(), SECOND_MILLIS) * SECOND_MILLIS;
+  private static long endOf(long cutoffMillis) {
+    return Math.ceilDiv(cutoffMillis, SECOND_MILLIS) * SECOND_MILLIS;
   }
 
   private @Nullable Second find(long endMillis) {
@@ -114,7 +124,7 @@ final class UsedAttempts {
   private Second at(long endMillis) {
     Second second = find(endMillis);
     if (second == null) {
-      second = new Second(new Rows<>(Member.LAYOUT.words()), new Index());
+      second = new Second(new Rows<>(Member.WIDTH), new Index());
       seconds.put(endMillis, second);
       earliestMillis = Math.min(earliestMillis, endMillis);
     }

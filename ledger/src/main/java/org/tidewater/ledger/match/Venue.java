@@ -1,17 +1,20 @@
 package org.tidewater.ledger.match;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.tidewater.ledger.relay.FrozenRecords;
+import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** The top of one tree: a root, or an institution for the trades inside it. */
 public sealed interface Venue permits SecuritiesVenue, CashVenue {
   /** A message that this ledger's relay has checked and recorded. */
-  void fromRelay(Message.Up message);
+  void fromRelay(MessageView message, OpenRecord record);
 
   /** A message from the top of the other tree. */
   void fromOtherVenue(Message.Across message);
@@ -43,5 +46,5 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
   void restore(ByteReader in);
 
   /** What it keeps for a rebuild, which is restored after the rest. */
-  Section marks();
+  List<Section> marks();
 }

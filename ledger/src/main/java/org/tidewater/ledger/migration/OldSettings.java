@@ -66,7 +66,6 @@ final class OldSettings {
     context.putObject("alarmRevision").put("number", in.readLong());
     each(() -> context.withObjectProperty("alarms").put(constant(ALARMS), in.readLong()));
     books.sectionSince(2, "recent-credits", old -> old.list(() -> credits(old)));
-    context.put("migratedMillis", nowMillis);
     put("context", context.put("upgradedMillis", books.version < 3 ? nowMillis : in.readLong()));
     // Its shortages of memory lasted for seconds.
     var _ = in.readRaw(books.version < 3 ? 0 : 3 * Long.BYTES);

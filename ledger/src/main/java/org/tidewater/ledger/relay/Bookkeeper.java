@@ -7,9 +7,7 @@ import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Seals;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
@@ -31,43 +29,43 @@ final class Bookkeeper {
   }
 
   /**
-   * Returns the SETTLED for the holder, which must be the next message that it is sent.
+   * Books a lock, and sends SETTLED if a child holds it.
    *
+   * @param above the parent's seal
    * @param other the code of whoever is on the lock's other side
    */
-  Message.Settled settle(
-      Message.Settled posting,
+  void settle(
       OpenRecord record,
       Holder holder,
+      Cause.Proof proof,
+      Seal above,
       int other,
       Receipt.@Nullable Decision decision) {
     settled++;
     Leg leg = record.leg();
     ResolvedLeg stake = holder.stake(leg);
-    Cause cause = cause(posting, record, holder, decision);
-    if (posting.direction() == Direction.OUT) {
+    Cause cause = cause(record, holder, proof, above, decision);
+    if (record.isPayment()) {
       book.debitLocked(stake, cause);
     } else {
       noteCredit(record, leg);
       book.credit(stake, cause);
     }
-    if (!(holder instanceof Child child)) {
-      return posting;
+    if (holder instanceof Child child) {
+      child.omnibus.markPosted(leg.asset(), cause.childPosition());
+      child.link.sendSettled(
+          leg.tree(),
+          record.cutoffMillis(),
+          record.direction(),
+          proof.secret(),
+          child.omnibus.balance(leg.asset()),
+          seal(record, child, cause.childPosition(), other).bits());
     }
-    child.omnibus.markPosted(leg.asset(), cause.childPosition());
-    Amount balance = new Amount(child.omnibus.balance(leg.asset()));
-    return new Message.Settled(
-        posting.tree(),
-        posting.attempt(),
-        posting.direction(),
-        posting.secret(),
-        balance,
-        seal(record, holder, cause.childPosition(), other));
   }
 
   /** A custodian or a bank needs none: its parent has seen all that it has. */
-  Seal seal(OpenRecord lock, Holder holder, long position, int other) {
-    if (context.config().role().isHub() || lock.isOwn()) {
+  Seal seal(OpenRecord lock, Child holder, long position, int other) {
+    if (context.config().role().isHub()) {
       return Seal.NONE;
     }
     var subject =
@@ -101,17 +99,18 @@ final class Bookkeeper {
   }
 
   private Cause cause(
-      Message.Settled posting,
       OpenRecord record,
       Holder holder,
+      Cause.Proof proof,
+      Seal above,
       Receipt.@Nullable Decision decision) {
     return new Cause(
         record.kind() == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
         holder instanceof Holder.Owner owner ? owner.origin() : null,
-        new Cause.Proof(posting.attempt().hash(), posting.secret()),
+        proof,
         gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
         holder instanceof Child child ? child.link.sent() + 1 : 0,
-        new Receipt(posting.attempt().cutoff(), record.via(), posting.seal(), decision, false));
+        new Receipt(new Cutoff(record.cutoffMillis()), record.via(), above, decision, false));
   }
 
   long settled() {

@@ -11,6 +11,10 @@ import org.tidewater.protocol.value.Leg;
 final class Child implements Holder {
   final Link link;
   final Account omnibus;
+
+  /** The id of that. */
+  final int account;
+
   private final int code;
   int expects;
   int locks;
@@ -24,17 +28,13 @@ final class Child implements Holder {
   Child(Link link, Account omnibus) {
     this.link = link;
     this.omnibus = omnibus;
+    this.account = omnibus.id();
     this.code = HolderCode.of(link.neighbour());
   }
 
   @Override
   public ResolvedLeg stake(Leg leg) {
     return ResolvedLeg.of(omnibus, leg);
-  }
-
-  @Override
-  public void tell(Message.Down message) {
-    link.send(message);
   }
 
   @Override

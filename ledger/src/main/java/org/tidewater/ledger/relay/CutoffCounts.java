@@ -33,11 +33,13 @@ final class CutoffCounts {
   private void add(long key, long counts) {
     int mask = words.length() - 1;
     int at = (WIDTH * (int) ((key * GOLDEN_RATIO) >>> 32)) & mask;
-    while (words.get(at + KEY) != key && words.get(at + KEY) != 0) {
-      at = (at + WIDTH) & mask;
+    for (long found; (found = words.get(at + KEY)) != key; at = (at + WIDTH) & mask) {
+      if (found == 0) {
+        used++;
+        words.set(at + KEY, key);
+        break;
+      }
     }
-    used += words.get(at + KEY) == 0 ? 1 : 0;
-    words.set(at + KEY, key);
     words.set(at + COUNTS, words.get(at + COUNTS) + counts);
   }
 

@@ -3,9 +3,9 @@ package org.tidewater.ledger.relay;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
-import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Terms;
 
 /** Decides whether new work may go up. Only EXPECT and LOCK are ever turned away (rule 7). */
 final class Gate {
@@ -39,20 +39,22 @@ final class Gate {
     return parent != null && scope.stepsUp() != 0;
   }
 
-  boolean admitsExpect(Holder holder, Terms terms) {
-    return admitsWork(holder, terms)
+  boolean admitsExpect(Holder holder, MessageView expect) {
+    return admitsWork(holder, expect.scope())
         && (isOwn(holder) || context.memory().hasRoomForExpect())
-        && context.ladder().admits(context.nowMillis(), terms.deadline());
+        && context.ladder().admits(context.nowMillis(), expect.deadline());
   }
 
-  boolean admitsLock(Holder holder, Attempt attempt, Terms terms) {
-    return admitsWork(holder, terms)
+  boolean admitsLock(Holder holder, MessageView lock) {
+    return admitsWork(holder, lock.scope())
         && (isOwn(holder)
-            ? context.aftermath().unbooked(terms.leg().asset()) == 0
+            ? context.aftermath().unbooked(lock.asset()) == 0
             : context.memory().hasRoomForLock())
-        && (attempt.cutoff().epochMillis() > context.aftermath().spentCutoffMillis()
-            || goesToParent(terms.scope()))
-        && context.ladder().admits(context.nowMillis(), attempt.cutoff(), terms.deadline());
+        && (lock.cutoffMillis() > context.aftermath().spentCutoffMillis()
+            || goesToParent(lock.scope()))
+        && context
+            .ladder()
+            .admits(context.nowMillis(), new Cutoff(lock.cutoffMillis()), lock.deadline());
   }
 
   /** This ledger's instructions have few records each, and were let in with room for them. */
@@ -77,10 +79,10 @@ final class Gate {
     return context.closures().shutsOut(child.link.neighbour());
   }
 
-  private boolean admitsWork(Holder holder, Terms terms) {
+  private boolean admitsWork(Holder holder, Scope scope) {
     return !context.isFrozen()
-        && context.config().permits(terms.scope())
+        && context.config().permits(scope)
         && !(holder instanceof Child child && (isCongested(child) || isShutOut(child)))
-        && !(goesToParent(terms.scope()) && isParentCongested());
+        && !(goesToParent(scope) && isParentCongested());
   }
 }

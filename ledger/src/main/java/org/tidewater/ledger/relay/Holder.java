@@ -11,8 +11,6 @@ public sealed interface Holder permits Child, Holder.Owner {
   /** The accounts that pay or receive this leg. */
   ResolvedLeg stake(Leg leg);
 
-  void tell(Message.Down message);
-
   /** Tells it from the others of its kind, in this replica's memory only. */
   int slot();
 
@@ -23,6 +21,8 @@ public sealed interface Holder permits Child, Holder.Owner {
 
   /** One of this ledger's own instructions, which speaks to the relay just as a child does. */
   non-sealed interface Owner extends Holder {
+    void tell(Message.Down message);
+
     /** Names it in the journal. */
     Cause.Origin origin();
   }

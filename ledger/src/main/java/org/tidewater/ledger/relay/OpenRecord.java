@@ -1,9 +1,11 @@
 package org.tidewater.ledger.relay;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
@@ -62,24 +64,37 @@ public final class OpenRecord extends Row {
   private static final Field UNITS = LAYOUT.word();
   private static final Field SERIAL = LAYOUT.word();
   private static final Field SEAL = LAYOUT.word();
+
+  /** A record that this ledger decides gets no seal from a parent. */
+  private static final Field DECISION = SEAL;
+
   private static final Field VIA = LAYOUT.bits(32);
+  private static final Field PAYMENT = LAYOUT.bits(32);
   static final int WIDTH = LAYOUT.words();
 
+  /** Most are found by their hash, which then need not be made again. */
+  private @Nullable HashLock knownHash;
+
   OpenRecord(Rows<Void> rows, int slot) {
-    super(rows, slot);
+    super(rows, slot, WIDTH);
   }
 
-  void fill(long serial, Holder holder, HashLock hash, Terms terms, long digest) {
-    set(INDEX_TAG, digest >>> Integer.SIZE);
-    set(SERIAL, serial);
-    set(OWN, holder instanceof Holder.Owner);
+  /** From an EXPECT or a LOCK. */
+  void fill(long serial, Holder holder, MessageView message, long digest) {
+    knownHash = message.hash();
+    set(HASH, knownHash);
+    set(CUTOFF, message.cutoffMillis());
+    set(DEADLINE, message.deadline().epochMillis());
+    set(STATE, message.direction() == Direction.OUT ? State.OUTGOING : State.EXPECT);
+    set(KIND, message.kind());
+    set(STEPS_UP, message.scope().toByte());
+    set(OWN, !(holder instanceof Child));
     set(HOLDER, holder.slot());
-    set(HASH, hash);
-    set(KIND, terms.kind());
-    set(STEPS_UP, terms.scope().stepsUp() + 1);
-    set(ASSET, terms.leg().asset().packed());
-    set(UNITS, terms.leg().amount().units());
-    set(DEADLINE, terms.deadline().epochMillis());
+    set(INDEX_TAG, digest >>> Integer.SIZE);
+    set(ASSET, message.asset().packed());
+    set(UNITS, message.units());
+    set(SERIAL, serial);
+    setVia(message.via());
   }
 
   /** Greater for a younger record. Only the order is the same at every replica. */
@@ -93,16 +108,17 @@ public final class OpenRecord extends Row {
   }
 
   public HashLock hash() {
-    return getHash(HASH);
+    return knownHash != null ? knownHash : getHash(HASH);
   }
 
   boolean hasHash(HashLock hash) {
-    return holds(HASH, hash);
+    knownHash = holds(HASH, hash) ? hash : null;
+    return knownHash != null;
   }
 
-  void lock(State state, Cutoff cutoff) {
-    set(STATE, state);
-    set(CUTOFF, cutoff.epochMillis());
+  void lockIn(long cutoffMillis) {
+    set(STATE, State.INCOMING);
+    set(CUTOFF, cutoffMillis);
     set(ANSWERED, false);
   }
 
@@ -139,15 +155,40 @@ public final class OpenRecord extends Row {
 
   /** Of the parent's LOCKED. */
   public Seal seal() {
-    return new Seal(get(SEAL));
+    return new Seal(is(VENUE) ? 0 : get(SEAL));
   }
 
   void setSeal(Seal seal) {
-    set(SEAL, seal.bits());
+    if (!is(VENUE)) {
+      set(SEAL, seal.bits());
+    }
+  }
+
+  /** Where the cash venue keeps what it has towards a decision, or {@link Rows#NONE}. */
+  public int decisionSlot() {
+    return is(VENUE) ? (int) get(DECISION) - 1 : Rows.NONE;
+  }
+
+  public void setDecisionSlot(int slot) {
+    set(DECISION, slot + 1);
+  }
+
+  /** Of one that is {@link AtVenue#MATCHED}: the slot of the lock that pays it. */
+  int paymentSlot() {
+    return (int) get(PAYMENT);
+  }
+
+  public void match(OpenRecord payment) {
+    setAtVenue(AtVenue.MATCHED);
+    set(PAYMENT, payment.slot());
   }
 
   public AtVenue atVenue() {
     return get(VENUE, AT_VENUE);
+  }
+
+  public boolean isMatched() {
+    return is(VENUE, AtVenue.MATCHED);
   }
 
   public void setAtVenue(AtVenue standing) {
@@ -205,7 +246,7 @@ public final class OpenRecord extends Row {
   }
 
   boolean isHeldBy(Holder holder) {
-    return holderSlot() == holder.slot() && isOwn() == holder instanceof Holder.Owner;
+    return holderSlot() == holder.slot() && isOwn() != holder instanceof Child;
   }
 
   public Kind kind() {
@@ -213,7 +254,7 @@ public final class OpenRecord extends Row {
   }
 
   public Scope scope() {
-    return is(STEPS_UP) ? new Scope((int) get(STEPS_UP) - 1) : Scope.NETWORK;
+    return Scope.ofByte((int) get(STEPS_UP));
   }
 
   Asset asset() {
@@ -229,12 +270,12 @@ public final class OpenRecord extends Row {
   }
 
   /** Rule 5. */
-  public boolean hasTerms(Terms terms) {
-    return kind() == terms.kind()
-        && get(STEPS_UP) == terms.scope().stepsUp() + 1
-        && get(ASSET) == terms.leg().asset().packed()
-        && get(UNITS) == terms.leg().amount().units()
-        && get(DEADLINE) == terms.deadline().epochMillis();
+  public boolean hasTermsOf(OpenRecord other) {
+    return get(KIND) == other.get(KIND)
+        && get(STEPS_UP) == other.get(STEPS_UP)
+        && get(ASSET) == other.get(ASSET)
+        && get(UNITS) == other.get(UNITS)
+        && get(DEADLINE) == other.get(DEADLINE);
   }
 
   public Terms terms() {

@@ -26,16 +26,35 @@ public final class RecordLookahead {
     void posted(int slot, Direction direction);
   }
 
+  /** Starts the loads of what a venue keeps beside a record. */
+  public interface Venue {
+    long touch(int slot, int decisionSlot);
+  }
+
   private final Records records;
   private final Children children;
   private final HoldingLookahead holdings;
   private final long[] digests;
   private final Use[] uses;
   private final int[] slots;
+
+  /** Of each record's child, and at a root of its decision. */
+  private final int[] childSlots;
+
+  private final int[] decisionSlots;
+  private final @Nullable Venue venue;
   private int size;
   private int added;
 
-  RecordLookahead(Records records, Children children, HoldingLookahead holdings, int mostKeys) {
+  RecordLookahead(
+      Records records,
+      Children children,
+      HoldingLookahead holdings,
+      @Nullable Venue venue,
+      int mostKeys) {
+    this.venue = venue;
+    this.childSlots = new int[mostKeys];
+    this.decisionSlots = new int[venue == null ? 0 : mostKeys];
     this.records = records;
     this.children = children;
     this.holdings = holdings;
@@ -52,6 +71,10 @@ public final class RecordLookahead {
     note(attempt.hash(), attempt.cutoff().epochMillis(), use);
   }
 
+  public void payment(HashLock hash, long cutoffMillis, Use use) {
+    note(hash, cutoffMillis, use);
+  }
+
   private void note(HashLock hash, long qualifier, Use use) {
     added += use == Use.ADD ? 1 : 0;
     uses[size] = use;
@@ -61,7 +84,7 @@ public final class RecordLookahead {
   public void omnibus(Link sender, Asset asset) {
     Child child = children.on(sender);
     if (child != null) {
-      holdings.note(child.omnibus.id(), asset, false);
+      holdings.note(child.account, asset, false);
     }
   }
 
@@ -86,29 +109,41 @@ public final class RecordLookahead {
 
   /** Notes what each record's holder will need, and forgets the records. */
   public long findHolders(@Nullable Owners owners) {
-    long sum = 0;
+    int held = 0;
     for (int i = 0; i < size; i++) {
       if (slots[i] != Rows.NONE) {
-        sum += findHolder(records.at(slots[i]), uses[i] == Use.POST, owners);
+        held += noteHolder(records.at(slots[i]), uses[i] == Use.POST, owners, held) ? 1 : 0;
       }
+    }
+    // A chain of five loads leads to an outbox, and only a loop this short has many on their way.
+    long sum = 0;
+    for (int i = 0; i < held; i++) {
+      sum += children.at(childSlots[i]).link.touch();
+    }
+    for (int i = 0; venue != null && i < held; i++) {
+      sum += venue.touch(slots[i], decisionSlots[i]);
     }
     size = 0;
     added = 0;
     return sum;
   }
 
-  private long findHolder(OpenRecord record, boolean posts, @Nullable Owners owners) {
+  /** True if that is a child, which then takes this place in the arrays. */
+  private boolean noteHolder(OpenRecord record, boolean posts, @Nullable Owners owners, int place) {
     if (!record.isOwn()) {
-      Child child = children.at(record.holderSlot());
       if (posts) {
-        holdings.note(child.omnibus.id(), record.asset(), false);
+        holdings.note(children.at(record.holderSlot()).account, record.asset(), false);
       }
-      return child.link.touch();
+      childSlots[place] = record.holderSlot();
+      if (venue != null) {
+        slots[place] = record.slot();
+        decisionSlots[place] = record.decisionSlot();
+      }
     } else if (owners != null && posts) {
       owners.posted(record.holderSlot(), record.direction());
     } else if (owners != null) {
       owners.told(record.holderSlot());
     }
-    return 0;
+    return !record.isOwn();
   }
 }

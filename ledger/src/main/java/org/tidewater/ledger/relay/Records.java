@@ -8,12 +8,13 @@ import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Invariant;
-import org.tidewater.ledger.relay.OpenRecord.State;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -59,14 +60,34 @@ public final class Records {
     return find(hash, RECEIVER);
   }
 
-  @Nullable OpenRecord expect(HashLock hash) {
+  private @Nullable OpenRecord expect(HashLock hash) {
     OpenRecord record = receiver(hash);
     return record != null && !record.isLock() ? record : null;
   }
 
   public @Nullable OpenRecord lock(Attempt attempt, Direction direction) {
-    long cutoffMillis = attempt.cutoff().epochMillis();
-    OpenRecord record = find(attempt.hash(), direction == Direction.OUT ? cutoffMillis : RECEIVER);
+    return lock(attempt.hash(), attempt.cutoff().epochMillis(), direction);
+  }
+
+  /** The record that a message has made, or that it answers or ends. */
+  @Nullable OpenRecord namedBy(MessageView message) {
+    return switch (message.type()) {
+      case EXPECT, WITHDRAW, READY, LOCKED, GONE -> expect(message.hash());
+      case LOCK, CLAIM, DECLINE, SETTLED, REFUNDED ->
+          lock(message.hash(), message.cutoffMillis(), message.direction());
+    };
+  }
+
+  /** The lock that this ledger's venue has matched to a receiver. */
+  public OpenRecord paymentOf(OpenRecord match) {
+    OpenRecord payment = at(match.paymentSlot());
+    Invariant.check(
+        rows.has(payment.slot()) && payment.hasHash(match.hash()), "a match has no payer");
+    return payment;
+  }
+
+  private @Nullable OpenRecord lock(HashLock hash, long cutoffMillis, Direction direction) {
+    OpenRecord record = find(hash, direction == Direction.OUT ? cutoffMillis : RECEIVER);
     return record != null && record.isLock() && record.cutoffMillis() == cutoffMillis
         ? record
         : null;
@@ -102,35 +123,23 @@ public final class Records {
     return record.isPayment() ? record.cutoffMillis() : RECEIVER;
   }
 
-  /** The hash must have no receiver. */
-  OpenRecord addExpect(Holder holder, HashLock hash, Terms terms) {
-    OpenRecord record = add(holder, hash, RECEIVER, terms);
-    count(record, 1);
-    return record;
-  }
-
-  /** The attempt must have no outgoing lock. */
-  OpenRecord addOutgoing(Holder holder, Attempt attempt, Terms terms) {
-    OpenRecord record = add(holder, attempt.hash(), attempt.cutoff().epochMillis(), terms);
-    record.lock(State.OUTGOING, attempt.cutoff());
-    count(record, 1);
-    return record;
-  }
-
-  private OpenRecord add(Holder holder, HashLock hash, long qualifier, Terms terms) {
-    long digest = digestOf(hash, qualifier);
-    Invariant.check(find(hash, qualifier, digest) == null, "the first record wins");
+  /** Records an EXPECT whose hash has no receiver, or a LOCK whose attempt has no payer. */
+  OpenRecord add(Holder holder, MessageView message) {
+    long qualifier = message.direction() == Direction.OUT ? message.cutoffMillis() : RECEIVER;
+    long digest = digestOf(message.hash(), qualifier);
+    Invariant.check(find(message.hash(), qualifier, digest) == null, "the first record wins");
     OpenRecord record = at(rows.add());
-    record.fill(++lastSerial, holder, hash, terms, digest);
+    record.fill(++lastSerial, holder, message, digest);
     index.add(digest, record.slot());
+    count(record, 1);
     return record;
   }
 
   /** Turns an EXPECT into the lock that answers it. */
-  void lockIn(OpenRecord expect, Cutoff cutoff) {
+  void lockIn(OpenRecord expect, long cutoffMillis) {
     count(expect, -1);
     unqueue(expect);
-    expect.lock(State.INCOMING, cutoff);
+    expect.lockIn(cutoffMillis);
     count(expect, 1);
   }
 
@@ -250,12 +259,13 @@ public final class Records {
       HashLock hash = HashLock.read(in);
       Terms terms = Terms.read(in);
       Cutoff cutoff = in.readNullable(Cutoff::read);
-      OpenRecord record =
+      Message.Up made =
           Direction.read(in) == Direction.IN
-              ? addExpect(holder, hash, terms)
-              : addOutgoing(holder, new Attempt(hash, requireNonNull(cutoff)), terms);
+              ? new Message.Expect(hash, terms)
+              : new Message.Lock(new Attempt(hash, requireNonNull(cutoff)), terms);
+      OpenRecord record = add(holder, MessageView.of(made));
       if (cutoff != null && !record.isLock()) {
-        lockIn(record, cutoff);
+        lockIn(record, cutoff.epochMillis());
       }
       if (in.readBoolean()) {
         markAnswered(record);

@@ -2,12 +2,13 @@ package org.tidewater.ledger.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.book.ResolvedLeg;
@@ -26,13 +27,16 @@ import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
@@ -55,7 +59,7 @@ public final class Relay {
   private final Links links;
   private final Children children = new Children();
   private final IntFunction<Holder.Owner> owners;
-  private final Consumer<Message.Up> venue;
+  private final BiConsumer<MessageView, OpenRecord> venue;
   private final Gate gate;
   private final Records records;
   private final Allowances allowances;
@@ -70,7 +74,7 @@ public final class Relay {
       Links links,
       Book book,
       IntFunction<Holder.Owner> owners,
-      Consumer<Message.Up> venue) {
+      BiConsumer<MessageView, OpenRecord> venue) {
     this.links = links;
     this.owners = owners;
     this.context = context;
@@ -90,57 +94,73 @@ public final class Relay {
     children.add(new Child(link, book.omnibusOf(link.neighbour())));
   }
 
-  public void fromChild(Link sender, Message.Up message) {
+  public void fromNeighbour(Link sender, MessageView message) {
+    if (message.type().goesUp()) {
+      fromChild(sender, message);
+    } else {
+      fromParent(sender, message);
+    }
+  }
+
+  private void fromChild(Link sender, MessageView message) {
     Child child = children.on(sender);
     if (child == null) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
-    } else {
-      fromBelow(child, message);
+      return;
+    }
+    OpenRecord record = take(child, message);
+    if (record != null && !sendUp(message, record)) {
+      venue.accept(message, record);
     }
   }
 
-  public void fromBelow(Holder holder, Message.Up message) {
-    switch (message) {
-      case Message.Expect expect -> expect(holder, expect);
-      case Message.Lock lock -> lock(holder, lock);
-      case Message.Withdraw withdraw -> answer(holder, records.expect(withdraw.hash()), withdraw);
-      case Message.Decline decline ->
-          answer(holder, records.lock(decline.attempt(), Direction.IN), decline);
-      case Message.Claim claim ->
-          // The outbox is part of this log entry, so the secret and the duty to pass it on are
-          // saved together.
-          answer(holder, records.lock(claim.attempt(), Direction.IN), claim);
+  /** From within this ledger, where the venue may be halfway through a change. */
+  public void fromBelow(Holder holder, Message.Up sent) {
+    MessageView message = MessageView.of(sent);
+    OpenRecord record = take(holder, message);
+    if (record != null && !sendUp(message, record)) {
+      context.later(() -> {
+        OpenRecord stillOpen = records.namedBy(message);
+        if (stillOpen != null) {
+          venue.accept(message, stillOpen);
+        }
+      });
     }
   }
 
-  private void expect(Holder holder, Message.Expect expect) {
+  /** Returns the record of a message that is to go on up. */
+  private @Nullable OpenRecord take(Holder holder, MessageView message) {
+    return switch (message.type()) {
+      case EXPECT -> expect(holder, message);
+      case LOCK -> lock(holder, message);
+      default -> answer(holder, message);
+    };
+  }
+
+  private @Nullable OpenRecord expect(Holder holder, MessageView expect) {
     OpenRecord first = records.receiver(expect.hash());
     if (first != null
-        || !gate.admitsExpect(holder, expect.terms())
+        || !gate.admitsExpect(holder, expect)
         || (holder instanceof Child child && !allowances.admits(child))) {
       refuse(holder, first, new Message.Gone(tree, expect.hash()));
-      return;
+      return null;
     }
-    OpenRecord record = records.addExpect(holder, expect.hash(), expect.terms());
+    OpenRecord record = records.add(holder, expect);
     allowances.changed(holder);
-    record.setVia(expect.via());
-    passUp(record, changesAbove(record) ? expect.atParent(viaOf(record)) : expect);
+    return record;
   }
 
-  private void lock(Holder holder, Message.Lock lock) {
-    OpenRecord first = records.lock(lock.attempt(), Direction.OUT);
-    ResolvedLeg stake = holder.stake(lock.terms().leg());
-    if (first != null
-        || !gate.admitsLock(holder, lock.attempt(), lock.terms())
-        || !stake.isFunded()) {
+  private @Nullable OpenRecord lock(Holder holder, MessageView lock) {
+    OpenRecord first = records.namedBy(lock);
+    ResolvedLeg stake = holder.stake(lock.leg());
+    if (first != null || !gate.admitsLock(holder, lock) || !stake.isFunded()) {
       refuse(holder, first, new Message.Refunded(tree, lock.attempt(), Direction.OUT));
-      return;
+      return null;
     }
     book.lock(stake);
-    OpenRecord record = records.addOutgoing(holder, lock.attempt(), lock.terms());
+    OpenRecord record = records.add(holder, lock);
     stopIfFull(holder);
-    record.setVia(lock.via());
-    passUp(record, changesAbove(record) ? lock.atParent(viaOf(record)) : lock);
+    return record;
   }
 
   /** A refusal to the holder of the first record would read as the end of that record. */
@@ -153,18 +173,33 @@ public final class Relay {
   }
 
   /** Rule 6: only the record's holder counts. One that crossed the record's end finds nothing. */
-  private void answer(Holder holder, @Nullable OpenRecord record, Message.Up message) {
-    boolean declines = message instanceof Message.Decline;
-    if (record != null
-        && record.isHeldBy(holder)
-        && !(declines ? record.isDeclined() : record.isAnswered())) {
-      records.markAnswered(record);
-      record.setDeclined(declines);
-      if (message instanceof Message.Claim) {
-        claimLateness.note(context.nowMillis() - record.cutoffMillis(), context.nowMillis());
-      }
-      passUp(record, message);
+  private @Nullable OpenRecord answer(Holder holder, MessageView message) {
+    OpenRecord record = records.namedBy(message);
+    boolean declines = message.type() == MessageView.Type.DECLINE;
+    if (record == null
+        || !record.isHeldBy(holder)
+        || (declines ? record.isDeclined() : record.isAnswered())) {
+      return null;
     }
+    records.markAnswered(record);
+    record.setDeclined(declines);
+    if (message.type() == MessageView.Type.CLAIM) {
+      claimLateness.note(context.nowMillis() - record.cutoffMillis(), context.nowMillis());
+    }
+    return record;
+  }
+
+  /**
+   * False where this ledger decides. The outbox is part of this log entry, so a secret and the duty
+   * to pass it on are saved together.
+   */
+  private boolean sendUp(MessageView message, OpenRecord record) {
+    if (parent == null || !gate.goesToParent(record.scope())) {
+      return false;
+    }
+    boolean isNew = message.type() == MessageView.Type.EXPECT || record.isPayment();
+    parent.passUp(message, isNew ? viaOf(record) : Via.NONE);
+    return true;
   }
 
   public void fromParent(Link sender, Message.Allowance allowance) {
@@ -175,8 +210,8 @@ public final class Relay {
     }
   }
 
-  public void fromParent(Link sender, Message.Down message) {
-    OpenRecord record = recordOf(message);
+  private void fromParent(Link sender, MessageView message) {
+    OpenRecord record = records.namedBy(message);
     if (!sender.equals(parent)
         || record == null
         || !gate.goesToParent(record.scope())
@@ -184,113 +219,116 @@ public final class Relay {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
       return;
     }
-    fromAbove(message, record);
-    if (message instanceof Message.Settled posting
-        && posting.balance().units()
-            != book.total(record.asset()) - context.aftermath().unbooked(record.asset())) {
+    switch (message.type()) {
+      case READY -> ready(record, message.attempt());
+      case LOCKED -> {
+        record.setSeal(message.seal());
+        lockIn(record, message.cutoffMillis(), message.proof(), HolderCode.ABOVE);
+      }
+      case SETTLED -> settleFromAbove(record, message);
+      case REFUNDED -> refund(record);
+      default -> gone(record);
+    }
+  }
+
+  private boolean isSound(MessageView message, OpenRecord record) {
+    return switch (message.type()) {
+      case READY -> record.kind() == Kind.TRADE;
+      case SETTLED -> record.isPayment() || book.hasRoomFor(record.leg());
+      default -> true;
+    };
+  }
+
+  /** On the word of the parent or of this ledger's venue, as are the next two. */
+  public void ready(OpenRecord expect, Attempt attempt) {
+    if (expect.isWithdrawing()) {
+      withdraw(expect);
+    } else {
+      tell(holderOf(expect), new Message.Ready(attempt));
+    }
+  }
+
+  public void gone(OpenRecord expect) {
+    Holder holder = holderOf(expect);
+    records.remove(expect);
+    tell(holder, new Message.Gone(tree, expect.hash()));
+    allowances.changed(holder);
+  }
+
+  public void refund(OpenRecord lock) {
+    Holder holder = holderOf(lock);
+    records.remove(lock);
+    tell(holder, new Message.Refunded(tree, lock.attempt(), lock.direction()));
+    bookkeeper.refund(lock, holder);
+  }
+
+  /** The venue has matched an EXPECT. */
+  public void match(OpenRecord expect, OpenRecord payment, Proof proof) {
+    lockIn(expect, payment.cutoffMillis(), proof, codeOf(payment));
+  }
+
+  private void lockIn(OpenRecord expect, long cutoffMillis, Proof proof, int payer) {
+    Holder holder = holderOf(expect);
+    records.lockIn(expect, cutoffMillis);
+    stopIfFull(holder);
+    if (holder instanceof Child child) {
+      // A seal goes one hop, and only the ledger that matched the lock makes one.
+      Seal seal =
+          payer == HolderCode.ABOVE
+              ? Seal.NONE
+              : bookkeeper.seal(expect, child, Seals.OF_LOCKED, payer);
+      child.link.sendLocked(tree, expect.hash(), cutoffMillis, proof.bits(), seal.bits());
+    } else {
+      tell(holder, new Message.Locked(tree, expect.attempt(), proof));
+    }
+    allowances.changed(holder);
+  }
+
+  /** Rule 12. */
+  private void settleFromAbove(OpenRecord lock, MessageView posting) {
+    settle(
+        lock,
+        new Cause.Proof(posting.hash(), posting.secret()),
+        posting.seal(),
+        HolderCode.ABOVE,
+        null);
+    Asset asset = lock.asset();
+    if (posting.balance() != book.total(asset) - context.aftermath().unbooked(asset)) {
       context.raise(Alarm.OMNIBUS_MISMATCH);
     }
   }
 
-  /** Takes the word of this ledger's own venue, whose SETTLED has no balance to compare. */
-  public void fromVenue(Message.Down message) {
-    fromAbove(message, requireNonNull(recordOf(message), "the venue answered no record"));
-  }
-
-  /** The same, about a record that the venue has at hand. */
-  public void fromVenue(Message.Down message, OpenRecord record) {
-    fromAbove(message, record);
-  }
-
   /** The venue settles a match. The payer first, so that no total is ever above what was issued. */
   public void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
-    Attempt attempt = match.attempt();
-    OpenRecord payment = paymentOf(attempt);
+    OpenRecord payment = records.paymentOf(match);
+    Cause.Proof proof = new Cause.Proof(match.hash(), secret);
     int payer = codeOf(payment);
-    settle(
-        new Message.Settled(tree, attempt, Direction.OUT, secret, Amount.ZERO),
-        payment,
-        codeOf(match),
-        decision);
-    settle(
-        new Message.Settled(tree, attempt, Direction.IN, secret, Amount.ZERO), match, payer, null);
+    settle(payment, proof, Seal.NONE, codeOf(match), decision);
+    settle(match, proof, Seal.NONE, payer, null);
   }
 
   private void settle(
-      Message.Settled posting, OpenRecord record, int other, Receipt.@Nullable Decision decision) {
-    Holder holder = holderOf(record);
-    records.remove(record);
-    tell(holder, bookkeeper.settle(posting, record, holder, other, decision));
+      OpenRecord lock,
+      Cause.Proof proof,
+      Seal above,
+      int other,
+      Receipt.@Nullable Decision decision) {
+    Holder holder = holderOf(lock);
+    records.remove(lock);
+    bookkeeper.settle(lock, holder, proof, above, other, decision);
+    if (lock.isOwn()) {
+      Attempt attempt = new Attempt(proof.hash(), new Cutoff(lock.cutoffMillis()));
+      tell(
+          holder,
+          new Message.Settled(tree, attempt, lock.direction(), proof.secret(), Amount.ZERO));
+    }
   }
 
   /** What a root leaves with the other, about the attempt that pays this receiver. */
-  public Memo memoOf(Attempt attempt, OpenRecord receiver) {
+  public Memo memoOf(OpenRecord payment, OpenRecord receiver) {
     return gate.isRoot()
-        ? context
-            .seals()
-            .memo(attempt, receiver.leg(), codeOf(paymentOf(attempt)), codeOf(receiver))
+        ? context.seals().memo(payment.attempt(), receiver.leg(), codeOf(payment), codeOf(receiver))
         : Memo.NONE;
-  }
-
-  private OpenRecord paymentOf(Attempt attempt) {
-    return requireNonNull(records.lock(attempt, Direction.OUT), "a match has no payer");
-  }
-
-  /** A seal goes one hop, and only the ledger that matched the lock makes one. */
-  private Message.Locked resealed(Message.Locked locked, OpenRecord record, Holder holder) {
-    record.setSeal(locked.seal());
-    Seal own =
-        gate.goesToParent(record.scope())
-            ? Seal.NONE
-            : bookkeeper.seal(record, holder, Seals.OF_LOCKED, codeOf(paymentOf(locked.attempt())));
-    return own.bits() == locked.seal().bits()
-        ? locked
-        : new Message.Locked(tree, locked.attempt(), locked.proof(), own);
-  }
-
-  private @Nullable OpenRecord recordOf(Message.Down message) {
-    return switch (message) {
-      case Message.Ready ready -> records.expect(ready.attempt().hash());
-      case Message.Locked locked -> records.expect(locked.attempt().hash());
-      case Message.Gone gone -> records.expect(gone.hash());
-      case Message.Settled posting -> records.lock(posting.attempt(), posting.direction());
-      case Message.Refunded refund -> records.lock(refund.attempt(), refund.direction());
-    };
-  }
-
-  private boolean isSound(Message.Down message, OpenRecord record) {
-    return switch (message) {
-      case Message.Ready _ -> record.kind() == Kind.TRADE;
-
-      case Message.Settled posting ->
-          posting.direction() == Direction.OUT || book.hasRoomFor(record.leg());
-      case Message.Locked _, Message.Gone _, Message.Refunded _ -> true;
-    };
-  }
-
-  private void fromAbove(Message.Down message, OpenRecord record) {
-    Holder holder = holderOf(record);
-    switch (message) {
-      case Message.Ready _ when record.isWithdrawing() -> withdraw(record);
-      case Message.Ready ready -> tell(holder, ready);
-      case Message.Gone gone -> {
-        records.remove(record);
-        tell(holder, gone);
-        allowances.changed(holder);
-      }
-      case Message.Locked locked -> {
-        records.lockIn(record, locked.attempt().cutoff());
-        stopIfFull(holder);
-        tell(holder, resealed(locked, record, holder));
-        allowances.changed(holder);
-      }
-      case Message.Settled posting -> settle(posting, record, HolderCode.ABOVE, null);
-      case Message.Refunded refund -> {
-        records.remove(record);
-        tell(holder, refund);
-        bookkeeper.refund(record, holder);
-      }
-    }
   }
 
   private void stopIfFull(Holder holder) {
@@ -334,7 +372,7 @@ public final class Relay {
   }
 
   private void withdraw(OpenRecord expect) {
-    answer(holderOf(expect), expect, new Message.Withdraw(tree, expect.hash()));
+    fromBelow(holderOf(expect), new Message.Withdraw(tree, expect.hash()));
   }
 
   public void runTimers() {
@@ -368,12 +406,6 @@ public final class Relay {
     return child == null ? 0 : child.expects + child.locks;
   }
 
-  /** Whether it gains a via, or is internal and is decided further up. */
-  private boolean changesAbove(OpenRecord record) {
-    return context.config().role().isHub()
-        || (record.scope().isInternal() && gate.goesToParent(record.scope()));
-  }
-
   /** An institution gives none, since two splits must give the same bytes outside. */
   public Via viaOf(OpenRecord record) {
     long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
@@ -386,17 +418,9 @@ public final class Relay {
     return record.isOwn() ? HolderCode.OWN : children.at(record.holderSlot()).code();
   }
 
-  private void passUp(OpenRecord record, Message.Up message) {
-    if (parent != null && gate.goesToParent(record.scope())) {
-      parent.send(message);
-    } else {
-      context.later(() -> venue.accept(message));
-    }
-  }
-
   private void tell(Holder holder, Message.Down message) {
     switch (holder) {
-      case Child child -> child.tell(message);
+      case Child child -> child.link.send(message);
       case Holder.Owner owner -> context.later(() -> owner.tell(message));
     }
   }
@@ -421,8 +445,9 @@ public final class Relay {
     return children.at(record.holderSlot()).stake(record.leg());
   }
 
-  public RecordLookahead lookahead(HoldingLookahead holdings, int mostKeys) {
-    return new RecordLookahead(records, children, holdings, mostKeys);
+  public RecordLookahead lookahead(
+      HoldingLookahead holdings, RecordLookahead.@Nullable Venue above, int mostKeys) {
+    return new RecordLookahead(records, children, holdings, above, mostKeys);
   }
 
   /** For this ledger's own venue, and for listing. */

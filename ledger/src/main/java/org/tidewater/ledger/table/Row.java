@@ -14,10 +14,16 @@ public abstract class Row {
   private final int checksumAt;
 
   protected Row(Rows<?> rows, int slot) {
+    this(rows, slot, rows.fieldWords());
+  }
+
+  /** Given the table's width as a constant, the checksum compiles to code with no loop. */
+  protected Row(Rows<?> rows, int slot, int fieldWords) {
     this.words = rows.pageOf(slot);
-    this.start = rows.startOf(slot);
+    this.start = Rows.startOf(slot, fieldWords + 1);
     this.slot = slot;
-    this.checksumAt = rows.verify(slot);
+    this.checksumAt = start + fieldWords;
+    Rows.verify(words, start, fieldWords, slot);
   }
 
   public final int slot() {

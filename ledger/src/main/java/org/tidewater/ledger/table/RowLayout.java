@@ -8,7 +8,11 @@ public final class RowLayout {
   /** Where a field of four whole words starts. */
   public record Wide(int word) {
     public Field firstWord() {
-      return new Field(word, 0, -1L);
+      return word(0);
+    }
+
+    public Field word(int place) {
+      return new Field(word + place, 0, -1L);
     }
   }
 

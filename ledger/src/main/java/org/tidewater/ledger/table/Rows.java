@@ -198,14 +198,19 @@ public final class Rows<A> {
     return pages[page];
   }
 
-  int startOf(int slot) {
+  int fieldWords() {
+    return fieldWords;
+  }
+
+  private int startOf(int slot) {
+    return startOf(slot, width);
+  }
+
+  static int startOf(int slot, int width) {
     return (slot & (PAGE_ROWS - 1)) * width;
   }
 
-  /** Where in its page a row's checksum is, once that has been verified. */
-  int verify(int slot) {
-    long[] page = pages[slot >>> PAGE_BITS];
-    int start = startOf(slot);
+  static void verify(long[] page, int start, int fieldWords, int slot) {
     // A row that has been removed may have lost its page.
     if (page.length > 0) {
       long sum = checksumOfZeros(slot);
@@ -214,7 +219,6 @@ public final class Rows<A> {
       }
       Damage.check(sum == page[start + fieldWords], "a row");
     }
-    return start + fieldWords;
   }
 
   /** Linear, so that a write moves the checksum by its difference and mends no earlier damage. */

@@ -48,13 +48,25 @@ class OutboxTest {
     }
     outbox.closeRun();
     byte[] bytes = ((ByteWriter) field("bytes")).view().array();
-    int[] starts = (int[]) field("starts");
+    int[] runs = (int[]) field("runs");
     for (int i = 0; i < 100; i++) {
       int message = i;
-      assertNoticed(message, () -> bytes[starts[message] + 2] ^= 1);
-      assertNoticed(message, () -> starts[message] ^= 1);
-      assertNoticed(message, () -> starts[message + 1] ^= 1);
+      assertNoticed(message, () -> bytes[5 * message + 2] ^= 1);
+      // Where the run before ends, and where its own does, and its checksum.
+      for (int word : List.of(0, 1, 3, 4, 5)) {
+        assertNoticed(message, () -> runs[3 * (message / 64) + word] ^= 1);
+      }
     }
+  }
+
+  @Test
+  void droppingMessagesHidesNoDamagedBound() throws ReflectiveOperationException {
+    for (int i = 0; i < 1_000; i++) {
+      outbox.add(new Message.Ping(i));
+    }
+    ((int[]) field("runs"))[3 * 10 + 1] -= 5;
+
+    assertThatThrownBy(() -> outbox.drop(64 * 10)).isInstanceOf(DamagedMemoryError.class);
   }
 
   private void assertNoticed(int message, Runnable flip) {

@@ -25,6 +25,8 @@ import org.tidewater.protocol.value.Via;
 public sealed interface Message {
   /** From a child to its parent. */
   sealed interface Up extends Message {
+    HashLock hash();
+
     Tree tree();
   }
 
@@ -39,7 +41,7 @@ public sealed interface Message {
   /** Someone below is to receive on these terms. It has a tag if it goes with a buyer's bid. */
   record Expect(HashLock hash, Terms terms, Tag tag, Via via) implements Up {
     public Expect {
-      checkTag(tag, terms, Tree.SECURITIES);
+      tag.checkFits(terms.kind(), terms.scope(), terms.tree() == Tree.SECURITIES);
     }
 
     public Expect(HashLock hash, Terms terms, Tag tag) {
@@ -48,10 +50,6 @@ public sealed interface Message {
 
     public Expect(HashLock hash, Terms terms) {
       this(hash, terms, Tag.NONE);
-    }
-
-    public Expect atParent(Via own) {
-      return new Expect(hash, terms.atParent(), tag, own);
     }
 
     @Override
@@ -79,7 +77,7 @@ public sealed interface Message {
    */
   record Lock(Attempt attempt, Terms terms, Tag tag, Proof proof, Via via) implements Up {
     public Lock {
-      checkTag(tag, terms, Tree.CASH);
+      tag.checkFits(terms.kind(), terms.scope(), terms.tree() == Tree.CASH);
     }
 
     public Lock(Attempt attempt, Terms terms, Tag tag, Proof proof) {
@@ -94,8 +92,9 @@ public sealed interface Message {
       this(attempt, terms, Tag.NONE);
     }
 
-    public Lock atParent(Via own) {
-      return new Lock(attempt, terms.atParent(), tag, proof, own);
+    @Override
+    public HashLock hash() {
+      return attempt.hash();
     }
 
     @Override
@@ -123,7 +122,12 @@ public sealed interface Message {
   }
 
   /** The secret, on its way to the ledger that decides. */
-  record Claim(Tree tree, Attempt attempt, Secret secret) implements Up {}
+  record Claim(Tree tree, Attempt attempt, Secret secret) implements Up {
+    @Override
+    public HashLock hash() {
+      return attempt.hash();
+    }
+  }
 
   /** From the cash root to the securities root: the trade is settled. */
   record Decided(Attempt attempt, Secret secret, Memo memo) implements Across {
@@ -157,7 +161,12 @@ public sealed interface Message {
   record Gone(Tree tree, HashLock hash) implements Down {}
 
   /** The receiver asks for a matched lock to be refunded. */
-  record Decline(Tree tree, Attempt attempt) implements Up {}
+  record Decline(Tree tree, Attempt attempt) implements Up {
+    @Override
+    public HashLock hash() {
+      return attempt.hash();
+    }
+  }
 
   /**
    * From a parent to a child that has many EXPECTs open in this tree: how many it should keep to.
@@ -282,11 +291,4 @@ public sealed interface Message {
 
   /** Downwards: the sender has lost its boxes. */
   record Reopen() implements Mail {}
-
-  private static void checkTag(Tag tag, Terms terms, Tree tree) {
-    if (tag.isPresent()
-        && (terms.kind() != Kind.TRADE || terms.scope().isInternal() || terms.tree() != tree)) {
-      throw new IllegalArgumentException("only a buyer on the network has a tag");
-    }
-  }
 }

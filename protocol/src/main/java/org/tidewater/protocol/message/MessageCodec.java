@@ -1,5 +1,6 @@
 package org.tidewater.protocol.message;
 
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.tidewater.protocol.message.Message.Claim;
 import org.tidewater.protocol.message.Message.Decided;
@@ -16,7 +17,6 @@ import org.tidewater.protocol.message.Message.Wanted;
 import org.tidewater.protocol.message.Message.Watermark;
 import org.tidewater.protocol.message.Message.Withdraw;
 import org.tidewater.protocol.value.Address;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -26,12 +26,9 @@ import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
-import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
@@ -50,85 +47,75 @@ public final class MessageCodec {
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
-  private static final int MARKED = 0x40;
+  static final int MARKED = 0x40;
+
+  /** The same for every byte, marked types included. */
+  private static final int[] ALL_BYTES = Arrays.copyOf(BYTES, 1 << Byte.SIZE);
+
+  static {
+    mayBeMarked(Integer.BYTES, 1, 5, 18, 19);
+    mayBeMarked(Long.BYTES, 6, 9);
+    mayBeMarked(Memo.BYTES, 8, 20);
+  }
 
   private MessageCodec() {}
 
-  public static int bytesOf(int tag) {
-    if (tag >= MARKED) {
-      return markBytesOf(tag - MARKED) + bytesOf(tag - MARKED);
+  private static void mayBeMarked(int markBytes, int... tags) {
+    for (int tag : tags) {
+      ALL_BYTES[tag + MARKED] = BYTES[tag] + markBytes;
     }
-    if (tag < 1 || tag >= BYTES.length || BYTES[tag] == 0) {
+  }
+
+  public static int bytesOf(int tag) {
+    int bytes = ALL_BYTES[tag & 0xFF];
+    if (bytes == 0) {
       throw new MalformedException("no such message: " + tag);
     }
-    return BYTES[tag];
+    return bytes;
   }
 
-  private static int markBytesOf(int tag) {
-    return switch (tag) {
-      case 1, 5, 18, 19 -> Integer.BYTES;
-      case 6, 9 -> Long.BYTES;
-      case 8, 20 -> Memo.BYTES;
-      default -> throw new MalformedException("no such message: " + (tag + MARKED));
-    };
-  }
-
-  private static int marked(int tag, boolean isMarked) {
+  static int marked(int tag, boolean isMarked) {
     return isMarked ? tag + MARKED : tag;
   }
 
   public static void write(Message message, ByteWriter out) {
     switch (message) {
-      case Expect m -> {
-        m.hash().write(out.writeByte(marked(m.tag().isPresent() ? 18 : 1, m.via().isPresent())));
-        m.terms().write(out);
-        writeIfPresent(m.tag(), out);
-        writeIfPresent(m.via(), out);
-      }
+      case Message.Up m -> writeUp(m, out);
       case Wanted m -> m.hash().write(out.writeByte(2));
       case Unwanted m -> m.hash().write(out.writeByte(3));
       case Ready m -> m.attempt().write(out.writeByte(4));
-      case Lock m -> {
-        m.attempt().write(out.writeByte(marked(m.tag().isPresent() ? 19 : 5, m.via().isPresent())));
-        m.terms().write(out);
-        writeIfPresent(m.tag(), out);
-        m.proof().write(out);
-        writeIfPresent(m.via(), out);
-      }
       case Message.Matched m -> {
         m.attempt().write(out.writeByte(marked(20, m.memo().isPresent())));
         m.tag().write(out);
         writeIfPresent(m.memo(), out);
       }
-      case Locked m -> {
-        m.attempt().write(out.writeByte(marked(6, m.seal().isPresent())).writeEnum(m.tree()));
-        m.proof().write(out);
-        writeIfPresent(m.seal(), out);
-      }
-      case Claim m -> {
-        m.attempt().cutoff().write(out.writeByte(7).writeEnum(m.tree()));
-        m.secret().write(out);
-      }
+      case Locked m ->
+          writeLocked(
+              m.tree(),
+              m.attempt().hash(),
+              m.attempt().cutoff().epochMillis(),
+              m.proof().bits(),
+              m.seal().bits(),
+              out);
       case Decided m -> {
         m.attempt().cutoff().write(out.writeByte(marked(8, m.memo().isPresent())));
         m.secret().write(out);
         writeIfPresent(m.memo(), out);
       }
-      case Settled m -> {
-        m.attempt()
-            .cutoff()
-            .write(out.writeByte(marked(9, m.seal().isPresent())).writeEnum(m.tree()));
-        m.secret().write(out.writeEnum(m.direction()));
-        m.balance().write(out);
-        writeIfPresent(m.seal(), out);
-      }
+      case Settled m ->
+          writeSettled(
+              m.tree(),
+              m.attempt().cutoff().epochMillis(),
+              m.direction(),
+              m.secret(),
+              m.balance().units(),
+              m.seal().bits(),
+              out);
       case Refunded m -> {
         m.attempt().write(out.writeByte(10).writeEnum(m.tree()));
         out.writeEnum(m.direction());
       }
-      case Withdraw m -> m.hash().write(out.writeByte(11).writeEnum(m.tree()));
       case Gone m -> m.hash().write(out.writeByte(12).writeEnum(m.tree()));
-      case Decline m -> m.attempt().write(out.writeByte(13).writeEnum(m.tree()));
       case Watermark m -> m.reached().write(out.writeByte(14));
       case Message.Speaks m -> out.writeByte(22).writeByte(m.level()).writeByte(m.routeLevel());
       case Message.Allowance m -> out.writeByte(15).writeEnum(m.tree()).writeInt(m.expects());
@@ -162,6 +149,56 @@ public final class MessageCodec {
     }
   }
 
+  static void writeUp(Message.Up message, ByteWriter out) {
+    switch (message) {
+      case Expect m -> {
+        m.hash().write(out.writeByte(marked(m.tag().isPresent() ? 18 : 1, m.via().isPresent())));
+        m.terms().write(out);
+        writeIfPresent(m.tag(), out);
+        writeIfPresent(m.via(), out);
+      }
+      case Lock m -> {
+        m.attempt().write(out.writeByte(marked(m.tag().isPresent() ? 19 : 5, m.via().isPresent())));
+        m.terms().write(out);
+        writeIfPresent(m.tag(), out);
+        m.proof().write(out);
+        writeIfPresent(m.via(), out);
+      }
+      case Claim m -> {
+        m.attempt().cutoff().write(out.writeByte(7).writeEnum(m.tree()));
+        m.secret().write(out);
+      }
+      case Withdraw m -> m.hash().write(out.writeByte(11).writeEnum(m.tree()));
+      case Decline m -> m.attempt().write(out.writeByte(13).writeEnum(m.tree()));
+    }
+  }
+
+  /** From its bare fields, as is the next, since these two are half of all that is sent. */
+  public static void writeLocked(
+      Tree tree, HashLock hash, long cutoffMillis, long proof, long seal, ByteWriter out) {
+    hash.write(out.writeByte(marked(6, seal != 0)).writeEnum(tree));
+    writeSeal(seal, out.writeLong(cutoffMillis).writeLong(proof));
+  }
+
+  public static void writeSettled(
+      Tree tree,
+      long cutoffMillis,
+      Direction direction,
+      Secret secret,
+      long balance,
+      long seal,
+      ByteWriter out) {
+    out.writeByte(marked(9, seal != 0)).writeEnum(tree).writeLong(cutoffMillis);
+    secret.write(out.writeEnum(direction));
+    writeSeal(seal, out.writeLong(balance));
+  }
+
+  private static void writeSeal(long seal, ByteWriter out) {
+    if (seal != 0) {
+      out.writeLong(seal);
+    }
+  }
+
   private static void writeSeek(Message.Seek seek, ByteWriter out) {
     seek.hash().write(out);
     seek.leg().write(out.writeEnum(seek.direction()));
@@ -191,24 +228,10 @@ public final class MessageCodec {
     }
   }
 
-  private static void writeIfPresent(Seal seal, ByteWriter out) {
-    if (seal.isPresent()) {
-      seal.write(out);
-    }
-  }
-
   private static void writeIfPresent(Memo memo, ByteWriter out) {
     if (memo.isPresent()) {
       memo.write(out);
     }
-  }
-
-  private static Tag readPresent(ByteReader in) {
-    Tag tag = Tag.read(in);
-    if (!tag.isPresent()) {
-      throw new MalformedException("a tag is never zero");
-    }
-    return tag;
   }
 
   /** Throws {@link MalformedException} for anything but a valid message. */
@@ -225,52 +248,26 @@ public final class MessageCodec {
   }
 
   private static Message decode(ByteReader in, Hasher hasher) {
-    int tag = in.readByte();
-    boolean marked = tag >= MARKED && markBytesOf(tag - MARKED) > 0;
+    int tag = in.peekByte(0);
+    int length = bytesOf(tag);
+    Layout layout = Layout.of(tag);
+    if (layout != null) {
+      return in.share(length, (bytes, from, _) -> MessageView.read(bytes, from, layout, hasher))
+          .toMessage();
+    }
+    boolean marked = in.readByte() >= MARKED;
     return switch (marked ? tag - MARKED : tag) {
-      case 1 -> new Expect(HashLock.read(in), Terms.read(in), Tag.NONE, via(in, marked));
       case 2 -> new Wanted(HashLock.read(in));
       case 3 -> new Unwanted(HashLock.read(in));
-      case 4 -> new Ready(Attempt.read(in));
-      case 5 ->
-          new Lock(Attempt.read(in), Terms.read(in), Tag.NONE, Proof.read(in), via(in, marked));
-      case 6 -> new Locked(Tree.read(in), Attempt.read(in), Proof.read(in), seal(in, marked));
-      case 7 -> {
-        Tree tree = Tree.read(in);
-        Cutoff cutoff = Cutoff.read(in);
-        Secret secret = Secret.read(in);
-        yield new Claim(tree, new Attempt(hasher.hash(secret), cutoff), secret);
-      }
       case 8 -> {
         Cutoff cutoff = Cutoff.read(in);
         Secret secret = Secret.read(in);
         yield new Decided(new Attempt(hasher.hash(secret), cutoff), secret, memo(in, marked));
       }
-      case 9 -> {
-        Tree tree = Tree.read(in);
-        Cutoff cutoff = Cutoff.read(in);
-        Direction direction = Direction.read(in);
-        Secret secret = Secret.read(in);
-        yield new Settled(
-            tree,
-            new Attempt(hasher.hash(secret), cutoff),
-            direction,
-            secret,
-            Amount.read(in),
-            seal(in, marked));
-      }
-      case 10 -> new Refunded(Tree.read(in), Attempt.read(in), Direction.read(in));
-      case 11 -> new Withdraw(Tree.read(in), HashLock.read(in));
-      case 12 -> new Gone(Tree.read(in), HashLock.read(in));
-      case 13 -> new Decline(Tree.read(in), Attempt.read(in));
       case 14 -> new Watermark(Cutoff.read(in));
       case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
       case 16 -> new Message.Ping(in.readInt());
       case 17 -> new Message.Pong(in.readInt(), in.readInt(), in.readInt());
-      case 18 -> new Expect(HashLock.read(in), Terms.read(in), readPresent(in), via(in, marked));
-      case 19 ->
-          new Lock(
-              Attempt.read(in), Terms.read(in), readPresent(in), Proof.read(in), via(in, marked));
       case 20 -> new Message.Matched(Attempt.read(in), Tag.read(in), memo(in, marked));
       case 21 -> new Message.Ping(in.readInt(), true);
       case 30 -> new Message.Box(Address.read(in));
@@ -306,27 +303,11 @@ public final class MessageCodec {
     };
   }
 
-  private static Via via(ByteReader in, boolean marked) {
-    Via via = marked ? Via.read(in) : Via.NONE;
-    checkMark(marked, via.isPresent());
-    return via;
-  }
-
-  private static Seal seal(ByteReader in, boolean marked) {
-    Seal seal = marked ? Seal.read(in) : Seal.NONE;
-    checkMark(marked, seal.isPresent());
-    return seal;
-  }
-
   private static Memo memo(ByteReader in, boolean marked) {
     Memo memo = marked ? Memo.read(in) : Memo.NONE;
-    checkMark(marked, memo.isPresent());
-    return memo;
-  }
-
-  private static void checkMark(boolean marked, boolean present) {
-    if (marked != present) {
+    if (marked != memo.isPresent()) {
       throw new MalformedException("a mark is never zero");
     }
+    return memo;
   }
 }

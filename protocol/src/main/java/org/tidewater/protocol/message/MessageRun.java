@@ -97,29 +97,53 @@ public final class MessageRun extends AbstractList<Message> {
   /** Gives the same one at a time. */
   public final class Decoder {
     private final Hasher hasher;
-    private ByteReader in = new ByteReader(bytes, start, end - start);
+    private int at = start;
 
     private Decoder(Hasher hasher) {
       this.hasher = hasher;
     }
 
     public boolean hasNext() {
-      return in.remaining() > 0;
+      return at < end;
+    }
+
+    /** Whether the next can be read by {@link #nextView}. */
+    public boolean isNextRelayed() {
+      return Layout.of(bytes[at]) != null;
+    }
+
+    public @Nullable MessageView nextView() {
+      int from = advance();
+      try {
+        return MessageView.read(
+            bytes, from, Objects.requireNonNull(Layout.of(bytes[from])), hasher);
+      } catch (IllegalArgumentException e) {
+        return null;
+      }
     }
 
     public @Nullable Message next() {
-      int at = end - in.remaining();
+      int from = advance();
       try {
-        return MessageCodec.read(in, hasher);
+        return MessageCodec.read(new ByteReader(bytes, from, at - from), hasher);
       } catch (MalformedException e) {
-        int next = skip(at, 1);
-        in = new ByteReader(bytes, next, end - next);
         return null;
       }
+    }
+
+    private int advance() {
+      int from = at;
+      at += MessageCodec.bytesOf(bytes[from]);
+      return from;
     }
   }
 
   private int skip(int from, int count) {
+    return skip(bytes, from, count);
+  }
+
+  /** Where so many messages end. */
+  public static int skip(byte[] bytes, int from, int count) {
     int at = from;
     for (int i = 0; i < count; i++) {
       at += MessageCodec.bytesOf(bytes[at]);

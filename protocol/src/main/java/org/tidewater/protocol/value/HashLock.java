@@ -14,6 +14,14 @@ public record HashLock(long word0, long word1, long word2, long word3)
     return new HashLock(in.readLong(), in.readLong(), in.readLong(), in.readLong());
   }
 
+  public static HashLock at(byte[] bytes, int at) {
+    return new HashLock(
+        ByteReader.longAt(bytes, at),
+        ByteReader.longAt(bytes, at + 8),
+        ByteReader.longAt(bytes, at + 16),
+        ByteReader.longAt(bytes, at + 24));
+  }
+
   // Written out because a record's own versions, which go through method handles, took an eighth of
   // a root's time.
   @Override

@@ -23,6 +23,12 @@ public final class Hasher {
     return new HashLock(word(0), word(1), word(2), word(3));
   }
 
+  public HashLock hashOfSecret(byte[] bytes, int at) {
+    sha256.update(bytes, at, BYTES);
+    finish();
+    return HashLock.at(buffer.array(), BLOCK_BYTES);
+  }
+
   public long firstWordOfHash(byte[] bytes) {
     digest(bytes, bytes.length);
     return word(0);
@@ -49,6 +55,10 @@ public final class Hasher {
 
   private void digest(byte[] last, int length) {
     sha256.update(last, 0, length);
+    finish();
+  }
+
+  private void finish() {
     try {
       sha256.digest(buffer.array(), BLOCK_BYTES, BYTES);
     } catch (DigestException e) {

@@ -6,7 +6,11 @@ import org.tidewater.protocol.wire.ByteWriter;
 /** What moves in one tree: a positive amount of one asset. */
 public record Leg(Asset asset, Amount amount) {
   public Leg {
-    if (amount.units() == 0) {
+    checkUnits(amount.units());
+  }
+
+  public static void checkUnits(long units) {
+    if (units == 0) {
       throw new IllegalArgumentException("an amount must be more than zero");
     }
   }

@@ -30,11 +30,18 @@ public record Scope(int stepsUp) {
   }
 
   public void write(ByteWriter out) {
-    out.writeByte(stepsUp + 1);
+    out.writeByte(toByte());
+  }
+
+  public byte toByte() {
+    return (byte) (stepsUp + 1);
   }
 
   public static Scope read(ByteReader in) {
-    int stepsUp = in.readByte() - 1;
-    return stepsUp < 0 ? NETWORK : internal(stepsUp);
+    return ofByte(in.readByte());
+  }
+
+  public static Scope ofByte(int stored) {
+    return stored == 0 ? NETWORK : internal(stored - 1);
   }
 }

@@ -14,6 +14,13 @@ public record Tag(long bits) {
     return bits != 0;
   }
 
+  /** {@code isBuyers} says whether it goes with a LOCK of cash or an EXPECT of shares. */
+  public void checkFits(Kind kind, Scope scope, boolean isBuyers) {
+    if (isPresent() && (kind != Kind.TRADE || scope.isInternal() || !isBuyers)) {
+      throw new IllegalArgumentException("only a buyer on the network has a tag");
+    }
+  }
+
   public void write(ByteWriter out) {
     out.writeLong(bits);
   }

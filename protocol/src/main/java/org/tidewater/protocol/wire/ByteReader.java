@@ -40,6 +40,14 @@ public final class ByteReader {
     return reader;
   }
 
+  public static long longAt(byte[] bytes, int at) {
+    return (long) ByteWriter.LONG.get(bytes, at);
+  }
+
+  public static int intAt(byte[] bytes, int at) {
+    return (int) ByteWriter.INT.get(bytes, at);
+  }
+
   /** Runs a decoder on untrusted bytes, so that a value's own range check reads as malformed. */
   public <T> T read(Function<ByteReader, T> decoder) {
     try {

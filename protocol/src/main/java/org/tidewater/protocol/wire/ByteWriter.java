@@ -148,6 +148,11 @@ public final class ByteWriter {
     return ByteBuffer.wrap(bytes, 0, size);
   }
 
+  /** The same, as the whole array that they begin. */
+  public byte[] array() {
+    return bytes;
+  }
+
   public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }

@@ -117,8 +117,8 @@ class MessageCodecTest {
             attempt.hash(), Direction.IN, expect.terms().leg(), Scope.NETWORK, true, false);
     List<Message> messages =
         List.of(
-            expect.atParent(via),
-            bid.atParent(via),
+            new Message.Expect(expect.hash(), expect.terms(), expect.tag(), via),
+            new Message.Lock(bid.attempt(), bid.terms(), bid.tag(), bid.proof(), via),
             new Message.Locked(Tree.CASH, attempt, Proof.NONE, seal),
             new Message.Settled(Tree.CASH, attempt, Direction.IN, secret, Amount.ZERO, seal),
             new Message.Matched(attempt, Tag.NONE, memo),

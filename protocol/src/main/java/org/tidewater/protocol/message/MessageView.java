@@ -1,0 +1,251 @@
+package org.tidewater.protocol.message;
+
+import static java.util.Objects.requireNonNull;
+
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * A {@link Message.Up} or a {@link Message.Down}, read where its bytes lie. Nearly all that a hub
+ * hears is one of these, and it passes most on with a few bytes changed. Every field has been
+ * checked, and one that the type lacks reads as none.
+ */
+public final class MessageView {
+  /** Each is the record of the same name in {@link Message}. */
+  public enum Type {
+    EXPECT,
+    LOCK,
+    CLAIM,
+    WITHDRAW,
+    DECLINE,
+    READY,
+    LOCKED,
+    SETTLED,
+    REFUNDED,
+    GONE;
+
+    public boolean goesUp() {
+      return compareTo(READY) < 0;
+    }
+  }
+
+  private static final Tree[] TREES = Tree.values();
+  private static final Direction[] DIRECTIONS = Direction.values();
+  private static final Kind[] KINDS = Kind.values();
+  private static final int MOST_BYTES = 88;
+
+  private final byte[] bytes;
+  private final int start;
+  private final Layout layout;
+  private final HashLock hash;
+  private final Tree tree;
+
+  private MessageView(byte[] bytes, int start, Layout layout, HashLock hash, Tree tree) {
+    this.bytes = bytes;
+    this.start = start;
+    this.layout = layout;
+    this.hash = hash;
+    this.tree = tree;
+  }
+
+  public static MessageView of(Message.Up message) {
+    ByteWriter out = new ByteWriter(MOST_BYTES);
+    MessageCodec.writeUp(message, out);
+    byte[] bytes = out.array();
+    return new MessageView(
+        bytes, 0, requireNonNull(Layout.of(bytes[0])), message.hash(), message.tree());
+  }
+
+  /** Throws {@link IllegalArgumentException} if a field is impossible. */
+  static MessageView read(byte[] bytes, int start, Layout layout, Hasher hasher) {
+    HashLock hash =
+        layout.hash == Layout.ABSENT
+            ? hasher.hashOfSecret(bytes, start + layout.secret)
+            : HashLock.at(bytes, start + layout.hash);
+    MessageView message = new MessageView(bytes, start, layout, hash, treeOf(bytes, start, layout));
+    message.check();
+    return message;
+  }
+
+  private static Tree treeOf(byte[] bytes, int start, Layout layout) {
+    if (layout.tree != Layout.ABSENT) {
+      return constant(TREES, bytes[start + layout.tree]);
+    }
+    return layout.type == Type.READY
+        ? Tree.CASH
+        : new Asset(ByteReader.longAt(bytes, start + layout.terms + Layout.ASSET)).tree();
+  }
+
+  /** Each value checks its own range. */
+  private void check() {
+    var _ = new Cutoff(cutoffMillis());
+    var _ = direction();
+    var _ = new Amount(balance());
+    if (layout.terms != Layout.ABSENT) {
+      checkTerms();
+    }
+    if ((layout.tag != Layout.ABSENT && !tag().isPresent())
+        || (layout.isMarked && !(type().goesUp() ? via().isPresent() : seal().isPresent()))) {
+      throw new IllegalArgumentException("a tag or a mark is never zero");
+    }
+  }
+
+  private void checkTerms() {
+    Leg.checkUnits(new Amount(units()).units());
+    var _ = deadline();
+    tag().checkFits(kind(), scope(), tree == (type() == Type.LOCK ? Tree.CASH : Tree.SECURITIES));
+  }
+
+  private static <E> E constant(E[] constants, int index) {
+    if (index < 0 || index >= constants.length) {
+      throw new IllegalArgumentException("no such constant: " + index);
+    }
+    return constants[index];
+  }
+
+  public Type type() {
+    return layout.type;
+  }
+
+  public Tree tree() {
+    return tree;
+  }
+
+  public HashLock hash() {
+    return hash;
+  }
+
+  public long cutoffMillis() {
+    return word(layout.cutoff);
+  }
+
+  public Attempt attempt() {
+    return new Attempt(hash, new Cutoff(cutoffMillis()));
+  }
+
+  /** Of the record that it is about. */
+  public Direction direction() {
+    if (layout.direction != Layout.ABSENT) {
+      return constant(DIRECTIONS, bytes[start + layout.direction]);
+    }
+    return type() == Type.LOCK ? Direction.OUT : Direction.IN;
+  }
+
+  /** Of an EXPECT or a LOCK, as are the next six. */
+  public Terms terms() {
+    return new Terms(kind(), scope(), leg(), deadline());
+  }
+
+  public Kind kind() {
+    return constant(KINDS, bytes[start + layout.terms]);
+  }
+
+  public Scope scope() {
+    return Scope.ofByte(bytes[start + layout.terms + Layout.SCOPE]);
+  }
+
+  public Leg leg() {
+    return new Leg(asset(), new Amount(units()));
+  }
+
+  public Asset asset() {
+    return new Asset(word(layout.terms + Layout.ASSET));
+  }
+
+  public long units() {
+    return word(layout.terms + Layout.AMOUNT);
+  }
+
+  public Deadline deadline() {
+    return new Deadline(word(layout.terms + Layout.DEADLINE));
+  }
+
+  public Tag tag() {
+    return new Tag(word(layout.tag));
+  }
+
+  public Proof proof() {
+    return new Proof(word(layout.proof));
+  }
+
+  /** Of a CLAIM or a SETTLED. */
+  public Secret secret() {
+    int at = layout.secret;
+    return new Secret(word(at), word(at + 8), word(at + 16), word(at + 24));
+  }
+
+  public long balance() {
+    return word(layout.balance);
+  }
+
+  /** Of one that goes up. */
+  public Via via() {
+    return new Via(layout.isMarked ? ByteReader.intAt(bytes, start + layout.end) : 0);
+  }
+
+  /** Of one that comes down. */
+  public Seal seal() {
+    return new Seal(layout.isMarked ? word(layout.end) : 0);
+  }
+
+  private long word(int field) {
+    return field == Layout.ABSENT ? 0 : ByteReader.longAt(bytes, start + field);
+  }
+
+  /** Writes one that goes up as the parent is to see it: one step nearer, and with this via. */
+  public void writeForParent(Via own, ByteWriter out) {
+    int at = out.size();
+    byte[] copy = out.writeRaw(bytes, start, layout.end).array();
+    copy[at] = (byte) MessageCodec.marked(bytes[start] & ~MessageCodec.MARKED, own.isPresent());
+    if (layout.terms != Layout.ABSENT && scope().isInternal()) {
+      copy[at + layout.terms + Layout.SCOPE] = scope().atParent().toByte();
+    }
+    if (own.isPresent()) {
+      own.write(out);
+    }
+  }
+
+  /** A sum of all its bytes but its mark. */
+  public long sum() {
+    long sum = word(layout.end - Long.BYTES);
+    for (int at = 0; at < layout.end - Long.BYTES; at += Long.BYTES) {
+      sum += ByteReader.longAt(bytes, start + at);
+    }
+    return sum;
+  }
+
+  public Message toMessage() {
+    return switch (type()) {
+      case EXPECT -> new Message.Expect(hash, terms(), tag(), via());
+      case LOCK -> new Message.Lock(attempt(), terms(), tag(), proof(), via());
+      case CLAIM -> new Message.Claim(tree, attempt(), secret());
+      case WITHDRAW -> new Message.Withdraw(tree, hash);
+      case DECLINE -> new Message.Decline(tree, attempt());
+      case READY -> new Message.Ready(attempt());
+      case LOCKED -> new Message.Locked(tree, attempt(), proof(), seal());
+      case SETTLED ->
+          new Message.Settled(
+              tree, attempt(), direction(), secret(), new Amount(balance()), seal());
+      case REFUNDED -> new Message.Refunded(tree, attempt(), direction());
+      case GONE -> new Message.Gone(tree, hash);
+    };
+  }
+}
