@@ -19,13 +19,14 @@ import org.tidewater.protocol.message.*;
 import org.tidewater.protocol.value.*;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.wire.*;
+import org.tidewater.replica.wire.Envelope;
 import org.tidewater.server.config.*;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.loop.*;
 
 /**
  * What a trade costs the two roots. Their six replicas are real processes, with the options of a
- * 4-core machine each. Their 14 custodians and 10 banks are mocks in this process, which speak the
+ * 4-core machine each, and they share one keeper. Their 14 custodians and 10 banks are mocks in this process, which speak the
  * real protocol over TLS on a hub's beat. Arguments: DIR, and then steps of RATE:SECONDS.
  */
 public class RootLoad {
@@ -149,6 +150,7 @@ public class RootLoad {
       members.add(new Member(banks.getLast().name, LedgerKind.BANK, null, C));
     }
     Topology topology = new Topology(members);
+    int status = 0;
     Path folder = Path.of(arguments[0]);
     try (LocalNetwork network =
             LocalNetwork.create(folder, topology, Packing.unpacked(topology, 3), Settings.DEFAULT, _ -> RootLoad::options);
@@ -157,22 +159,25 @@ public class RootLoad {
       try {
         listen(banks, network);
         listen(custodians, network);
-        for (NodeProcess process : roots) {
+        for (LocalProcess process : Stream.concat(network.keepers().stream(), roots.stream()).toList()) {
           process.start();
         }
         fund(connector.client(network.profile(C)), banks, Instruments.CURRENCY);
         fund(connector.client(network.profile(M)), custodians, SHARES);
+        network.awaitCovered(List.of(C, M));
         for (int step = 1; step < arguments.length; step++) {
           String[] parts = arguments[step].split(":");
           measure(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), roots);
         }
       } catch (Exception e) {
         e.printStackTrace();
+        status = 1;
       } finally {
         roots.forEach(NodeProcess::kill);
+        network.keepers().forEach(LocalProcess::kill);
       }
     }
-    Runtime.getRuntime().halt(0);
+    Runtime.getRuntime().halt(status);
   }
 
   static List<String> options(ProcessPlan process) {
@@ -186,8 +191,10 @@ public class RootLoad {
     EventLoop loop = new EventLoop("mocks", new SystemClock(), Throwable::printStackTrace);
     for (Mock mock : mocks) {
       for (NodeProcess process : network.processesOf(mock.name)) {
-        NodeConfig config = ConfigFiles.readNode(process.home().resolve(NetworkFolder.CONFIG));
-        NodeFiles files = new NodeFiles(config, process.home(), DataDirectory.lock(process.dataDirectory()));
+        Path file = process.home().resolve(NetworkFolder.CONFIG);
+        NodeConfig config = ConfigFiles.readNode(file);
+        LedgerKeys keys = LedgerKeys.beside(file, config.ledgerNames());
+        NodeFiles files = new NodeFiles(config, process.home(), null, keys, KeptBy.beside(file, config.ledgerNames()), null, DataDirectory.lock(process.dataDirectory()));
         LoopConfig host = config.loops().getFirst();
         Connections connections = new Connections(files, host, loop, Throwable::printStackTrace);
         boolean leads = process.plan().replica() == 0;
