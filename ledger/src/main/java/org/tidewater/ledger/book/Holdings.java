@@ -74,6 +74,7 @@ final class Holdings {
         return Long.signum(first) - Long.signum(firstOf(numbers));
       }
       tables.put(account, held(account));
+      keepInRow(account, 0, 0, 0);
       heapBytes += bytesOf(Figures.size(tables.get(account)));
     }
     return changeTable(account, key, firstBy, secondBy);

@@ -199,6 +199,27 @@ class BookTest {
   }
 
   @Test
+  void holdingsThatPassBetweenARowAndATableLeaveNothingBehind() {
+    random = new Random(1);
+    book = empty(1);
+    AccountPath path = new AccountPath("a");
+    book.open(path, 1);
+    long[] balances = new long[2];
+    for (int step = 0; step < 2_000; step++) {
+      int which = random.nextInt(2);
+      long wanted = pick(List.of(0L, 0L, 5L, (1L << 32) - 1, 1L << 32, 1L << 40));
+      long rise = wanted - balances[which];
+      balances[which] = wanted;
+      book.credit(stake(path, ASSETS.get(which), Math.max(0, rise)), CAUSE);
+      book.debit(stake(path, ASSETS.get(which), Math.max(0, -rise)), CAUSE);
+
+      assertThat(ASSETS.stream().limit(2).mapToLong(book.get(path)::balance).toArray())
+          .isEqualTo(balances);
+      assertThat(book.heapBytes()).isEqualTo(restored(bytes(book.freeze()), 2).heapBytes());
+    }
+  }
+
+  @Test
   void anEmptiedOmnibusStillSaysSinceWhen() {
     book = empty(1);
     book.omnibusOf(new LedgerName("child")).markPosted(ASSETS.getFirst(), 42);
