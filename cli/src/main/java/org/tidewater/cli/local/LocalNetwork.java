@@ -1,5 +1,7 @@
 package org.tidewater.cli.local;
 
+import org.tidewater.server.node.SelfWarming;
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -178,6 +180,16 @@ public final class LocalNetwork implements AutoCloseable {
       }
       Thread.sleep(POLL);
     }
+  }
+
+  /** Waits until no process is still warming itself. */
+  public void awaitWarm() throws IOException {
+    new Polling(START_TIMEOUT, POLL)
+        .await(() -> folder.configFiles(plan).stream()
+              .map(SelfWarming::folderBeside)
+              .filter(Files::exists)
+              .findFirst()
+              .map(scratch -> "a process is still warming up in " + scratch));
   }
 
   /** Waits until each ledger's keeper has all that it acknowledges. */

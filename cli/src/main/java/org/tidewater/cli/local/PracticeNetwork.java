@@ -1,5 +1,6 @@
 package org.tidewater.cli.local;
 
+import org.tidewater.network.client.Introductions;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -58,49 +59,41 @@ public final class PracticeNetwork implements Practice {
   private static final LedgerName DEPOSITORY = new LedgerName("practice.csd");
   private static final LedgerName RESERVE = new LedgerName("practice.reserve");
   private static final LedgerName CUSTODIAN = new LedgerName("practice.custodian");
-  private static final LedgerAccount SELLER =
-      new LedgerAccount(new LedgerName("practice.seller"), "fund/desk");
-  private static final LedgerAccount BUYER =
-      new LedgerAccount(new LedgerName("practice.buyer"), "fund/desk/book");
+  private static final LedgerName BANK = new LedgerName("practice.bank");
+  private static final List<LedgerName> TRADERS =
+      List.of(new LedgerName("practice.one"), new LedgerName("practice.two"));
   private static final Topology TOPOLOGY =
       new Topology(
           List.of(
               new Member(DEPOSITORY, LedgerKind.DEPOSITORY, null, null),
               new Member(RESERVE, LedgerKind.CENTRAL_BANK, null, null),
               new Member(CUSTODIAN, LedgerKind.CUSTODIAN, DEPOSITORY, null),
-              new Member(SELLER.ledger(), LedgerKind.INSTITUTION, CUSTODIAN, RESERVE),
-              new Member(BUYER.ledger(), LedgerKind.INSTITUTION, CUSTODIAN, RESERVE)));
-  private static final Asset SHARES = Instruments.isin(1);
+              new Member(BANK, LedgerKind.BANK, null, RESERVE),
+new Member(TRADERS.getFirst(), LedgerKind.INSTITUTION, CUSTODIAN, BANK),
+              new Member(TRADERS.getLast(), LedgerKind.INSTITUTION, CUSTODIAN, RESERVE)));
+  private static final int ROUNDS_OPEN = 20;
   private static final Settings SMALL =
       Settings.DEFAULT.withTuning(new Tuning(512 << 10, 4L << 20, 256, 1_000));
-
-  private static final int BATCH = 15;
-  private static final int ROUNDS = 250;
-  private static final long FUNDS = (BATCH + 1L) * ROUNDS;
-  private static final Duration LONGEST = Duration.ofSeconds(8);
-
-  /** It shares its machine with a ledger at work. */
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final AtomicReference<@Nullable Throwable> halt = new AtomicReference<>();
 
   @Override
-  public void run(Path scratch) throws IOException {
+  public void run(Path scratch, Course course) throws IOException {
     NetworkFolder folder = new NetworkFolder(scratch);
     Deque<Closeable> open = new ArrayDeque<>();
     try {
       start(folder, open);
       Map<LedgerName, ClientProfile> profiles = folder.readProfiles(TOPOLOGY.names());
-      ClientOptions options = ClientOptions.DEFAULT.withTimeout(PATIENCE);
+      ClientOptions options = ClientOptions.DEFAULT.withTimeout(PracticeTrades.PATIENCE);
       try (Connector connector = new Connector(1);
           Clients clients =
               new Clients(name -> connector.client(requireNonNull(profiles.get(name)), options))) {
         new Funding(TOPOLOGY, clients, _ -> {})
-            .fund(
-                List.of(
-                    new Holding(SELLER, SHARES, FUNDS),
-                    new Holding(BUYER, Instruments.CURRENCY, FUNDS)));
-        trade(clients);
+            .fund(PracticeTrades.holdingsOf(TRADERS));
+        Introductions.exchange(clients, TRADERS);
+        try (PracticeTrades trades = new PracticeTrades(clients, TRADERS)) {
+          trade(trades, course);
+        }
       }
     } finally {
       for (Closeable part : open) {
@@ -133,53 +126,15 @@ public final class PracticeNetwork implements Practice {
     }
   }
 
-  private static void trade(Clients clients) throws IOException {
-    Instant end = Instant.now().plus(LONGEST);
-    AtomicInteger settled = new AtomicInteger();
-    clients.follow(List.of(SELLER.ledger(), BUYER.ledger()));
-    try (Clients.Job job =
-        clients.startJob(
-            outcome -> settled.addAndGet(outcome.status() == InstructionStatus.SETTLED ? 1 : 0))) {
-      int sent = 0;
-      for (int round = 0; round < ROUNDS && Instant.now().isBefore(end); round++) {
-        List<String> references =
-            IntStream.rangeClosed(sent, sent + BATCH).mapToObj(job::reference).toList();
-        round(clients.of(SELLER.ledger()), clients.of(BUYER.ledger()), references);
-        sent += references.size();
+  private static void trade(PracticeTrades trades, Course course) throws IOException {
+    Instant end = Instant.now().plus(course.longest());
+    for (int round = 0; round < course.rounds() && Instant.now().isBefore(end); round++) {
+      if (!course.isWanted().getAsBoolean()) {
+        return;
       }
-      int sides = 2 * sent;
-      new Polling(PATIENCE)
-          .await(() ->
-              Optional.of("its practice trades had not all settled")
-                  .filter(_ -> settled.get() < sides));
+      boolean isBehind = trades.unsettledSides() > ROUNDS_OPEN * course.trades();
+      trades.round(isBehind ? 1 : course.trades());
     }
-  }
-
-  /** One trade by itself, the rest in a batch, and a read. */
-  private static void round(LedgerClient seller, LedgerClient buyer, List<String> references) {
-    Instant deadline = Instant.now().plus(PATIENCE);
-    Function<String, InstructionRequest> sale =
-        reference ->
-            InstructionRequest.deliver(reference, deadline)
-                .leg(SHARES, 1, SELLER.path())
-                .leg(Instruments.CURRENCY, 1, SELLER.path())
-                .build();
-    Function<Receipt, InstructionRequest> purchase =
-        sold ->
-            InstructionRequest.receive(sold.reference(), deadline)
-                .leg(SHARES, 1, BUYER.path())
-                .leg(Instruments.CURRENCY, 1, BUYER.path())
-                .ticket(requireNonNull(sold.ticket()))
-                .build();
-    CompletableFuture.allOf(
-            seller
-                .instruct(sale.apply(references.getFirst()))
-                .thenCompose(sold -> buyer.instruct(purchase.apply(sold))),
-            seller
-                .instruct(references.stream().skip(1).map(sale).toList())
-                .thenCompose(sold ->
-                    buyer.instruct(sold.stream().map(ItemResult::orThrow).map(purchase).toList())),
-            buyer.operator().freshCondition())
-        .join();
+    trades.awaitSettled();
   }
 }

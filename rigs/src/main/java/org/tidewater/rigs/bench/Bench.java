@@ -151,6 +151,9 @@ public final class Bench {
       out.accept("Starting " + network.plan().describe());
       network.startAndAwait(line -> out.accept("  " + line));
       network.awaitCovered();
+      if (warmUp.isZero()) {
+        network.awaitWarm();
+      }
       setUp.add(done("Started"));
       try {
         result = use.of(network);

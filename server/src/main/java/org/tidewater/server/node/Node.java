@@ -133,6 +133,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  long loggedBytes() {
+    return hosts.stream().mapToLong(RunningHost::loggedBytes).sum();
+  }
+
   private static String settingsOf(LoopConfig loop) {
     return loop.host() + ".json";
   }

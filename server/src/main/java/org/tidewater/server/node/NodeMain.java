@@ -26,6 +26,8 @@ public final class NodeMain {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
+  private static volatile boolean hasRehearsed;
+
   private NodeMain() {}
 
   /** Takes the configuration file. It starts faster than the CLI, so local networks use it. */
@@ -68,7 +70,11 @@ public final class NodeMain {
     haltOnAnyError();
     Set<LedgerName> names = unbroken.stream().map(LedgerName::new).collect(Collectors.toSet());
     try {
-      return Node.start(configFile, names, synced, NodeMain::halt).serveUntilSwitch();
+      Node node = Node.start(configFile, names, synced, NodeMain::halt);
+      if (!hasRehearsed) {
+        SelfWarming.start(configFile, node::loggedBytes);
+      }
+      return node.serveUntilSwitch();
     } catch (IOException | RuntimeException e) {
       if (DiskFailedException.isBehind(e)) {
         halt(e);
@@ -81,6 +87,7 @@ public final class NodeMain {
   public static void rehearse(Path configFile) throws IOException {
     Errors.escalateWhatNettyLogs();
     Rehearsal.run(configFile);
+    hasRehearsed = true;
   }
 
   public static void haltOnAnyError() {

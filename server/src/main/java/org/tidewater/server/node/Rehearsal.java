@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -75,11 +76,7 @@ final class Rehearsal {
     LOG.info(
         "a staged release warms up on a network of its own, whose names all begin with 'practice'");
     Folders.deleteIfExists(scratch);
-    try {
-      ServiceLoader.load(Practice.class).findFirst().orElseThrow().run(scratch);
-    } finally {
-      Folders.deleteIfExists(scratch);
-    }
+    Practice.runIn(scratch, new Practice.Course(250, 30, Duration.ofSeconds(8), () -> true));
   }
 
   /** Returns their memory limit. */

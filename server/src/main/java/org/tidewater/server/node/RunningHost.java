@@ -242,6 +242,11 @@ final class RunningHost implements AutoCloseable {
     return CompletableFuture.supplyAsync(() -> question.apply(switchover()), loop.executor());
   }
 
+  /** Any thread but the loop's may call it. */
+  long loggedBytes() {
+    return ask(_ -> recovery.getNow().stats().loggedBytes()).join();
+  }
+
   void prepareSwitch() {
     loop.post(switchover()::prepare);
   }

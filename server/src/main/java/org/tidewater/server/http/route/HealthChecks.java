@@ -20,7 +20,13 @@ public final class HealthChecks {
   private static final ApiError NOT_READY =
       ApiError.of(ErrorCode.UNAVAILABLE, null, "a replica at this address cannot serve");
 
+  private static volatile boolean warming;
+
   private HealthChecks() {}
+
+  public static void setWarming(boolean now) {
+    warming = now;
+  }
 
   public static boolean isCheck(HttpRequest head) {
     return head.method().equals(HttpMethod.GET)
@@ -30,7 +36,7 @@ public final class HealthChecks {
   /** Any answer shows that the loop is turning, since it is the loop that answers. */
   public static void serve(HttpRequest head, Router router, Reply reply) {
     answer(
-        head.uri().equals(LIVE_PATH) || (router.isReady() && whyHeapIsTooSmall() == null)
+        head.uri().equals(LIVE_PATH) || (!warming && router.isReady() && whyHeapIsTooSmall() == null)
             ? null
             : NOT_READY,
         reply);
