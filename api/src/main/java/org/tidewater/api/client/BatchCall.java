@@ -20,7 +20,7 @@ import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
 /** Sends a list of any length as batches within the server's limits, one after another. */
-final class BatchCall<T> {
+final class BatchCall<I, T> {
   /** What becomes of an item that a full ledger puts off. */
   enum Overload {
     RETURN,
@@ -36,8 +36,8 @@ final class BatchCall<T> {
 
   private final Session session;
   private final String path;
-  private final List<?> items;
-  private final ObjectReader reader;
+  private final List<I> items;
+  private final Function<List<I>, BatchBody<T>> encoder;
   private final Overload overload;
   private final List<ItemResult<T>> results;
   private final CompletableFuture<List<ItemResult<T>>> done = new CompletableFuture<>();
@@ -51,11 +51,11 @@ final class BatchCall<T> {
   /** In an ordered list, the reference that the next batch follows. */
   private @Nullable String after;
 
-  BatchCall(Session session, String path, List<?> items, ObjectReader reader, Overload overload) {
+  BatchCall(Session session, String path, List<I> items, Function<List<I>, BatchBody<T>> encoder, Overload overload) {
     this.session = session;
     this.path = path;
     this.items = List.copyOf(items);
-    this.reader = reader;
+    this.encoder = encoder;
     this.startedNanos = session.nanoTime();
     ItemResult<T> unsent =
         ItemResult.failed(
@@ -75,15 +75,15 @@ final class BatchCall<T> {
       return;
     }
     int count = Math.min(places.size() - from, Wire.MAX_BATCH_ITEMS);
-    byte[] body = encode(places.subList(from, from + count));
+    BatchBody<T> body = encode(places.subList(from, from + count));
     // Half the limit on bytes also keeps a batch of blocks within the limit on JSON tokens.
-    while (count > 1 && body.length > Wire.MAX_BODY_BYTES / 2) {
+    while (count > 1 && body.bytes().length > Wire.MAX_BODY_BYTES / 2) {
       count /= 2;
       body = encode(places.subList(from, from + count));
     }
     int to = from + count;
     String target = new Query(path).with(Wire.AFTER, after).toString();
-    Call<Batch.Reply<T>> call = new Call<>(session, Session.Lane.WRITES, target, body, reader);
+    Call<List<ItemResult<T>>> call = new Call<>(session, Session.Lane.WRITES, target, body.bytes(), body.results()).sending(body.type());
     if (overload == Overload.RETURN) {
       call.failOnOverload();
     }
@@ -91,7 +91,7 @@ final class BatchCall<T> {
         call.start()
             .thenAccept(reply -> {
               for (int i = from; i < to; i++) {
-                keep(places.get(i), reply.results().get(i - from), call);
+                keep(places.get(i), reply.get(i - from), call);
               }
               goOn(places, to);
             })
@@ -176,7 +176,7 @@ final class BatchCall<T> {
     session.later(() -> send(again, 0), RETRY_MILLIS);
   }
 
-  private byte[] encode(List<Integer> places) {
-    return Json.MAPPER.writeValueAsBytes(new Batch<>(places.stream().map(items::get).toList()));
+  private BatchBody<T> encode(List<Integer> places) {
+    return encoder.apply(places.stream().map(items::get).toList());
   }
 }

@@ -1,5 +1,8 @@
 package org.tidewater.api.client;
 
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -30,6 +33,7 @@ final class Call<T> implements Exchange {
   private final Session.Lane lane;
   private final String path;
   private byte @Nullable [] body;
+  private CharSequence bodyType = HttpHeaderValues.APPLICATION_JSON;
   private @Nullable Supplier<byte[]> rewrite;
 
   /** What it said in tries that may have taken effect, if it has been rewritten since. */
@@ -79,6 +83,11 @@ final class Call<T> implements Exchange {
     return new Call<WhoAmI>(session, lane, "whoami", null, CredentialClient.CALLER)
         .start(allowance)
         .thenApply(me -> path.with(Wire.AFTER_REFUSAL, me.lastRefusal()).toString());
+  }
+
+  Call<T> sending(CharSequence type) {
+    bodyType = type;
+    return this;
   }
 
   /** Each later try gets its body afresh. */
@@ -263,7 +272,11 @@ final class Call<T> implements Exchange {
     replica = session.current();
     inFlight = true;
     replied = false;
-    session.connection(lane).send(session.request(path, body), this);
+    FullHttpRequest request = session.request(path, body);
+    if (body != null) {
+      request.headers().add(HttpHeaderNames.CONTENT_TYPE, bodyType);
+    }
+    session.connection(lane).send(request, this);
   }
 
   private void refused(ApiError error, long retryAfterMillis) {

@@ -39,7 +39,7 @@ public final class LedgerClient implements AutoCloseable {
   private static final ObjectReader ACCOUNT = Json.MAPPER.readerFor(OpenAccount.class);
   private static final ObjectReader ACCOUNTS = batchReader(OpenAccount.class);
   private static final ObjectReader RECEIPT = Json.MAPPER.readerFor(Receipt.class);
-  private static final ObjectReader RECEIPTS = batchReader(Receipt.class);
+  static final ObjectReader RECEIPTS = batchReader(Receipt.class);
 
   private static final ObjectReader BALANCES = Json.MAPPER.readerFor(BalancePage.class);
   private static final ObjectReader STATUS = Json.MAPPER.readerFor(LedgerStatus.class);
@@ -96,13 +96,17 @@ public final class LedgerClient implements AutoCloseable {
 
   public CompletableFuture<List<ItemResult<Receipt>>> instruct(
       List<InstructionRequest> instructions) {
-    return batch("instructions/batch", instructions, RECEIPTS);
+    return instructAll(instructions, Overload.RESEND);
   }
 
   /** As {@link #instruct(List)}, but an overloaded item is returned at once, not sent again. */
   public CompletableFuture<List<ItemResult<Receipt>>> offer(List<InstructionRequest> instructions) {
-    return new BatchCall<Receipt>(
-            session, "instructions/batch", instructions, RECEIPTS, Overload.RETURN)
+    return instructAll(instructions, Overload.RETURN);
+  }
+
+  private CompletableFuture<List<ItemResult<Receipt>>> instructAll(List<InstructionRequest> instructions, Overload overload) {
+    return new BatchCall<>(
+            session, "instructions/batch", instructions, BatchBody::ofInstructions, overload)
         .start();
   }
 
@@ -260,12 +264,16 @@ public final class LedgerClient implements AutoCloseable {
 
   <T> CompletableFuture<List<ItemResult<T>>> batch(
       String path, List<?> items, ObjectReader reader) {
-    return new BatchCall<T>(session, path, items, reader, Overload.RESEND).start();
+    return batch(path, items, reader, Overload.RESEND);
+  }
+
+  private <I, T> CompletableFuture<List<ItemResult<T>>> batch(String path, List<I> items, ObjectReader reader, Overload overload) {
+    return new BatchCall<I, T>(session, path, items, some -> BatchBody.json(some, reader), overload).start();
   }
 
   /** These are booked or refused at once, so their order decides which of them get the funds. */
   private CompletableFuture<List<ItemResult<Receipt>>> inOrder(String path, List<?> items) {
-    return new BatchCall<Receipt>(session, path, items, RECEIPTS, Overload.RESEND_IN_ORDER).start();
+    return batch(path, items, RECEIPTS, Overload.RESEND_IN_ORDER);
   }
 
   static ObjectReader batchReader(Class<?> item) {

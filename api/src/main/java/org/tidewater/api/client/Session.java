@@ -172,7 +172,6 @@ final class Session {
     if (body != null) {
       request
           .headers()
-          .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
           .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     }
     return request;

@@ -1,5 +1,8 @@
 package org.tidewater.api.client;
 
+import io.netty.util.ByteProcessor;
+import java.util.List;
+import org.tidewater.api.rows.OutcomeRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -22,9 +25,6 @@ import tools.jackson.databind.ObjectReader;
 
 /** A client's outcomes, in order, with no gap or repeat whichever replicas fail. */
 public final class Subscription implements AutoCloseable {
-  private static final ByteBuf DATA =
-      Unpooled.unreleasableBuffer(Unpooled.copiedBuffer("data: ", UTF_8));
-
   /** Numbers jump at a restore, to the time in microseconds. */
   private static final long LEAST_AFTER_A_RESTORE = 1_000_000_000_000_000L;
 
@@ -32,7 +32,6 @@ public final class Subscription implements AutoCloseable {
   private static final long OVERLAP_MILLIS = 5_000;
 
   private static final int MAX_LINE_BYTES = 4 << 10;
-  private static final ObjectReader OUTCOME = Json.MAPPER.readerFor(Outcome.class);
 
   private final Session session;
   private final Consumer<Outcome> listener;
@@ -78,7 +77,7 @@ public final class Subscription implements AutoCloseable {
       return;
     }
     session.subscriptions().add(this);
-    FullHttpRequest request = session.request("events/stream", null);
+    FullHttpRequest request = session.request("events/stream?rows=true", null);
     request.headers().add(Wire.LAST_EVENT_HEADER, last);
     stream = new Stream(session.current(), session.connectStream());
     stream.connection.send(request, stream);
@@ -137,10 +136,8 @@ public final class Subscription implements AutoCloseable {
   private final class Stream extends StreamExchange {
     private final int replica;
     private final Connection connection;
-    private final ByteBuf line = Unpooled.wrappedBuffer(new byte[MAX_LINE_BYTES]).clear();
-
-    /** The events of one piece, which share a parser. */
-    private final ByteBuf documents = Unpooled.buffer();
+    /** What has come of the next line. */
+    private final ByteBuf unread = Unpooled.buffer();
 
     private boolean begun;
     private long seen = last;
@@ -168,27 +165,18 @@ public final class Subscription implements AutoCloseable {
 
     @Override
     void onPiece(ByteBuf content) {
-      while (content.isReadable() && !ended.isDone()) {
-        int length = content.bytesBefore((byte) '\n');
-        // A line too long for the buffer throws, which drops the connection.
-        line.writeBytes(content, length < 0 ? content.readableBytes() : length + 1);
-        if (length >= 0) {
-          if (line.readableBytes() > DATA.readableBytes()
-              && ByteBufUtil.equals(line, 0, DATA, 0, DATA.readableBytes())) {
-            documents.writeBytes(line.skipBytes(DATA.readableBytes()));
-          }
-          line.clear();
+      unread.writeBytes(content);
+      int whole = unread.forEachByteDesc(ByteProcessor.FIND_LF) + 1;
+      List<Outcome> outcomes = OutcomeRows.read(unread.readString(whole, UTF_8));
+      unread.discardReadBytes();
+      for (Outcome outcome : outcomes) {
+        if (!ended.isDone()) {
+          deliver(outcome);
         }
       }
-      if (documents.isReadable()) {
-        try (MappingIterator<Outcome> outcomes =
-            OUTCOME.readValues(
-                documents.array(), documents.arrayOffset(), documents.readableBytes())) {
-          while (!ended.isDone() && outcomes.hasNextValue()) {
-            deliver(outcomes.nextValue());
-          }
-        }
-        documents.clear();
+      if (unread.readableBytes() > MAX_LINE_BYTES) {
+        throw new IllegalStateException("a line is too long"); // This drops the connection.
+      } else if (!outcomes.isEmpty()) {
         takeOver();
       }
     }

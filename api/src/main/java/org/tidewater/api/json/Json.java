@@ -19,7 +19,6 @@ import tools.jackson.databind.type.LogicalType;
 public final class Json {
   private static final int MAX_DEPTH = 8;
   private static final int MAX_TOKENS = 200_000;
-  private static final int MAX_TEXT_LENGTH = 4_096;
 
   /** Writes everything, and reads replies, skipping fields that a later server may add. */
   public static final JsonMapper MAPPER =
@@ -38,8 +37,8 @@ public final class Json {
                       StreamReadConstraints.builder()
                           .maxNestingDepth(MAX_DEPTH)
                           .maxTokenCount(MAX_TOKENS)
-                          .maxStringLength(MAX_TEXT_LENGTH)
-                          .maxNameLength(MAX_TEXT_LENGTH)
+                          .maxStringLength(Wire.MAX_TEXT_LENGTH)
+                          .maxNameLength(Wire.MAX_TEXT_LENGTH)
                           .build())
                   .build())
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

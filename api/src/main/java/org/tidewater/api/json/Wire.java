@@ -4,6 +4,7 @@ package org.tidewater.api.json;
 public final class Wire {
   public static final int MAX_BODY_BYTES = 1 << 20;
   public static final int MAX_BATCH_ITEMS = 1_000;
+  public static final int MAX_TEXT_LENGTH = 4_096;
   public static final int MAX_PAGE_SIZE = 10_000;
   public static final int DEFAULT_PAGE_SIZE = 1_000;
 
@@ -68,5 +69,13 @@ public final class Wire {
   /** Marks the reply to a read that was asked for as it stands. XML and exports have no other. */
   public static final String CONSISTENCY_HEADER = "tidewater-consistency";
 
+  /** Of a batch of instructions that is sent as rows, and of its reply. */
+  public static final String ROWS_TYPE = "text/tab-separated-values";
+
   private Wire() {}
+
+  public static ApiException tooManyItems() {
+    return new ApiException(
+        ErrorCode.REQUEST_TOO_LARGE, "items", "a batch has at most " + MAX_BATCH_ITEMS + " items");
+  }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.rows.InstructionRows;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -141,6 +143,13 @@ class InstructionFieldsTest {
                 .with(field, field.of(PLAIN)))
         .forEach(request ->
             throughTheLogAndTheStore(request.with(InstructionField.TICKET, PLAIN.ticket())));
+  }
+
+  @Test
+  void throughRows() {
+    assertThat(InstructionRows.read(ByteBuffer.wrap(InstructionRows.write(List.of(PLAIN)))))
+        .containsExactly(PLAIN);
+    assertThat(InstructionRows.write(REQUESTS)).as("a block goes as JSON").isNull();
   }
 
   @Test

@@ -56,9 +56,9 @@ public final class Replay implements PreparedReplay {
 
   /**
    * Small batches are spaced so that all ledgers together get about this many requests a second, at
-   * most: a request costs both ends as much as ten instructions do. The time counts as waiting.
+   * most: a request costs both ends as much as fifteen instructions do. The time counts as waiting.
    */
-  private static final int REQUESTS_A_SECOND = 12_000;
+  private static final int REQUESTS_A_SECOND = 8_000;
 
   /** A lighter load is spaced less, by a millisecond for this many instructions a second. */
   private static final int RATE_A_MILLISECOND = 1_000;

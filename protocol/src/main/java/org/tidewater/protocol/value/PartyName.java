@@ -42,7 +42,8 @@ public record PartyName(String value) {
 
   /** Whether it only fills a cell, as a dash or N/A does. */
   public boolean isPlaceholder() {
-    return key(value).isEmpty() || areSame(value, "N/A");
+    String key = key();
+    return key.isEmpty() || key.equals("NA");
   }
 
   /** What stands for it in the ticket of this hash, which is never {@link Ticket#UNNAMED}. */

@@ -39,10 +39,7 @@ public final class Documents {
         Fields.required(
             "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());
     if (items.size() > Wire.MAX_BATCH_ITEMS) {
-      throw new ApiException(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "items",
-          "a batch has at most " + Wire.MAX_BATCH_ITEMS + " items");
+      throw Wire.tooManyItems();
     }
     return items;
   }

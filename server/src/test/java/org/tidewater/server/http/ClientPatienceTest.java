@@ -340,7 +340,7 @@ class ClientPatienceTest {
 
   private static String event(int number) {
     String text =
-        "data: {\"event\":%d,\"reference\":\"r\",\"status\":\"settled\",\"finished_at\":\"%s\"}\n\n"
+        "data: %d\tr\tsettled\t%s\t\n\n"
             .formatted(number, Instant.EPOCH);
     return Integer.toHexString(text.length()) + "\r\n" + text + "\r\n";
   }

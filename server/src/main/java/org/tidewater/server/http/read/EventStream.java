@@ -1,5 +1,6 @@
 package org.tidewater.server.http.read;
 
+import org.tidewater.api.rows.OutcomeRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +50,7 @@ public final class EventStream implements OpenEndedBody {
 
   private final Caller caller;
   private final ClientId client;
+  private final boolean inRows;
   private final Reply reply;
   private @Nullable HttpConnection connection;
   private boolean confirmed;
@@ -65,7 +67,8 @@ public final class EventStream implements OpenEndedBody {
   private boolean keepsUp;
   private int missedHeartbeats;
 
-  EventStream(Caller caller, ClientId client, long after, Reply reply) {
+  EventStream(Caller caller, ClientId client, long after, boolean inRows, Reply reply) {
+    this.inRows = inRows;
     this.reply = reply;
     this.client = client;
     this.caller = caller;
@@ -246,7 +249,11 @@ public final class EventStream implements OpenEndedBody {
     }
   }
 
-  private static ByteBuf encode(List<Notice> outcomes, ByteBufAllocator allocator) {
+  private ByteBuf encode(List<Notice> outcomes, ByteBufAllocator allocator) {
+    if (inRows) {
+      return Unpooled.wrappedBuffer(
+          OutcomeRows.write(outcomes.stream().map(InstructionViews::outcome).toList()).getBytes(UTF_8));
+    }
     ByteBuf bytes = allocator.buffer(128 * outcomes.size());
     try (JsonGenerator out =
             OUTCOME.createGenerator((OutputStream) new ByteBufOutputStream(bytes));

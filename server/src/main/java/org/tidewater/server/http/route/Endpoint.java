@@ -261,7 +261,7 @@ public enum Endpoint {
       case SET_APPROVAL_RULE -> List.of("rule_revision");
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");
       case EVENTS -> List.of("after", "limit", "client");
-      case EVENT_STREAM -> List.of("after", "client");
+      case EVENT_STREAM -> List.of("after", "client", "rows");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");

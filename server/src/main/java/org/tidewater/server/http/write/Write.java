@@ -1,5 +1,9 @@
 package org.tidewater.server.http.write;
 
+import org.tidewater.api.rows.InstructionRows;
+import org.tidewater.api.rows.ReceiptRows;
+import org.tidewater.api.json.InstructionRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -145,7 +149,8 @@ public final class Write<T> {
     Caller caller = request.caller();
     Function<T, Command.Request> toCommand = commands(request);
     Reference after = request.parameter(Wire.AFTER, Reference::new);
-    List<?> items = Documents.items(batchReader, body);
+    boolean inRows = type == InstructionRequest.class && request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").regionMatches(true, 0, Wire.ROWS_TYPE, 0, Wire.ROWS_TYPE.length());
+    List<?> items = inRows ? InstructionRows.read(body.nioBuffer()) : Documents.items(batchReader, body);
     List<Command.Request> commands = new ArrayList<>(items.size());
     boolean inOrder = request.endpoint().parameters().contains(Wire.AFTER);
     List<InvalidItem> invalid = new ArrayList<>();
@@ -160,7 +165,7 @@ public final class Write<T> {
         invalid.add(new InvalidItem(i, e.error(), reference != null));
       }
     }
-    Consumer<List<Result>> answer = results -> reply.ok(merge(caller, commands, results, invalid));
+    Consumer<List<Result>> answer = results -> answerAll(merge(caller, commands, results, invalid), inRows, reply);
     if (commands.isEmpty()) {
       return () -> answer.accept(List.of());
     }
@@ -179,6 +184,14 @@ public final class Write<T> {
                 reply.onAnswer(results -> answer.accept(results.subList(first, results.size()))));
   }
 
+  private static void answerAll(List<ItemResult<Object>> results, boolean inRows, Reply reply) {
+    if (inRows) {
+      reply.bytes(HttpResponseStatus.OK, Wire.ROWS_TYPE + "; charset=utf-8", ReceiptRows.write(results));
+    } else {
+      reply.ok(new Batch.Reply<>(results));
+    }
+  }
+
   /** Null if it has none that a later batch could name. */
   private static @Nullable Reference referenceOf(@Nullable Object item) {
     try {
@@ -192,7 +205,7 @@ public final class Write<T> {
     }
   }
 
-  private static Batch.Reply<Object> merge(
+  private static List<ItemResult<Object>> merge(
       Caller caller,
       List<Command.Request> commands,
       List<Result> results,
@@ -209,7 +222,7 @@ public final class Write<T> {
       }
     }
     merged.forEach(item -> caller.ledger().refusals().count(item.error()));
-    return new Batch.Reply<>(merged);
+    return merged;
   }
 
   private static ItemResult<Object> describe(
