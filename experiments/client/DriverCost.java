@@ -47,9 +47,9 @@ public final class DriverCost {
     try (Connector connector = Bench.newConnector(); Clients clients = Bench.newClients(connector, profiles)) {
       List<Trade> all = workload.trades();
       List<Trade> trades = args.length > 1 ? new ArrayList<>(all.subList(0, Integer.parseInt(args[1]))) : all;
-      new Replay(workload.topology(), new ArrayList<>(all.subList(0, Math.min(trades.size(), 1_000_000))), clients).run(_ -> {});
+      new Replay(workload.topology(), new ArrayList<>(all.subList(0, Math.min(trades.size(), 1_000_000))), clients).paired(Pairing.BY_NAME).run(_ -> {});
       began = System.nanoTime();
-      Replay replay = new Replay(workload.topology(), trades, clients);
+      Replay replay = new Replay(workload.topology(), trades, clients).paired(Pairing.BY_NAME);
       System.gc();
       System.out.printf("prepared in %.1f s; %d MB live%n", (System.nanoTime() - began) / 1e9,
           ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
@@ -101,12 +101,12 @@ public final class DriverCost {
         default -> {
           String body = request.content().toString(US_ASCII);
           List<String> references = new ArrayList<>();
-          StringJoiner results = new StringJoiner(",", "{\"results\":[", "]}");
-          for (int at = body.indexOf("\"reference\":\""); at >= 0; at = body.indexOf("\"reference\":\"", at + 100)) {
-            int end = body.indexOf('"', at + 13);
-            references.add(body.substring(at + 13, end));
-            results.add("{\"ok\":{\"reference\":\"" + references.getLast() + "\",\"status\":\"pending\",\"created\":true"
-                + (body.startsWith("\",\"side\":\"d", end) ? ",\"ticket\":\"" + TICKET + "\"}}" : "}}"));
+          StringBuilder results = new StringBuilder("error\treference\tstatus\tcreated\tticket\tevent\tmatching\n");
+          for (int at = body.indexOf('\n') + 1; at < body.length(); at = body.indexOf('\n', at) + 1) {
+            int end = body.indexOf('\t', at);
+            references.add(body.substring(at, end));
+            boolean hasTicket = body.startsWith("\td", end) && !body.substring(end, body.indexOf('\n', at)).contains("\ttrue\t");
+            results.append('\t').append(references.getLast()).append("\tpending\ttrue\t").append(hasTicket ? TICKET : "").append("\t\t\n");
           }
           due.add(new Due(System.currentTimeMillis() + 330, references));
           context.executor().schedule(() -> reply(context, results.toString()), 30, MILLISECONDS);
@@ -130,8 +130,7 @@ public final class DriverCost {
       String moment = Instant.ofEpochMilli(now).toString();
       while (!due.isEmpty() && due.peek().atMillis() <= now) {
         for (String reference : due.remove().references()) {
-          text.append("id: ").append(++event).append("\ndata: {\"event\":").append(event).append(",\"reference\":\"").append(reference)
-              .append("\",\"status\":\"settled\",\"finished_at\":\"").append(moment).append("\"}\n\n");
+          text.append("data: ").append(++event).append('\t').append(reference).append("\tsettled\t").append(moment).append("\tmatched\n");
         }
       }
       if (!text.isEmpty()) {

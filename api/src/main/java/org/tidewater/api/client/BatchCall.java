@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -11,13 +12,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
-import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
-import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.Wire;
-import tools.jackson.databind.ObjectReader;
 
 /** Sends a list of any length as batches within the server's limits, one after another. */
 final class BatchCall<I, T> {
@@ -51,7 +49,12 @@ final class BatchCall<I, T> {
   /** In an ordered list, the reference that the next batch follows. */
   private @Nullable String after;
 
-  BatchCall(Session session, String path, List<I> items, Function<List<I>, BatchBody<T>> encoder, Overload overload) {
+  BatchCall(
+      Session session,
+      String path,
+      List<I> items,
+      Function<List<I>, BatchBody<T>> encoder,
+      Overload overload) {
     this.session = session;
     this.path = path;
     this.items = List.copyOf(items);
@@ -83,7 +86,9 @@ final class BatchCall<I, T> {
     }
     int to = from + count;
     String target = new Query(path).with(Wire.AFTER, after).toString();
-    Call<List<ItemResult<T>>> call = new Call<>(session, Session.Lane.WRITES, target, body.bytes(), body.results()).sending(body.type());
+    Call<List<ItemResult<T>>> call =
+        new Call<>(session, Session.Lane.WRITES, target, body.bytes(), body.results())
+            .sending(body.type());
     if (overload == Overload.RETURN) {
       call.failOnOverload();
     }

@@ -104,7 +104,8 @@ public final class LedgerClient implements AutoCloseable {
     return instructAll(instructions, Overload.RETURN);
   }
 
-  private CompletableFuture<List<ItemResult<Receipt>>> instructAll(List<InstructionRequest> instructions, Overload overload) {
+  private CompletableFuture<List<ItemResult<Receipt>>> instructAll(
+      List<InstructionRequest> instructions, Overload overload) {
     return new BatchCall<>(
             session, "instructions/batch", instructions, BatchBody::ofInstructions, overload)
         .start();
@@ -267,8 +268,10 @@ public final class LedgerClient implements AutoCloseable {
     return batch(path, items, reader, Overload.RESEND);
   }
 
-  private <I, T> CompletableFuture<List<ItemResult<T>>> batch(String path, List<I> items, ObjectReader reader, Overload overload) {
-    return new BatchCall<I, T>(session, path, items, some -> BatchBody.json(some, reader), overload).start();
+  private <I, T> CompletableFuture<List<ItemResult<T>>> batch(
+      String path, List<I> items, ObjectReader reader, Overload overload) {
+    return new BatchCall<I, T>(session, path, items, some -> BatchBody.json(some, reader), overload)
+        .start();
   }
 
   /** These are booked or refused at once, so their order decides which of them get the funds. */

@@ -5,7 +5,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -170,9 +169,7 @@ final class Session {
         .add(HttpHeaderNames.CONNECTION, Wire.HEARTBEAT_HEADER)
         .add(Wire.HEARTBEAT_HEADER, "on");
     if (body != null) {
-      request
-          .headers()
-          .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+      request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     }
     return request;
   }

@@ -1,27 +1,23 @@
 package org.tidewater.api.client;
 
-import io.netty.util.ByteProcessor;
-import java.util.List;
-import org.tidewater.api.rows.OutcomeRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.ByteProcessor;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
-import tools.jackson.databind.MappingIterator;
-import tools.jackson.databind.ObjectReader;
+import org.tidewater.api.rows.OutcomeRows;
 
 /** A client's outcomes, in order, with no gap or repeat whichever replicas fail. */
 public final class Subscription implements AutoCloseable {
@@ -136,6 +132,7 @@ public final class Subscription implements AutoCloseable {
   private final class Stream extends StreamExchange {
     private final int replica;
     private final Connection connection;
+
     /** What has come of the next line. */
     private final ByteBuf unread = Unpooled.buffer();
 

@@ -1,4 +1,6 @@
-/** The compact form of instructions, receipts and outcomes: a line each, with tabs between cells. */
+/**
+ * The compact form of instructions, receipts and outcomes: a line each, with tabs between cells.
+ */
 @NullMarked
 package org.tidewater.api.rows;
 

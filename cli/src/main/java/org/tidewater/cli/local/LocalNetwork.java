@@ -1,10 +1,9 @@
 package org.tidewater.cli.local;
 
-import org.tidewater.server.node.SelfWarming;
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +36,7 @@ import org.tidewater.network.holding.Holding;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.node.SelfWarming;
 
 /**
  * A network of real processes on this machine's loopback. The processes that it starts end when it
@@ -185,11 +185,12 @@ public final class LocalNetwork implements AutoCloseable {
   /** Waits until no process is still warming itself. */
   public void awaitWarm() throws IOException {
     new Polling(START_TIMEOUT, POLL)
-        .await(() -> folder.configFiles(plan).stream()
-              .map(SelfWarming::folderBeside)
-              .filter(Files::exists)
-              .findFirst()
-              .map(scratch -> "a process is still warming up in " + scratch));
+        .await(() ->
+            folder.configFiles(plan).stream()
+                .map(SelfWarming::folderBeside)
+                .filter(Files::exists)
+                .findFirst()
+                .map(scratch -> "a process is still warming up in " + scratch));
   }
 
   /** Waits until each ledger's keeper has all that it acknowledges. */

@@ -1,6 +1,5 @@
 package org.tidewater.cli.local;
 
-import org.tidewater.network.client.Introductions;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -8,27 +7,16 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
-import org.tidewater.api.client.LedgerClient;
-import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.api.json.ItemResult;
-import org.tidewater.api.json.Receipt;
 import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
@@ -36,14 +24,11 @@ import org.tidewater.cli.layout.Plan;
 import org.tidewater.cli.layout.Provisioner;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.network.client.Clients;
+import org.tidewater.network.client.Introductions;
 import org.tidewater.network.funding.Funding;
-import org.tidewater.network.holding.Holding;
-import org.tidewater.network.holding.Instruments;
-import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.Tuning;
 import org.tidewater.server.config.Address;
@@ -69,7 +54,7 @@ public final class PracticeNetwork implements Practice {
               new Member(RESERVE, LedgerKind.CENTRAL_BANK, null, null),
               new Member(CUSTODIAN, LedgerKind.CUSTODIAN, DEPOSITORY, null),
               new Member(BANK, LedgerKind.BANK, null, RESERVE),
-new Member(TRADERS.getFirst(), LedgerKind.INSTITUTION, CUSTODIAN, BANK),
+              new Member(TRADERS.getFirst(), LedgerKind.INSTITUTION, CUSTODIAN, BANK),
               new Member(TRADERS.getLast(), LedgerKind.INSTITUTION, CUSTODIAN, RESERVE)));
   private static final int ROUNDS_OPEN = 20;
   private static final Settings SMALL =
@@ -88,8 +73,7 @@ new Member(TRADERS.getFirst(), LedgerKind.INSTITUTION, CUSTODIAN, BANK),
       try (Connector connector = new Connector(1);
           Clients clients =
               new Clients(name -> connector.client(requireNonNull(profiles.get(name)), options))) {
-        new Funding(TOPOLOGY, clients, _ -> {})
-            .fund(PracticeTrades.holdingsOf(TRADERS));
+        new Funding(TOPOLOGY, clients, _ -> {}).fund(PracticeTrades.holdingsOf(TRADERS));
         Introductions.exchange(clients, TRADERS);
         try (PracticeTrades trades = new PracticeTrades(clients, TRADERS)) {
           trade(trades, course);

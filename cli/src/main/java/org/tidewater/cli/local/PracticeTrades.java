@@ -55,9 +55,8 @@ final class PracticeTrades implements AutoCloseable {
     this.traders = traders;
     clients.follow(traders);
     job =
-        clients.startJob(
-            outcome ->
-                unsettledSides.addAndGet(outcome.status() == InstructionStatus.SETTLED ? -1 : 0));
+        clients.startJob(outcome ->
+            unsettledSides.addAndGet(outcome.status() == InstructionStatus.SETTLED ? -1 : 0));
   }
 
   static List<Holding> holdingsOf(List<LedgerName> traders) {
@@ -117,8 +116,8 @@ final class PracticeTrades implements AutoCloseable {
     return clients
         .of(pair.getFirst())
         .instruct(trade.sale())
-        .thenApply(sold ->
-            trade.purchase().with(InstructionField.TICKET, requireNonNull(sold.ticket())))
+        .thenApply(
+            sold -> trade.purchase().with(InstructionField.TICKET, requireNonNull(sold.ticket())))
         .thenCompose(clients.of(pair.getLast())::instruct);
   }
 

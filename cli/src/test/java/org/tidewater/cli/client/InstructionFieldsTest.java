@@ -1,7 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.rows.InstructionRows;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import static org.tidewater.api.json.InstructionField.Form.ALLOCATIONS;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.RecordComponent;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.rows.InstructionRows;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;

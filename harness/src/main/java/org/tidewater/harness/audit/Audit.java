@@ -67,13 +67,17 @@ public final class Audit {
   private Check neverOneLeg() {
     Check check = new Check("no trade is half done");
     for (int index = 0; index < workload.trades().size(); index++) {
-      String id = workload.trades().id(index);
       FinalAnswer seller = answers.answer(index, TradeSide.SELLER);
       FinalAnswer buyer = answers.answer(index, TradeSide.BUYER);
       if ((seller == FinalAnswer.SETTLED) != (buyer == FinalAnswer.SETTLED)) {
-        check.fail(id + ": the seller's answer is " + seller + " and the buyer's is " + buyer);
+        check.fail(
+            workload.trades().id(index)
+                + ": the seller's answer is "
+                + seller
+                + " and the buyer's is "
+                + buyer);
       } else if (answers.isContradicted(index)) {
-        check.fail(id + ": one party was given two different answers");
+        check.fail(workload.trades().id(index) + ": one party was given two different answers");
       }
     }
     return check;
@@ -83,19 +87,20 @@ public final class Audit {
     Check check = new Check("every party was told by the deadline");
     long late = 0;
     TradeSide[] parties = TradeSide.values();
-    for (int index = 0; index < workload.trades().size(); index++) {
-      Trade trade = workload.trades().get(index);
+    Trades trades = workload.trades();
+    for (int index = 0; index < trades.size(); index++) {
       for (TradeSide party : parties) {
         FinalAnswer answer = answers.answer(index, party);
-        long lateMillis = answers.millis(index, party) - trade.deadlineMillis();
+        long atMillis = party.atMillis(trades, index);
+        long lateMillis = answers.millis(index, party) - trades.deadlineMillis(index);
         boolean cameTooLate =
-            answer == FinalAnswer.REFUSED && party.atMillis(trade) >= trade.deadlineMillis();
-        if (party.instructs(trade) && answer == FinalAnswer.NONE) {
-          check.fail(describe(trade, party) + " was never told");
+            answer == FinalAnswer.REFUSED && atMillis >= trades.deadlineMillis(index);
+        if (atMillis != Trade.ABSENT && answer == FinalAnswer.NONE) {
+          check.fail(describe(trades.get(index), party) + " was never told");
         } else if (answer != FinalAnswer.NONE && lateMillis > 0 && !cameTooLate) {
           late++;
           if (!mayBeLate) {
-            check.fail(describe(trade, party) + " was told " + lateMillis + " ms late");
+            check.fail(describe(trades.get(index), party) + " was told " + lateMillis + " ms late");
           }
         }
       }

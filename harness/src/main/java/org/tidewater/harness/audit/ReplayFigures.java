@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 
 /**
  * How well a replay went.
@@ -24,10 +25,10 @@ public record ReplayFigures(
     WaitTimes waits,
     WaitTimes settledWaits) {
 
-  public static ReplayFigures of(List<Trade> trades, Ideal ideal, FinalAnswers answers) {
+  public static ReplayFigures of(List<Trade> list, Ideal ideal, FinalAnswers answers) {
+    Trades trades = Trades.of(list);
     int[] settled = IntStream.range(0, trades.size()).filter(answers::isSettled).toArray();
-    long first =
-        IntStream.of(settled).mapToLong(i -> trades.get(i).buyerAtMillis()).min().orElse(0);
+    long first = IntStream.of(settled).mapToLong(trades::buyerAtMillis).min().orElse(0);
     long last = IntStream.of(settled).mapToLong(answers::finalMillis).max().orElse(0);
     return new ReplayFigures(
         trades.size(),

@@ -13,7 +13,7 @@ import org.tidewater.harness.audit.Books.Line;
 import org.tidewater.harness.replay.FinalAnswer;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.replay.TradeSide;
-import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.network.holding.LedgerAccount;
 
@@ -31,14 +31,14 @@ public record ResultFiles(Path folder) {
     }
   }
 
-  public void writeOutcomes(List<Trade> trades, FinalAnswers answers) throws IOException {
+  public void writeOutcomes(Trades trades, FinalAnswers answers) throws IOException {
     CsvOutput.write(
         folder.resolve(OUTCOMES),
         CsvTable.of("id", "seller_outcome", "buyer_outcome", "seller_final_ms", "buyer_final_ms"),
         trades.size(),
         index ->
             List.of(
-                trades.get(index).id(),
+                trades.id(index),
                 answers.answer(index, TradeSide.SELLER).label(),
                 answers.answer(index, TradeSide.BUYER).label(),
                 time(answers, index, TradeSide.SELLER),

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 
 /** How long some trades waited, from the buyer's time to the later of the two final answers. */
 public final class WaitTimes {
@@ -21,12 +22,16 @@ public final class WaitTimes {
 
   /** Of the trades whose indexes are chosen. */
   public WaitTimes(List<Trade> trades, FinalAnswers answers, IntPredicate chosen) {
+    this(Trades.of(trades), answers, chosen);
+  }
+
+  public WaitTimes(Trades trades, FinalAnswers answers, IntPredicate chosen) {
     this(
         IntStream.range(0, trades.size())
             .filter(chosen)
             .mapToLong(index ->
                 answers.isSettled(index)
-                    ? answers.finalMillis(index) - trades.get(index).buyerAtMillis()
+                    ? answers.finalMillis(index) - trades.buyerAtMillis(index)
                     : FOR_EVER));
   }
 

@@ -1,13 +1,12 @@
 package org.tidewater.harness.drivers;
 
+import org.tidewater.harness.workload.Trades;
 import static java.util.Comparator.comparingDouble;
-import static java.util.Objects.requireNonNull;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +15,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.replay.Pairing;
-import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
@@ -28,16 +27,11 @@ record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers, Pairi
   private static final double WORK_EXPONENT = 0.8;
 
   /** Gives each ledger to one driver, and each driver about as much to do. */
-  static List<Assignment> divide(
-      Topology topology, List<Trade> trades, int drivers, Pairing pairing) {
-    Map<LedgerName, int[]> counts = new HashMap<>();
-    topology.names().forEach(name -> counts.put(name, new int[1]));
-    for (Trade trade : trades) {
-      requireNonNull(counts.get(trade.seller().ledger()))[0]++;
-      requireNonNull(counts.get(trade.buyer().ledger()))[0]++;
-    }
+  static List<Assignment> divide(Workload workload, int drivers, Pairing pairing) {
+    Topology topology = workload.topology();
+    Map<LedgerName, Long> sides = workload.traffic().sides();
     List<LedgerName> busiestFirst = new ArrayList<>(topology.names());
-    busiestFirst.sort(comparingDouble(name -> -requireNonNull(counts.get(name))[0]));
+    busiestFirst.sort(comparingDouble(name -> -sides.getOrDefault(name, 0L)));
     List<Assignment> all =
         IntStream.range(0, drivers)
             .mapToObj(_ -> new Assignment(topology, new HashSet<>(), drivers, pairing))
@@ -46,14 +40,15 @@ record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers, Pairi
     for (LedgerName ledger : busiestFirst) {
       int idlest =
           IntStream.range(0, drivers).boxed().min(comparingDouble(at -> work[at])).orElseThrow();
-      work[idlest] += Math.pow(requireNonNull(counts.get(ledger))[0], WORK_EXPONENT);
+      work[idlest] += Math.pow(sides.getOrDefault(ledger, 0L), WORK_EXPONENT);
       all.get(idlest).ledgers.add(ledger);
     }
     return all;
   }
 
-  boolean hasPartyIn(Trade trade) {
-    return ledgers.contains(trade.seller().ledger()) || ledgers.contains(trade.buyer().ledger());
+  boolean hasPartyIn(Trades trades, int trade) {
+    return ledgers.contains(trades.sellerLedger(trade))
+        || ledgers.contains(trades.buyerLedger(trade));
   }
 
   void writeTo(DataOutputStream out) throws IOException {

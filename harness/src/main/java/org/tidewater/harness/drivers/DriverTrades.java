@@ -29,12 +29,8 @@ final class DriverTrades {
     this.numbers = numbers;
   }
 
-  static DriverTrades of(List<Trade> all, Assignment assignment) {
-    int[] numbers =
-        IntStream.range(0, all.size()).filter(at -> assignment.hasPartyIn(all.get(at))).toArray();
-    Trades own = new Trades(Trades.of(all).catalogue());
-    IntStream.of(numbers).mapToObj(all::get).forEach(own::add);
-    return new DriverTrades(own, numbers);
+  private static int[] numbersOf(Trades all, Assignment assignment) {
+    return IntStream.range(0, all.size()).filter(at -> assignment.hasPartyIn(all, at)).toArray();
   }
 
   int number(int index) {
@@ -50,13 +46,14 @@ final class DriverTrades {
   }
 
   /** Spells out each account and asset once, and from then on names it by its place in order. */
-  void writeTo(DataOutputStream out) throws IOException {
+  static void write(Trades all, Assignment assignment, DataOutputStream out) throws IOException {
+    int[] numbers = numbersOf(all, assignment);
     Map<LedgerAccount, Integer> accounts = new HashMap<>();
     Map<Asset, Integer> assets = new HashMap<>();
     out.writeInt(numbers.length);
-    for (int index = 0; index < numbers.length; index++) {
-      Trade trade = trades.get(index);
-      out.writeInt(numbers[index]);
+    for (int number : numbers) {
+      Trade trade = all.get(number);
+      out.writeInt(number);
       out.writeUTF(trade.id());
       out.writeLong(trade.sellerAtMillis());
       out.writeLong(trade.buyerAtMillis());

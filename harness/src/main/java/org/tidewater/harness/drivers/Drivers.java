@@ -27,8 +27,7 @@ public final class Drivers implements AutoCloseable {
   /** Divides the ledgers among the drivers by how busy the workload makes them. */
   public Drivers(List<String> names, Dialler dialler, Workload workload, Pairing pairing)
       throws IOException {
-    List<Assignment> assignments =
-        Assignment.divide(workload.topology(), workload.trades(), names.size(), pairing);
+    List<Assignment> assignments = Assignment.divide(workload, names.size(), pairing);
     for (String name : names) {
       Assignment assignment = assignments.get(remotes.size());
       try {

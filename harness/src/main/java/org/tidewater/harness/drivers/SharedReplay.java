@@ -18,6 +18,7 @@ import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.Report;
 import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.network.client.Parallel;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -36,7 +37,7 @@ final class SharedReplay implements PreparedReplay {
 
   private final List<Remote> remotes;
   private final Map<LedgerName, DriverConnection> lineOfLedger;
-  private final List<Trade> trades;
+  private final Trades trades;
   private final FinalAnswers answers;
   private final Report report;
   private final long lastMillis;
@@ -51,10 +52,10 @@ final class SharedReplay implements PreparedReplay {
       List<Remote> remotes, Map<LedgerName, DriverConnection> lineOfLedger, List<Trade> trades) {
     this.remotes = remotes;
     this.lineOfLedger = lineOfLedger;
-    this.trades = trades;
+    this.trades = Trades.of(trades);
     answers = new FinalAnswers(trades.size());
-    report = new Report(trades, answers);
-    lastMillis = trades.stream().mapToLong(SharedReplay::lastMillis).max().orElse(0);
+    report = new Report(this.trades, answers);
+    lastMillis = this.trades.lastMillis();
     dueBySecond = countDue();
     Parallel.forEach(remotes, remotes.size(), this::details);
   }
@@ -96,7 +97,9 @@ final class SharedReplay implements PreparedReplay {
   }
 
   private void details(Remote remote) {
-    remote.line().send(DriverMessage.TRADES, DriverTrades.of(trades, remote.assignment())::writeTo);
+    remote
+        .line()
+        .send(DriverMessage.TRADES, to -> DriverTrades.write(trades, remote.assignment(), to));
     try {
       DriverMessage signal = remote.line().next();
       if (signal != DriverMessage.READY) {
@@ -139,7 +142,7 @@ final class SharedReplay implements PreparedReplay {
   }
 
   private void refuse(DriverConnection from, int trade, TradeSide party, String reason) {
-    long atMillis = reason.equals(Replay.NO_TICKET) ? trades.get(trade).buyerAtMillis() : now();
+    long atMillis = reason.equals(Replay.NO_TICKET) ? trades.buyerAtMillis(trade) : now();
     synchronized (this) {
       answers.refuse(trade, party, reason, atMillis);
     }
@@ -162,15 +165,15 @@ final class SharedReplay implements PreparedReplay {
   }
 
   private DriverConnection lineOfBuyer(int trade) {
-    return requireNonNull(lineOfLedger.get(trades.get(trade).buyer().ledger()));
+    return requireNonNull(lineOfLedger.get(trades.buyerLedger(trade)));
   }
 
   private int[] countDue() {
     int[] due = new int[(int) (lastMillis / 1_000) + 1];
-    for (Trade trade : trades) {
+    for (int trade = 0; trade < trades.size(); trade++) {
       for (TradeSide party : PARTIES) {
-        if (party.instructs(trade)) {
-          due[(int) (party.atMillis(trade) / 1_000)]++;
+        if (party.atMillis(trades, trade) != Trade.ABSENT) {
+          due[(int) (party.atMillis(trades, trade) / 1_000)]++;
         }
       }
     }
@@ -178,11 +181,6 @@ final class SharedReplay implements PreparedReplay {
       due[second] += due[second - 1];
     }
     return due;
-  }
-
-  private static long lastMillis(Trade trade) {
-    return Math.max(
-        trade.deadlineMillis(), Math.max(trade.sellerAtMillis(), trade.buyerAtMillis()));
   }
 
   private static IOException unexpected(DriverMessage signal, DriverConnection line)

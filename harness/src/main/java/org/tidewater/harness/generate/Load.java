@@ -2,8 +2,8 @@ package org.tidewater.harness.generate;
 
 /** How much a workload trades: on average {@code rate} trades a second, for {@code seconds}. */
 public record Load(int rate, int seconds) {
-  /** A workload is held in memory while it is written, and again while it is replayed. */
-  public static final int MAX_TRADES = 20_000_000;
+  /** A workload is held in flat tables while it is written, and again while it is replayed. */
+  public static final int MAX_TRADES = 100_000_000;
 
   private static final int MAX_SECONDS = 24 * 3_600;
 

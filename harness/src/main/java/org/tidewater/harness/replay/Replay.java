@@ -112,12 +112,7 @@ public final class Replay implements PreparedReplay {
     report = new Report(this.trades, answers);
     tickets = new String[trades.size()];
     buyersWaiting = new boolean[trades.size()];
-    lastDeadlineMillis =
-        trades.parallelStream()
-            .mapToLong(
-                t -> Math.max(t.deadlineMillis(), Math.max(t.sellerAtMillis(), t.buyerAtMillis())))
-            .max()
-            .orElse(0);
+    lastDeadlineMillis = this.trades.lastMillis();
     spacingMillis =
         Math.min(
             1_000L * share.drivers() * targets.driven().size() / REQUESTS_A_SECOND,

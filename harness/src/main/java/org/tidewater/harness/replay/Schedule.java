@@ -25,10 +25,7 @@ final class Schedule {
   }
 
   private long millis(int instruction) {
-    int trade = TradeSide.tradeOf(instruction);
-    return TradeSide.of(instruction) == TradeSide.SELLER
-        ? trades.sellerAtMillis(trade)
-        : trades.buyerAtMillis(trade);
+    return TradeSide.of(instruction).atMillis(trades, TradeSide.tradeOf(instruction));
   }
 
   /** Instructions a second, from time zero to the last. */

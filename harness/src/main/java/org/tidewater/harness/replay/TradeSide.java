@@ -1,6 +1,7 @@
 package org.tidewater.harness.replay;
 
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.network.holding.LedgerAccount;
 
 /** One side of a trade. A replay numbers its instructions by trade and party. */
@@ -18,6 +19,11 @@ public enum TradeSide {
 
   public long atMillis(Trade trade) {
     return this == SELLER ? trade.sellerAtMillis() : trade.buyerAtMillis();
+  }
+
+  /** {@link Trade#ABSENT} if it never instructs. */
+  public long atMillis(Trades trades, int trade) {
+    return this == SELLER ? trades.sellerAtMillis(trade) : trades.buyerAtMillis(trade);
   }
 
   public TradeSide other() {

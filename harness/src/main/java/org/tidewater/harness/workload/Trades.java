@@ -8,6 +8,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.tidewater.network.holding.Catalogue;
 import org.tidewater.network.holding.LongTable;
+import org.tidewater.protocol.value.LedgerName;
 
 /**
  * A list of trades that takes about 75 bytes for each, and makes the object only when asked.
@@ -60,6 +61,24 @@ public final class Trades extends AbstractList<Trade> implements RandomAccess {
           trade.hasBuyer() ? trade.withBuyerAt(Math.max(millis, trade.buyerAtMillis())) : trade);
     }
     return later;
+  }
+
+  /** The latest time that any of them names. */
+  public long lastMillis() {
+    long last = 0;
+    for (int index = 0; index < size(); index++) {
+      long instructedMillis = Math.max(sellerAtMillis(index), buyerAtMillis(index));
+      last = Math.max(last, Math.max(instructedMillis, deadlineMillis(index)));
+    }
+    return last;
+  }
+
+  public LedgerName sellerLedger(int index) {
+    return catalogue.account(sellerShares(index)).ledger();
+  }
+
+  public LedgerName buyerLedger(int index) {
+    return catalogue.account(buyerCash(index)).ledger();
   }
 
   public Catalogue catalogue() {

@@ -33,8 +33,10 @@ public record Workload(Topology topology, Holdings holdings, Trades trades) {
 
   public TrafficSample traffic() {
     TrafficSample sample = new TrafficSample();
-    trades.forEach(trade ->
-        sample.add(trade.sellerAtMillis(), trade.seller().ledger(), trade.buyer().ledger()));
+    for (int trade = 0; trade < trades.size(); trade++) {
+      sample.add(
+          trades.sellerAtMillis(trade), trades.sellerLedger(trade), trades.buyerLedger(trade));
+    }
     return sample;
   }
 

@@ -339,9 +339,7 @@ class ClientPatienceTest {
   }
 
   private static String event(int number) {
-    String text =
-        "data: %d\tr\tsettled\t%s\t\n\n"
-            .formatted(number, Instant.EPOCH);
+    String text = "data: %d\tr\tsettled\t%s\t\n\n".formatted(number, Instant.EPOCH);
     return Integer.toHexString(text.length()) + "\r\n" + text + "\r\n";
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.read;
 
-import org.tidewater.api.rows.OutcomeRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
+import org.tidewater.api.rows.OutcomeRows;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.Notices.Notice;
@@ -252,7 +252,8 @@ public final class EventStream implements OpenEndedBody {
   private ByteBuf encode(List<Notice> outcomes, ByteBufAllocator allocator) {
     if (inRows) {
       return Unpooled.wrappedBuffer(
-          OutcomeRows.write(outcomes.stream().map(InstructionViews::outcome).toList()).getBytes(UTF_8));
+          OutcomeRows.write(outcomes.stream().map(InstructionViews::outcome).toList())
+              .getBytes(UTF_8));
     }
     ByteBuf bytes = allocator.buffer(128 * outcomes.size());
     try (JsonGenerator out =

@@ -96,7 +96,8 @@ public final class ReadEndpoints {
         resumed == null
             ? request.number(field, 0, Long.MAX_VALUE, 0)
             : Fields.required(field, resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
-    EventStream stream = new EventStream(caller, request.client(), after, request.flag("rows"), reply);
+    EventStream stream =
+        new EventStream(caller, request.client(), after, request.flag("rows"), reply);
     new EventPage(request, field, after, 1, reply).read(_ -> stream.confirm());
     stream.beginEarlyIfSlow();
   }

@@ -36,7 +36,8 @@ public final class HealthChecks {
   /** Any answer shows that the loop is turning, since it is the loop that answers. */
   public static void serve(HttpRequest head, Router router, Reply reply) {
     answer(
-        head.uri().equals(LIVE_PATH) || (!warming && router.isReady() && whyHeapIsTooSmall() == null)
+        head.uri().equals(LIVE_PATH)
+                || (!warming && router.isReady() && whyHeapIsTooSmall() == null)
             ? null
             : NOT_READY,
         reply);

@@ -1,12 +1,9 @@
 package org.tidewater.server.http.write;
 
-import org.tidewater.api.rows.InstructionRows;
-import org.tidewater.api.rows.ReceiptRows;
-import org.tidewater.api.json.InstructionRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,12 +19,15 @@ import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Wire;
+import org.tidewater.api.rows.InstructionRows;
+import org.tidewater.api.rows.ReceiptRows;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
@@ -149,8 +149,14 @@ public final class Write<T> {
     Caller caller = request.caller();
     Function<T, Command.Request> toCommand = commands(request);
     Reference after = request.parameter(Wire.AFTER, Reference::new);
-    boolean inRows = type == InstructionRequest.class && request.headers().get(HttpHeaderNames.CONTENT_TYPE, "").regionMatches(true, 0, Wire.ROWS_TYPE, 0, Wire.ROWS_TYPE.length());
-    List<?> items = inRows ? InstructionRows.read(body.nioBuffer()) : Documents.items(batchReader, body);
+    boolean inRows =
+        type == InstructionRequest.class
+            && request
+                .headers()
+                .get(HttpHeaderNames.CONTENT_TYPE, "")
+                .regionMatches(true, 0, Wire.ROWS_TYPE, 0, Wire.ROWS_TYPE.length());
+    List<?> items =
+        inRows ? InstructionRows.read(body.nioBuffer()) : Documents.items(batchReader, body);
     List<Command.Request> commands = new ArrayList<>(items.size());
     boolean inOrder = request.endpoint().parameters().contains(Wire.AFTER);
     List<InvalidItem> invalid = new ArrayList<>();
@@ -165,7 +171,8 @@ public final class Write<T> {
         invalid.add(new InvalidItem(i, e.error(), reference != null));
       }
     }
-    Consumer<List<Result>> answer = results -> answerAll(merge(caller, commands, results, invalid), inRows, reply);
+    Consumer<List<Result>> answer =
+        results -> answerAll(merge(caller, commands, results, invalid), inRows, reply);
     if (commands.isEmpty()) {
       return () -> answer.accept(List.of());
     }
@@ -186,7 +193,8 @@ public final class Write<T> {
 
   private static void answerAll(List<ItemResult<Object>> results, boolean inRows, Reply reply) {
     if (inRows) {
-      reply.bytes(HttpResponseStatus.OK, Wire.ROWS_TYPE + "; charset=utf-8", ReceiptRows.write(results));
+      reply.bytes(
+          HttpResponseStatus.OK, Wire.ROWS_TYPE + "; charset=utf-8", ReceiptRows.write(results));
     } else {
       reply.ok(new Batch.Reply<>(results));
     }
