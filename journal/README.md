@@ -14,6 +14,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Timeout squeeze](timeout-squeeze.md) | What does overload do to deadlines, and where is the excess refused? |
 | [Pacing by lag](pacing-by-lag.md) | Can one mechanism replace the five controls on overload? |
 | [Windows, not rates](pacing-by-window.md) | Why did a short stall cost a minute, and how is a crowd started? |
+| [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
 | [One line](one-line.md) | How do two ledgers refuse the same trades by name, with no word between them? |
 | [Unmatched sales](unmatched-sales.md) | How are sales that nobody answers kept from stopping other people's trades? |
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |

@@ -34,6 +34,7 @@ On real processes, `medium --by-name` was offered 30,000 a second for 30 s, on 8
 | If a party keeps its place while its counterparty has not started, ledgers stay in step | They held each other up. With places kept for 8 s and no growth, the lag was often 0 and 53% to 59% settled |
 | A place that times out counts as work done | It rewarded the ledgers that had taken most one-sided trades: 66% |
 | The losses come from long lines | Nearly all were retries, taken in their last seconds as the line emptied |
+| The window should grow only while the lag is under 125 ms | Real processes show that much with cores to spare, and an auction took 10 s to regain its rate. It is now 250 ms |
 | The window can go when the queue has | The refused came back together, and 3,763 parties were told late |
 
 | Not built | Why |

@@ -8,6 +8,7 @@ import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.node.SelfWarming;
 
 /**
  * The options of the nodes' JVMs on one machine. They share its memory by how much each has to do,
@@ -28,10 +29,14 @@ public final class JvmOptions {
           // Otherwise an idle JVM wakes four times a second to look for unused monitors.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:AsyncDeflationInterval=0",
+          // A branch that is first taken under load throws its whole compiled method away.
+          "-XX:FreqInlineSize=120",
+          "-XX:InlineSmallCode=1000",
           // Hands back what the compilers borrowed.
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");
 
+  private static final String WARM_UP = "-D" + SelfWarming.PROPERTY + "=20";
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
   /** The share of a machine's memory that its nodes together may grow to. */
@@ -149,16 +154,15 @@ public final class JvmOptions {
             "-XX:MaxGCPauseMillis=50",
             "-XX:GCTimeRatio=49",
             // A paced hub's methods get hot slowly, and it would compile for minutes into a burst.
-            "-XX:CompileThresholdScaling=0.2",
-            "-XX:FreqInlineSize=120",
-            "-XX:InlineSmallCode=1000");
+            "-XX:CompileThresholdScaling=0.2");
     if (steps < STEPS_TO_BE_A_HUB) {
       // The heap starts small, grows early under load, and shrinks again when the load has gone.
       return join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));
     }
     // A virtual machine can take seconds over the first touch of a gigabyte, in mid-collection.
     long initialMib = Math.min(MAX_TOUCHED_MIB, heapMib(process) * 3 / 5);
-    return onHugePages(join(options, List.of("-Xms" + initialMib + "m", "-XX:+AlwaysPreTouch")));
+    return onHugePages(
+        join(options, List.of("-Xms" + initialMib + "m", "-XX:+AlwaysPreTouch", WARM_UP)));
   }
 
   /** For one of many on a machine: one collector thread, and only the quick compiler. */
@@ -190,7 +194,10 @@ public final class JvmOptions {
             "-XX:MaxTenuringThreshold=1");
     // G1 would answer long pauses with a larger heap, which cannot shorten them here, and under
     // overload the first touch of it took half of the processors. Not tried on a large network.
-    return onHugePages(join(options, List.of(large ? "-XX:+AlwaysPreTouch" : "-XX:GCTimeRatio=1")));
+    return onHugePages(
+        join(
+            options,
+            large ? List.of("-XX:+AlwaysPreTouch", WARM_UP) : List.of("-XX:GCTimeRatio=1")));
   }
 
   private static List<String> onHugePages(List<String> options) {

@@ -125,7 +125,7 @@ final class PracticeTrades implements AutoCloseable {
     String reference = job.reference(drawn++);
     Instant deadline = Instant.ofEpochMilli(System.currentTimeMillis()).plus(term);
     Asset share = any(SHARES);
-    long amount = 1 + random.nextInt(1_000_000);
+    long amount = random.nextLong(1, 1_000_000);
     return new Trade(
         InstructionRequest.deliver(reference, deadline)
             .leg(share, units, any(ACCOUNTS))

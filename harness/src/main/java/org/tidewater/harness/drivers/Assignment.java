@@ -1,6 +1,5 @@
 package org.tidewater.harness.drivers;
 
-import org.tidewater.harness.workload.Trades;
 import static java.util.Comparator.comparingDouble;
 
 import java.io.DataInputStream;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.replay.Pairing;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;

@@ -90,8 +90,9 @@ final class Window {
     return 2 * lagMillis >= 3 * marginMillis;
   }
 
+  /** A busy network shows half of this, and still has room. */
   boolean isShort(long lagMillis) {
-    return 2 * lagMillis < marginMillis;
+    return lagMillis < marginMillis;
   }
 
   /** For how long there has been no queue. */
@@ -154,7 +155,7 @@ final class Window {
       spare -= Math.ceilDiv(spare * millis, 2 * marginMillis);
     } else if (someWait && !hasRoom()) {
       long most = Math.ceilDiv(size() * millis, 2 * marginMillis);
-      spare += Math.ceilDiv(most * (marginMillis - 2 * lagMillis), marginMillis);
+      spare += Math.ceilDiv(most * (marginMillis - lagMillis), marginMillis);
     }
     advancedMillis = nowMillis;
   }

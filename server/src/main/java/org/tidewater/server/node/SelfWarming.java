@@ -34,12 +34,9 @@ public final class SelfWarming {
     return configFile.resolveSibling("practice");
   }
 
-  static void start(Path configFile, LongSupplier loggedBytes) throws IOException {
-    Path scratch = folderBeside(configFile);
-    Folders.deleteIfExists(scratch);
+  static void start(Path configFile, LongSupplier loggedBytes) {
     int seconds = Integer.getInteger(PROPERTY, 0);
     if (seconds > 0) {
-      Files.createDirectory(scratch);
       HealthChecks.setWarming(true);
       Practice.Course course =
           new Practice.Course(
@@ -47,13 +44,18 @@ public final class SelfWarming {
               TRADES_A_ROUND,
               Duration.ofSeconds(seconds),
               () -> loggedBytes.getAsLong() < BYTES_OF_REAL_WORK);
-      Thread.ofPlatform().daemon().name("practice").start(() -> run(scratch, course));
+      Thread.ofPlatform()
+          .daemon()
+          .name("practice")
+          .start(() -> run(folderBeside(configFile), course));
     }
   }
 
   private static void run(Path scratch, Practice.Course course) {
     LOG.info("warming up on a network of its own, whose names all begin with 'practice'");
     try {
+      Folders.deleteIfExists(scratch);
+      Files.createDirectory(scratch);
       Practice.runIn(scratch, course);
     } catch (IOException | RuntimeException e) {
       LOG.warn("the warm-up ended early: {}", e.toString());
