@@ -113,7 +113,7 @@ class WriteTest {
   }
 
   @Test
-  void aLongBacklogPutsOffSalesBeyondTheWindowButASpikeDoesNot() {
+  void aLongBacklogPutsOffSalesThatWouldBeTooLateButASpikeDoesNot() {
     Rig sellers =
         new Rig(1, 3, Tuning.DEFAULT, Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER).settled();
     Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
@@ -125,7 +125,7 @@ class WriteTest {
     asked.replica().submit(Collections.nCopies(5_001, Orders.open("a")), _ -> {});
 
     List<Command.Request> spike =
-        IntStream.range(0, 40)
+        IntStream.range(0, 1_000)
             .<Command.Request>mapToObj(n -> Orders.sale(sellers, "spike" + n))
             .toList();
     long startMillis = sellers.nowMillis;
@@ -150,7 +150,7 @@ class WriteTest {
     Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
     sellers.drop = frame -> frame.touches(asked);
     asked.replica().submit(Collections.nCopies(5_001, Orders.open("a")), _ -> {});
-    for (int n = 0; n < 40; n++) {
+    for (int n = 0; n < 1_000; n++) {
       asked.replica().submit(List.of(Orders.sale(sellers, "spike" + n)), _ -> {});
     }
     sellers.run(400);
