@@ -45,6 +45,10 @@ public final class Replay implements PreparedReplay {
   public static final String NO_TICKET = "no_ticket";
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Each tick wakes the clients' threads, and finer ones would gain little. */
+  private static final long TICKS_A_SPACING = 20;
+
   private static final long RESEND_MILLIS = 250;
 
   /** How long after the last deadline a missing answer is waited for, to be reported as late. */
@@ -187,7 +191,7 @@ public final class Replay implements PreparedReplay {
     atTimeZero.run();
     try (job) {
       while (answers.count() < schedule.size() && now() < lastDeadlineMillis + GRACE_MILLIS) {
-        LockSupport.parkNanos(TICK_NANOS);
+        LockSupport.parkNanos(TICK_NANOS * Math.max(1, spacingMillis / TICKS_A_SPACING));
         if (Thread.interrupted()) {
           throw new InterruptedException("the replay was interrupted");
         }
