@@ -19,15 +19,15 @@ public record Packing(List<Operator> operators, int replicas) {
   private static final int LOOPS_FOR_LONE_ROOTS = 5;
 
   /** More would share more compiled code, but make one kill take down more of the network. */
-  private static final int LOOPS_A_PROCESS = 4;
+  private static final int LOOPS_A_PROCESS = 8;
 
   /** What a loop of followers takes of a core, beside a loop of leaders that has a whole one. */
-  private static final double FOLLOWER_CORES = 0.5;
+  private static final double FOLLOWER_CORES = 0.4;
 
   /**
    * Packets grow with the square of the loops, so past this many, followers get whole cores too.
    */
-  private static final int MOST_CROWDED_LOOPS = 8;
+  private static final int MOST_CROWDED_LOOPS = 24;
 
   /** An operator runs one process for each replica, and each has these loops. */
   public record Operator(String name, List<List<LedgerName>> loops) {

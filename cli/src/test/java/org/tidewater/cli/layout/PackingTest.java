@@ -2,6 +2,7 @@ package org.tidewater.cli.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,12 +37,12 @@ class PackingTest {
   }
 
   @Test
-  void custodiansAndBanksShareNoLoopWithInstitutions() {
-    List<LedgerName> institutions = FULL.names(LedgerKind.INSTITUTION);
+  void ledgersWithChildrenShareNoLoopWithThoseWithout() {
+    List<LedgerName> leaves = new ArrayList<>(FULL.names(LedgerKind.INSTITUTION));
+    leaves.removeIf(Traffic.even(FULL)::hasChildren);
 
     assertThat(loops(FULL, 3, 32))
-        .allMatch(
-            loop -> institutions.containsAll(loop) || Collections.disjoint(institutions, loop));
+        .allMatch(loop -> leaves.containsAll(loop) || Collections.disjoint(leaves, loop));
   }
 
   private static List<List<LedgerName>> loops(Topology topology, int replicas, int cores) {
