@@ -14,7 +14,7 @@ entries and bases, backups, secrets, and the object store. Two ledgers that trad
 
 ## Secrets
 
-A secret is HMAC-SHA256 of a purpose byte and these fields. "Terms" are the kind, the assets and the amounts, and D is the deadline.
+A secret is HMAC-SHA256 of a purpose byte and these fields. A guess is the SHA-256 of its key and the same. "Terms" are the kind, the assets and the amounts, and D is the deadline.
 
 | Purpose | Key | Over |
 |---|---|---|

@@ -9,12 +9,14 @@
 
 /* The rules that -DWITHOUT=NAME removes. */
 #define NUMBERS        1  /* a body is taken only if it is the next */
-#define CALL_IS_STALE  2  /* a call may be an old one, so only its boxes are taken */
+#define CALL_IS_STALE  2  /* a call may be an old one, so only a first one is believed */
 #define NEW_EPOCH      3  /* a rebuilt ledger draws a new epoch */
 #define BOTH_EPOCHS    4  /* numbers count only if the sender knows the receiver's epoch */
 #define KEEP_LAST_BOX  5  /* the last box is kept for a grant, which always brings one */
-#define CROSSED_CALLS  6  /* a side that is calling keeps the boxes that its call gave */
+#define CROSSED_CALLS  6  /* a side that is called keeps the newest boxes that it gave */
 #define CALL_AGAIN     7  /* a side that hears nothing ends by calling */
+#define OLD_FIRST_CALL 8  /* a side whose old call was believed draws a new epoch */
+#define NOT_WRITTEN    9  /* a side that has written to a box believes no call */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -42,7 +44,12 @@
 #endif
 
 #define FEWEST  4
+#define KEPT    8
 #define RETRIES 2
+/* The boxes that fit beside a body: at least 2. */
+#ifndef BESIDE
+#define BESIDE 4
+#endif
 /* Timers that may fire before a body is acknowledged: none without a fault, or each side's stages. */
 #define MOST_WAITS (LOSSES + REPLAYS + REBUILDS + EARLY_TIMERS + LATE_CARD -> 2 * (RETRIES + 1) : 0)
 #define DOOR 0
@@ -54,7 +61,7 @@ typedef Note { mtype kind; byte address, from, to, received, backlog, first, end
 
 chan path[2] = [12] of { Note };
 chan stock[2] = [32] of { byte };
-bool ready[2], calling[2], mustReach[2], owes[2];
+bool ready[2], calling[2], mustReach[2], owes[2], written[2];
 mtype errand[2];
 byte oldest[2] = 1, fresh[2] = 1;    /* the boxes that it has granted and are open */
 byte epoch[2] = 1, theirs[2];
@@ -65,7 +72,7 @@ Note lastCall;
 byte losses, replays, rebuilds, earlyTimers, waits;
 
 hidden Note out, got;
-hidden byte count, box;
+hidden byte count, box, isReplay;
 
 #define me _pid
 #define you (1 - _pid)
@@ -80,14 +87,16 @@ inline emptyStock() { do :: len(stock[me]) > 0 -> stock[me] ? _ :: len(stock[me]
 
 inline takeBoxes() { for (box : got.first .. got.end - 1) { stock[me] ! box }; skip }
 
+inline keepNewest(kept) { oldest[me] = (fresh[me] - oldest[me] > kept -> fresh[me] - kept : oldest[me]) }
+
 /* Gives `count` boxes. */
 inline post(what) {
   out.kind = what; out.from = epoch[me]; out.to = theirs[me]; out.received = received[me];
-  out.backlog = unsent(me); out.first = fresh[me]; out.end = fresh[me] + count;
-  out.number = (what == BODY -> acknowledged[me] + sent[me] - 1 : 0);
-  out.body = (what == BODY -> said[me] - unsent(me) : 0);
+  out.backlog = unsent(me) - (what == BODY); out.first = fresh[me]; out.end = fresh[me] + count;
+  out.number = (what == BODY -> acknowledged[me] + sent[me] : 0);
+  out.body = (what == BODY -> said[me] - unsent(me) + 1 : 0);
   stock[me] ? out.address;
-  fresh[me] = out.end; owes[me] = 0;
+  fresh[me] = out.end; owes[me] = 0; written[me] = written[me] || out.address != DOOR;
   require(len(path[you]) < 12, link_full);
   printf("> sends %e to box %d\n", out.kind, out.address);
   path[you] ! out
@@ -96,10 +105,14 @@ inline post(what) {
 inline advance(answers) {
   do
   :: errand[me] == CALL ->
-     calling[me] = 1; oldest[me] = fresh[me]; emptyStock(); stock[me] ! DOOR; errand[me] = ASK
+     calling[me] = 1; keepNewest(KEPT); emptyStock(); stock[me] ! DOOR; errand[me] = 0; sent[me] = 0;
+     if
+     :: !theirs[me] && queued[me] -> count = BESIDE; post(BODY)
+     :: else -> count = FEWEST; post(ASK)
+     fi
   :: errand[me] == ASK && len(stock[me]) > 0 -> errand[me] = 0; sent[me] = 0; count = FEWEST; post(ASK)
   :: unsent(me) && theirs[me] && len(stock[me]) > with(KEEP_LAST_BOX) ->
-     sent[me]++; count = (lacking > 0); post(BODY)
+     count = (lacking > BESIDE -> BESIDE : (lacking > 0 -> lacking : 0)); post(BODY); sent[me]++
   :: len(stock[me]) > 0 && (owes[me] && answers || lacking >= wanted / 2) ->
      count = (lacking > 0 -> lacking : len(stock[me]) == 1 && with(KEEP_LAST_BOX)); post(GRANT)
   :: true -> break  /* in a d_step the first choice that can be taken is */
@@ -113,10 +126,27 @@ inline startOver() {
 
 inline learnEpoch() {
   if
-  :: got.from != theirs[me] && theirs[me] -> startOver()
+  :: got.from != theirs[me] && theirs[me] ->
+     startOver(); owes[me] = 1;
+     if
+     :: got.to == epoch[me] && got.received && with(OLD_FIRST_CALL) -> epoch[me]++; mustReach[me] = 1
+     :: else
+     fi
   :: else
   fi;
   theirs[me] = got.from
+}
+
+inline takeBody() {
+  owes[me] = owes[me] || got.kind == BODY;
+  if
+  :: got.kind == BODY && (got.number == received[me] || !with(NUMBERS)) ->
+     /* Only a side that has forgotten the other hears an old call's body again. */
+     require(isReplay && rebuilds ||
+             got.body > heard[me] && (got.body == heard[me] + 1 || got.body <= dropped[you] + 1), out_of_order);
+     heard[me] = (got.body > heard[me] -> got.body : heard[me]); received[me]++
+  :: else
+  fi
 }
 
 inline readNumbers() {
@@ -128,33 +158,28 @@ inline readNumbers() {
      acknowledged[me] = got.received; failures[me] = 0; waits = 0
   :: else
   fi;
-  owes[me] = owes[me] || got.kind == BODY;
-  if
-  :: got.kind == BODY && (got.number == received[me] || !with(NUMBERS)) ->
-     require(got.body > heard[me] && (got.body == heard[me] + 1 || got.body <= dropped[you] + 1),
-             out_of_order);
-     heard[me] = got.body; received[me]++
-  :: else
-  fi
+  takeBody()
 }
 
 inline receive() {
   if
   :: got.address == DOOR && ready[me] ->
-     oldest[me] = (calling[me] && with(CROSSED_CALLS) -> oldest[me] : fresh[me]);
-     calling[me] = 0; emptyStock(); takeBoxes(); errand[me] = ASK;
+     count = KEPT * with(CROSSED_CALLS); keepNewest(count);
+     calling[me] = 0; emptyStock(); takeBoxes();
      if
-     :: !with(CALL_IS_STALE) -> learnEpoch()
-     :: else
+     :: got.kind == BODY && (!theirs[me] && !(written[me] && with(NOT_WRITTEN)) || !with(CALL_IS_STALE)) ->
+        errand[me] = (oldest[me] == fresh[me] -> 0 : ASK); learnEpoch(); takeBody()
+     :: else -> errand[me] = ASK
      fi;
      if
      :: me == 1 && replays < REPLAYS && !lastCall.kind ->
-        lastCall.kind = ASK; lastCall.from = got.from; lastCall.first = got.first; lastCall.end = got.end
+        lastCall.kind = got.kind; lastCall.body = got.body; lastCall.from = got.from;
+        lastCall.first = got.first; lastCall.end = got.end
      :: else
      fi
   :: got.address >= oldest[me] ->
      oldest[me] = got.address + 1; calling[me] = 0; backlog[me] = got.backlog; takeBoxes();
-     owes[me] = owes[me] || got.kind == ASK || got.from != theirs[me] || got.to != epoch[me];
+     owes[me] = owes[me] || got.kind == ASK || got.to != epoch[me];
      learnEpoch();
      if
      :: got.to == epoch[me] || !with(BOTH_EPOCHS) -> readNumbers()
@@ -188,11 +213,14 @@ active [2] proctype Side() {
   :: d_step { me == 1 && lastCall.kind && replays < REPLAYS ->
        printf("> gets the first call again\n"); replays++; waits = 0;
        got.address = DOOR; got.from = lastCall.from; got.first = lastCall.first; got.end = lastCall.end;
-       receive() }
+       got.kind = lastCall.kind; got.body = lastCall.body; got.number = 0; got.to = 0;
+       isReplay = 1; receive(); isReplay = 0 }
   :: d_step { ready[me] && rebuilds < REBUILDS ->
        printf("> is rebuilt\n"); rebuilds++; waits = 0;
        mustReach[me] = mustReach[me] || theirs[me]; errand[me] = CALL; failures[me] = 0;
-       epoch[me] = epoch[me] + with(NEW_EPOCH); theirs[me] = 0; startOver(); advance(false) }
+       epoch[me] = epoch[me] + with(NEW_EPOCH); theirs[me] = 0; written[me] = 0; heard[me] = 0;
+       keepNewest(0);
+       startOver(); advance(false) }
   :: d_step { still && !waiting(0) && !waiting(1) ->
        require(heard[you] == said[me] || dropped[me] == said[me], forgotten) }
   od

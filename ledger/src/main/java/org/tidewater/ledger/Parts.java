@@ -13,6 +13,7 @@ import org.tidewater.ledger.gazette.Gazette;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
@@ -58,7 +59,7 @@ final class Parts {
     links = new Links(config.neighbours(), digest);
     lag = new Lag(context, links);
     succession = new Succession(context.levels(), links);
-    counterparties = new Counterparties(context, links);
+    counterparties = new Counterparties(context, links, () -> lag.millis(Route.TRADE));
     book = new Book(salt, this::changed, this::posted);
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, lag, counterparties.mailbox(), book, this::owner);

@@ -6,19 +6,33 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.SettlementDate;
 
 /** Adding, rotating and revoking cards, and what their keys prove. */
 class CardsTest {
-  private static final byte[] TERMS = {1, 2, 3};
+  private static final MatchTerms TERMS =
+      new MatchTerms(
+          Side.DELIVER,
+          new Leg(TestNetwork.SHARE, new Amount(1)),
+          null,
+          new Deadline(1),
+          SettlementDate.utc(0),
+          0,
+          1);
 
   private final TestNetwork net = TestNetwork.standard();
   private final Attempt attempt = new Attempt(net.drawSecret().hash(), new Cutoff(5_000));
@@ -38,7 +52,7 @@ class CardsTest {
   @Test
   void aCounterpartyGoesByAnyNameOnItsCardAndNoTwoShareOne() {
     Cards.add(net, "alpha", Cards.of("beta", 2, "BETAGB2LXXX"));
-    assertThat(at("alpha", "betagb2l")).isNotNull().isSameAs(at("alpha", "Beta"));
+    assertThat(at("alpha", "betagb2l").number()).isEqualTo(at("alpha", "Beta").number());
     assertThat(at("alpha", "gamma")).isNull();
     for (Card card :
         List.of(

@@ -76,6 +76,51 @@ class ChannelTest {
   }
 
   @Test
+  void aPairsFirstBodyCostsOneNoteEachWay() {
+    introduce();
+
+    alpha.send("beta", 0);
+    net.pass(60_000);
+
+    assertThat(beta.heard).isEqualTo(range("alpha", 0, 1));
+    assertThat(List.of(notes("alpha", "cust1").size(), notes("beta", "cust2").size()))
+        .containsOnly(1);
+  }
+
+  @Test
+  void anAnswerThatComesAfterTheCallWasRepeatedIsHeard() {
+    introduce();
+    net.hold(hop -> hop.from().equals("beta") && hop.message() instanceof Message.Note);
+    alpha.send("beta", 0);
+    net.run();
+    net.tamper = hop -> hop.to().equals("beta") ? NOTHING : hop.message();
+    net.pass(4_000);
+
+    net.release();
+
+    assertThat(notes("alpha", "cust1")).hasSizeGreaterThan(1);
+    assertThat(entryAt("alpha").unacknowledged()).isZero();
+  }
+
+  @Test
+  void aRebuiltLedgerThatBelievesAnOldFirstCallIsMadeToForgetIt() {
+    introduce();
+    alpha.send("beta", 0);
+    net.pass(1_000);
+
+    rebuild("beta");
+    net.forge("cust2", "beta", notes("cust2", "beta").getFirst());
+    net.run();
+    alpha.send("beta", 7);
+    net.pass(60_000);
+    alpha.send("beta", 8);
+    net.run();
+
+    assertThat(beta.heard).endsWith("alpha 0", "alpha restarted", "alpha 8");
+    assertFallsSilent();
+  }
+
+  @Test
   void aFullQueueSaysSoAndALongRunCostsFewExtraNotes() {
     introduce();
     alpha.sendRange("beta", 0, 1_024);

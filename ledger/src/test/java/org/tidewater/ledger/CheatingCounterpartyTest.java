@@ -78,7 +78,7 @@ class CheatingCounterpartyTest extends NamedDesks {
     for (int sent = 0; sent <= 2 * Matching.MOST_ALLEGEMENTS; sent++) {
       ByteWriter offer = new ByteWriter();
       new HashLock(1, 0, 0, sent).write(offer);
-      terms.write(offer.writeByte(1).writeLong(0));
+      terms.write(offer.writeByte(1).writeVarint(0));
       send(offer.toArray());
       if (sent % 500 == 0) {
         net.pass(500);
@@ -126,7 +126,7 @@ class CheatingCounterpartyTest extends NamedDesks {
     switch (type) {
       case 1 ->
           MatchTerms.of(draft().cents(9_900L + random.nextInt(200)).order())
-              .write(out.writeLong(recent(hashes).word0()));
+              .write(out.writeVarint(recent(hashes).word0()));
       case 3 -> {
         recent(hashes).write(out);
         net.in(random.nextInt(-10_000, 90_000)).write(out);

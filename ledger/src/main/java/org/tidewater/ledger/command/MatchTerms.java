@@ -3,6 +3,8 @@ package org.tidewater.ledger.command;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Leg;
@@ -83,7 +85,7 @@ public record MatchTerms(
         side, securities, cash, times.deadline(), times.date(), tradeDay, commonId);
   }
 
-  /** At most 63 bytes. */
+  /** At most 60 bytes. */
   public void write(ByteWriter out) {
     writeShared(out.writeEnum(side));
   }
@@ -92,10 +94,10 @@ public record MatchTerms(
   public void writeShared(ByteWriter out) {
     out.writeByte((securities == null ? 0 : 1) | (cash == null ? 0 : 2));
     if (securities != null) {
-      securities.write(out);
+      out.writeLong(securities.asset().packed()).writeVarint(securities.amount().units());
     }
     if (cash != null) {
-      cash.write(out);
+      out.writeVarint(cash.asset().packed()).writeVarint(cash.amount().units());
     }
     date.write(out.writeVarint(deadline.epochMillis()));
     out.writeVarint(tradeDay).writeLong(commonId);
@@ -106,8 +108,8 @@ public record MatchTerms(
     int legs = in.readByte();
     return new MatchTerms(
         side,
-        (legs & 1) == 0 ? null : Leg.read(in),
-        (legs & 2) == 0 ? null : Leg.read(in),
+        (legs & 1) == 0 ? null : new Leg(Asset.read(in), new Amount(in.readVarint())),
+        (legs & 2) == 0 ? null : new Leg(new Asset(in.readVarint()), new Amount(in.readVarint())),
         new Deadline(in.readVarint()),
         SettlementDate.read(in),
         (int) in.readVarint(),

@@ -81,6 +81,15 @@ final class Boxes {
     return null;
   }
 
+  long touchKey(long address) {
+    return index.touch(salt.of(address, 0));
+  }
+
+  long touchRow(long address) {
+    int slot = index.guess(salt.of(address, 0));
+    return slot == Rows.NONE ? 0 : rows.touch(slot);
+  }
+
   Box newestOf(Tenant tenant) {
     return new Box(rows, tenant.newest);
   }

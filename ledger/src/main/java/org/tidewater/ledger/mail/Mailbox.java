@@ -278,6 +278,16 @@ public final class Mailbox {
     return number < byNumber.length ? byNumber[number] : null;
   }
 
+  /** Only starts a load, so that the cache misses of a batch overlap. */
+  public long touchKey(long address) {
+    return boxes.touchKey(address);
+  }
+
+  /** The same, once the key has come. */
+  public long touchRow(long address) {
+    return boxes.touchRow(address);
+  }
+
   public int size() {
     return boxes.size();
   }

@@ -85,6 +85,8 @@ final class Listing extends Row {
   private static final Field STATE = LAYOUT.bits(3);
   private static final Field OWED = LAYOUT.bits(8);
   private static final Field OFFERED = LAYOUT.flag();
+  private static final Field PASSED_OVER = LAYOUT.flag();
+  private static final Field ISSUER = LAYOUT.flag();
   private static final Field CANCELS = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
   private static final Field SECOND_LOOK = LAYOUT.moment();
@@ -166,7 +168,7 @@ final class Listing extends Row {
         get(SIDE, SIDES),
         leg(ISIN, QUANTITY),
         leg(CURRENCY, AMOUNT),
-        new Deadline(get(DEADLINE)),
+        deadline(),
         new SettlementDate(get(NOT_BEFORE), (short) get(OFFSET)),
         (int) get(TRADE_DAY),
         get(COMMON_ID));
@@ -174,6 +176,7 @@ final class Listing extends Row {
 
   void setTerms(MatchTerms terms) {
     set(SIDE, terms.side());
+    set(ISSUER, terms.holdsSecret());
     setLeg(ISIN, QUANTITY, terms.securities());
     setLeg(CURRENCY, AMOUNT, terms.cash());
     set(DEADLINE, terms.deadline().epochMillis());
@@ -195,7 +198,7 @@ final class Listing extends Row {
   }
 
   boolean isIssuer() {
-    return terms().holdsSecret();
+    return is(ISSUER);
   }
 
   boolean isAcceptance() {
@@ -263,7 +266,20 @@ final class Listing extends Row {
     set(OFFERED, offered);
   }
 
-  /** When it will settle for a fit that is only close, or 0. */
+  /** Whether it has seen a fit that was only close. */
+  boolean hasPassedOver() {
+    return is(PASSED_OVER);
+  }
+
+  void setPassedOver(boolean hasPassedOver) {
+    set(PASSED_OVER, hasPassedOver);
+  }
+
+  Deadline deadline() {
+    return new Deadline(get(DEADLINE));
+  }
+
+  /** When it will settle for such a fit, or else send its offer; or 0. */
   long secondLookMillis() {
     return get(SECOND_LOOK);
   }
@@ -318,7 +334,7 @@ final class Listing extends Row {
     mark().write(out);
     getHash(SETTLING).write(out);
     out.writeVarint(get(ANSWERS)).writeVarint(get(OWED)).writeVarint(secondLookMillis());
-    out.writeVarint(taker());
+    out.writeVarint(taker()).writeBoolean(hasPassedOver());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }
 
@@ -336,6 +352,7 @@ final class Listing extends Row {
     set(OWED, in.readVarint());
     setSecondLook(in.readVarint());
     setTaker(in.readVarint());
+    setPassedOver(in.readBoolean());
     set(OFFERED, in.readBoolean());
     set(CANCELS, in.readBoolean());
     set(COUNTERPARTY_CANCELS, in.readBoolean());

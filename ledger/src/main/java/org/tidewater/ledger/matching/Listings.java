@@ -2,6 +2,7 @@ package org.tidewater.ledger.matching;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
@@ -38,6 +40,9 @@ final class Listings {
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
 
+  /** Each slot's counterparty, or 0. A rebuild searches it once for each. */
+  private short[] pairs = {};
+
   private long lastNumber;
 
   Listings(Context context) {
@@ -61,10 +66,16 @@ final class Listings {
   }
 
   void change(Listing listing, State state, HashLock hash) {
-    unfile(listing);
+    long before = digestOf(listing);
+    unfileByState(listing);
     listing.setState(state, hash);
     listing.setSecondLook(0);
-    file(listing);
+    listing.setPassedOver(false);
+    fileByState(listing);
+    if (digestOf(listing) != before) {
+      byHash.remove(before, listing.slot());
+      byHash.add(digestOf(listing), listing.slot());
+    }
   }
 
   void remove(Listing listing) {
@@ -73,12 +84,20 @@ final class Listings {
   }
 
   private void file(Listing listing) {
+    if (listing.slot() >= pairs.length) {
+      pairs = Arrays.copyOf(pairs, 2 * listing.slot() + 1);
+    }
+    pairs[listing.slot()] = (short) listing.pair();
     byHash.add(digestOf(listing), listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), 1);
     } else {
       byParty.add(digestOfParty(listing.party()), listing.slot());
     }
+    fileByState(listing);
+  }
+
+  private void fileByState(Listing listing) {
     if (listing.state() == State.OPEN) {
       open.add(listing);
     } else if (listing.state() == State.ALLEGED) {
@@ -96,7 +115,7 @@ final class Listings {
   private void setTimer(Listing listing) {
     long millis =
         listing.state() == State.ALLEGED
-            ? context.ladder().expiryMillis(listing.terms().deadline())
+            ? context.ladder().expiryMillis(listing.deadline())
             : Timers.NEVER;
     timers.set(
         listing.slot(),
@@ -111,6 +130,11 @@ final class Listings {
     } else {
       byParty.remove(digestOfParty(listing.party()), listing.slot());
     }
+    pairs[listing.slot()] = 0;
+    unfileByState(listing);
+  }
+
+  private void unfileByState(Listing listing) {
     if (listing.state() == State.OPEN) {
       open.remove(listing);
     } else if (listing.state() == State.ALLEGED) {
@@ -200,11 +224,11 @@ final class Listings {
     return theirs.of(pair);
   }
 
-  /** Oldest first. It looks at every row. */
+  /** Oldest first. */
   List<Listing> allOf(int pair) {
-    return rows.slots()
+    return IntStream.range(0, pairs.length)
+        .filter(slot -> pairs[slot] == pair)
         .mapToObj(this::at)
-        .filter(one -> one.pair() == pair)
         .sorted(Comparator.comparingLong(Listing::number))
         .toList();
   }

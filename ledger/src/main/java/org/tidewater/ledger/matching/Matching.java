@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
-import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
@@ -17,6 +17,7 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.HashLock;
 
 /**
@@ -32,6 +33,7 @@ public final class Matching {
   public static final int MOST_ALLEGEMENTS = 20_000;
 
   private static final long MARGINS_TO_A_SECOND_LOOK = 4;
+  private static final long MARGINS_OF_A_MATCH = 4;
 
   /** A wrong ISIN puts a trade's two halves far apart in the index. */
   private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
@@ -55,6 +57,14 @@ public final class Matching {
     fit = new Fit(context.ladder(), context::rulebook);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
+  }
+
+  /** The time that it needs before its first attempt, since with no common id it cannot guess. */
+  public static long leastMillis(Order.Settle order, Ladder ladder) {
+    ByName byName = order.byName();
+    return byName != null && byName.commonId() == null
+        ? MARGINS_OF_A_MATCH * ladder.hopMillis()
+        : 0;
   }
 
   /**
@@ -82,10 +92,30 @@ public final class Matching {
     outgoing.send(pair);
   }
 
+  /** A taker's offer is only advice, and is not needed if its ticket is on the way. */
   private void takeOrOffer(Listing own) {
-    if ((own.isIssuer() || !seek(own, true)) && !own.isOffered()) {
+    if (own.isIssuer()) {
       outgoing.owe(own, Owed.OFFER);
+    } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
+      listings.setSecondLook(own, secondLookMillis() + counterparties.backlogMillis());
     }
+  }
+
+  private long secondLookMillis() {
+    return context.nowMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
+  }
+
+  private void lookAgain(Listing seeker) {
+    int pair = seeker.pair();
+    boolean hasPassedOver = seeker.hasPassedOver();
+    seeker.setPassedOver(false);
+    listings.setSecondLook(seeker, 0);
+    if (!(hasPassedOver && seek(seeker, false))
+        && seeker.state() == State.OPEN
+        && !seeker.isOffered()) {
+      outgoing.owe(seeker, Owed.OFFER);
+    }
+    outgoing.send(pair);
   }
 
   /**
@@ -102,8 +132,8 @@ public final class Matching {
     if (found == null) {
       return false;
     } else if (isFirstLook && !Fit.isSure(terms, found.terms())) {
-      listings.setSecondLook(
-          seeker, context.nowMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis());
+      seeker.setPassedOver(true);
+      listings.setSecondLook(seeker, secondLookMillis());
       return false;
     }
     take(isTicket ? found : seeker, isTicket ? seeker : found);
@@ -157,25 +187,28 @@ public final class Matching {
   public void close(long party) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
-    if (context.nowMillis() >= context.ladder().expiryMillis(own.terms().deadline())) {
+    if (context.nowMillis() >= context.ladder().expiryMillis(own.deadline())) {
       // Its allegement lapses with no note.
       outgoing.setOffered(own, false);
     }
     boolean withdraws = own.state() == State.OPEN && own.isOffered();
     outgoing.drop(own, Owed.OFFER);
-    listings.change(own, State.CLOSED, own.hash());
+    if (withdraws || own.firstOwed() != null) {
+      listings.change(own, State.CLOSED, own.hash());
+    } else {
+      listings.remove(own);
+    }
     if (withdraws) {
       outgoing.owe(own, Owed.WITHDRAW);
     }
-    outgoing.removeIfDone(own);
     outgoing.send(pair);
   }
 
   /** Whether that counterparty has offered what looks like the other side of these terms. */
   public boolean isAlleged(int pair, MatchTerms terms) {
     TermsIndex alleged = listings.alleged();
-    return alleged.hasAny(pair, terms.commonId())
-        || (alleged.hasAny(pair, CommonId.NONE) && hasFit(alleged, pair, terms));
+    return alleged.hasAny(pair)
+        && (alleged.hasNamesake(pair, terms) || hasFit(alleged, pair, terms));
   }
 
   boolean hasFit(TermsIndex index, int pair, MatchTerms terms) {
@@ -228,9 +261,7 @@ public final class Matching {
       if (due.secondLookMillis() == 0) {
         listings.remove(due);
       } else {
-        listings.setSecondLook(due, 0);
-        seek(due, false);
-        outgoing.send(due.pair());
+        lookAgain(due);
       }
     }
   }

@@ -50,7 +50,7 @@ sealed interface Note {
     ByteWriter out = new ByteWriter(Counterparty.BODY_BYTES);
     hash().write(out);
     switch (this) {
-      case Offer offer -> offer.terms().write(out.writeByte(1).writeLong(offer.answers()));
+      case Offer offer -> offer.terms().write(out.writeByte(1).writeVarint(offer.answers()));
       case Withdraw _ -> out.writeByte(2);
       case Take take -> {
         take.ownOffer().write(out.writeByte(3));
@@ -74,7 +74,7 @@ sealed interface Note {
   private static Note decode(HashLock hash, ByteReader in) {
     return switch (in.readByte()) {
       case 1 -> {
-        long answers = in.readLong();
+        long answers = in.readVarint();
         MatchTerms terms = MatchTerms.read(in);
         if (terms.cash() != null && !CurrencyScales.ALL.containsKey(terms.cash().asset())) {
           throw new MalformedException("no client here could be shown that currency");

@@ -2,13 +2,11 @@ package org.tidewater.ledger.matching;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.pair.Counterparties;
-import org.tidewater.ledger.pair.Counterparty;
 
 /**
  * Sends the notes that listings owe, as each pair's channel has room. A note that waits is only a
@@ -16,16 +14,19 @@ import org.tidewater.ledger.pair.Counterparty;
  */
 final class Outgoing {
   /** A new offer goes after all other notes, so that the limit on offers holds up no answer. */
-  private record Place(int pair, boolean isNewOffer, long number) {}
+  private record Place(int pair, boolean isNewOffer, long number) implements Comparable<Place> {
+    @Override
+    public int compareTo(Place other) {
+      int order = Integer.compare(pair, other.pair);
+      order = order != 0 ? order : Boolean.compare(isNewOffer, other.isNewOffer);
+      return order != 0 ? order : Long.compare(number, other.number);
+    }
+  }
 
   private final Counterparties counterparties;
   private final Listings listings;
   private final Counts offered = new Counts();
-  private final NavigableMap<Place, Integer> owing =
-      new TreeMap<>(
-          Comparator.comparingInt(Place::pair)
-              .thenComparing(Place::isNewOffer)
-              .thenComparingLong(Place::number));
+  private final NavigableMap<Place, Integer> owing = new TreeMap<>();
 
   Outgoing(Counterparties counterparties, Listings listings) {
     this.counterparties = counterparties;
@@ -62,7 +63,7 @@ final class Outgoing {
 
   /** A listing that is closed goes with its last note. */
   void send(int pair) {
-    Counterparty to = counterparties.get(pair);
+
     Place start = new Place(pair, false, 0);
     for (var next = owing.ceilingEntry(start);
         next != null && next.getKey().pair() == pair;
@@ -71,7 +72,7 @@ final class Outgoing {
       Owed note = requireNonNull(listing.firstOwed());
       boolean isNewOffer = next.getKey().isNewOffer();
       if ((isNewOffer && offered.of(pair) >= Matching.MOST_ALLEGEMENTS)
-          || !to.send(listing.note(note).toBytes())) {
+          || !counterparties.get(pair).send(listing.note(note).toBytes())) {
         return;
       }
       drop(listing, note);
@@ -80,7 +81,7 @@ final class Outgoing {
     }
   }
 
-  void removeIfDone(Listing listing) {
+  private void removeIfDone(Listing listing) {
     if (listing.state() == State.CLOSED && listing.firstOwed() == null) {
       listings.remove(listing);
     }

@@ -1,11 +1,13 @@
 package org.tidewater.ledger.matching;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -47,20 +49,6 @@ final class TermsIndex {
       long deadline,
       long number)
       implements Comparable<Key> {
-    private static final Comparator<Key> GOODS =
-        Comparator.comparingInt(Key::pair)
-            .thenComparingLong(Key::id)
-            .thenComparingLong(Key::isin)
-            .thenComparingLong(Key::quantity)
-            .thenComparingLong(Key::currency)
-            .thenComparing(Key::side);
-    private static final Comparator<Key> ALL =
-        GOODS
-            .thenComparingLong(Key::day)
-            .thenComparingInt(Key::tradeDay)
-            .thenComparingLong(Key::amount)
-            .thenComparingLong(Key::deadline)
-            .thenComparingLong(Key::number);
 
     static Key of(int pair, long id, MatchTerms terms, Side side, long number) {
       Leg securities = terms.securities();
@@ -107,49 +95,76 @@ final class TermsIndex {
           && (!Fit.differ(day, other.day) || Math.abs(day - other.day) == 1);
     }
 
+    int compareGoods(Key other) {
+      int order = Long.compare(id, other.id);
+      order = order != 0 ? order : Long.compare(isin, other.isin);
+      order = order != 0 ? order : Long.compare(quantity, other.quantity);
+      order = order != 0 ? order : Long.compare(currency, other.currency);
+      return order != 0 ? order : side.compareTo(other.side);
+    }
+
     @Override
     public int compareTo(Key other) {
-      return ALL.compare(this, other);
-    }
-  }
-
-  /** It is ordered so that a map stays quick if a counterparty makes ids collide. */
-  private record Id(int pair, long digest) implements Comparable<Id> {
-    @Override
-    public int compareTo(Id other) {
-      return pair != other.pair
-          ? Integer.compare(pair, other.pair)
-          : Long.compare(digest, other.digest);
+      int order = compareGoods(other);
+      order = order != 0 ? order : Long.compare(day, other.day);
+      order = order != 0 ? order : Integer.compare(tradeDay, other.tradeDay);
+      order = order != 0 ? order : Long.compare(amount, other.amount);
+      order = order != 0 ? order : Long.compare(deadline, other.deadline);
+      return order != 0 ? order : Long.compare(number, other.number);
     }
   }
 
   private final Rows<?> rows;
-  private final NavigableMap<Key, Integer> slots = new TreeMap<>();
 
-  /** So that most searches need not descend the tree. */
-  private final Map<Id, Integer> counts = new LinkedHashMap<>();
+  /** A tree for each counterparty that has any, so most are tiny, and a flood slows no other. */
+  private final List<@Nullable NavigableMap<Key, Integer>> trees = new ArrayList<>();
+
+  /** Of those pairs. It is all that most instructions read. */
+  private final BitSet occupied = new BitSet();
 
   TermsIndex(Rows<?> rows) {
     this.rows = rows;
   }
 
   void add(Listing listing) {
+    int pair = listing.pair();
+    if (!hasAny(pair)) {
+      while (trees.size() <= pair) {
+        trees.add(null);
+      }
+      trees.set(pair, new TreeMap<>());
+      occupied.set(pair);
+    }
     for (Key key : keysOf(listing)) {
-      slots.put(key, listing.slot());
-      counts.merge(new Id(key.pair, key.id), 1, Integer::sum);
+      slotsOf(pair).put(key, listing.slot());
     }
   }
 
   void remove(Listing listing) {
+    int pair = listing.pair();
     for (Key key : keysOf(listing)) {
-      slots.remove(key);
-      counts.computeIfPresent(
-          new Id(key.pair, key.id), (_, count) -> count == 1 ? null : count - 1);
+      slotsOf(pair).remove(key);
+    }
+    if (slotsOf(pair).isEmpty()) {
+      trees.set(pair, null);
+      occupied.clear(pair);
     }
   }
 
-  boolean hasAny(int pair, long commonId) {
-    return counts.containsKey(new Id(pair, commonId));
+  private NavigableMap<Key, Integer> slotsOf(int pair) {
+    return hasAny(pair) ? requireNonNull(trees.get(pair)) : Collections.emptyNavigableMap();
+  }
+
+  boolean hasAny(int pair) {
+    return occupied.get(pair);
+  }
+
+  /** Whether any has the common id of these terms, or like them has none. */
+  boolean hasNamesake(int pair, MatchTerms terms) {
+    Key middle = mirror(pair, terms.commonId(), terms);
+    Key above = slotsOf(pair).ceilingKey(middle);
+    Key below = slotsOf(pair).lowerKey(middle);
+    return (above != null && above.id == middle.id) || (below != null && below.id == middle.id);
   }
 
   private static List<Key> keysOf(Listing listing) {
@@ -169,6 +184,9 @@ final class TermsIndex {
    * else the earliest, then the oldest.
    */
   @Nullable Listing best(int pair, MatchTerms terms, Predicate<Listing> fits) {
+    if (!hasAny(pair)) {
+      return null;
+    }
     List<Listing> found = new ArrayList<>();
     collect(mirror(pair, terms.commonId(), terms), fits, found);
     if (terms.commonId() == CommonId.NONE) {
@@ -176,7 +194,10 @@ final class TermsIndex {
     } else if (found.isEmpty()) {
       collect(mirror(pair, CommonId.NONE, terms), fits, found);
     }
-    return found.isEmpty() ? null : Collections.min(found, closestTo(terms));
+    if (found.size() > 1) {
+      found.sort(closestTo(terms));
+    }
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   static Comparator<Listing> closestTo(MatchTerms terms) {
@@ -191,10 +212,10 @@ final class TermsIndex {
 
   /** For each pair of dates, the closest amount from above and from below. */
   private void collect(Key wanted, Predicate<Listing> fits, List<Listing> found) {
-    Key first =
-        hasAny(wanted.pair, wanted.id) ? slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0)) : null;
+    NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
+    Key first = slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0));
     for (int left = MOST_DATES;
-        left > 0 && first != null && Key.GOODS.compare(first, wanted) == 0;
+        left > 0 && first != null && first.compareGoods(wanted) == 0;
         left--) {
       if (first.mayHaveDatesOf(wanted)) {
         Key middle = first.firstWith(wanted.amount);
@@ -211,9 +232,13 @@ final class TermsIndex {
   }
 
   private void collect(Key from, Key until, Predicate<Listing> fits, List<Listing> found) {
-    Iterator<Integer> candidates = slots.subMap(from, until).values().iterator();
+    Iterator<Integer> candidates = slotsOf(from.pair).subMap(from, until).values().iterator();
     for (int left = MOST_TRIES; left > 0 && candidates.hasNext(); left--) {
-      Listing candidate = new Listing(rows, candidates.next());
+      int slot = candidates.next();
+      if (!found.isEmpty() && found.getLast().slot() == slot) {
+        return;
+      }
+      Listing candidate = new Listing(rows, slot);
       if (fits.test(candidate)) {
         found.add(candidate);
         return;
@@ -239,10 +264,11 @@ final class TermsIndex {
   }
 
   private void around(Key middle, int reach, List<Listing> found) {
+    NavigableMap<Key, Integer> slots = slotsOf(middle.pair);
     for (var half : List.of(slots.tailMap(middle, true), slots.headMap(middle, false).reversed())) {
       int left = reach;
       for (Map.Entry<Key, Integer> next : half.entrySet()) {
-        if (left-- == 0 || next.getKey().pair != middle.pair || next.getKey().id != middle.id) {
+        if (left-- == 0 || next.getKey().id != middle.id) {
           break;
         }
         found.add(new Listing(rows, next.getValue()));

@@ -1,7 +1,8 @@
 package org.tidewater.ledger.pair;
 
+import static org.tidewater.ledger.pair.Letter.NO_BODY;
+
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.tidewater.ledger.table.Frozen;
@@ -22,8 +23,16 @@ final class Channel {
   private static final int MOST_STOCK = 2 * Letter.MOST_BACKLOG;
   private static final int MOST_QUEUED = 1_024;
 
-  /** An acknowledgement waits up to so long for a note that is going anyway. */
-  private static final int ANSWER_MILLIS = 200;
+  /** A repeat leaves so many of the earlier boxes open, since an answer may only be slow. */
+  private static final int KEPT_BOXES = 2 * FEWEST_BOXES;
+
+  /** An acknowledgement waits from so long to twice as long, for a note that is going anyway. */
+  private static final int ANSWER_MILLIS = 700;
+
+  private static final int SOON_MILLIS = 200;
+
+  /** Between two calls that have nothing to say, when every channel must make one. */
+  private static final int IDLE_CALL_MILLIS = 5;
 
   private static final int FIRST_CALL_MILLIS = 1_000;
   private static final int FIRST_RETRY_MILLIS = 4_000;
@@ -32,11 +41,8 @@ final class Channel {
   /** A door's address is the same each time, so it is not used for a mere failover. */
   private static final int RETRIES_BEFORE_CALLING = 2;
 
-  private static final byte[] NO_BODY = {};
-
   private final Post post;
   private final Counterparty counterparty;
-  private final Keyring keys;
 
   /** Bodies that are not acknowledged: those that have gone, and those that wait for a box. */
   private final Deque<byte[]> sent = new ArrayDeque<>(0);
@@ -44,13 +50,13 @@ final class Channel {
   private final Deque<byte[]> unsent = new ArrayDeque<>(0);
 
   /** The counterparty's boxes, and this ledger's that it has been given, in order of use. */
-  private final Deque<Address> stock = new ArrayDeque<>(0);
+  private final Addresses stock = new Addresses();
 
-  private final Deque<Address> granted = new ArrayDeque<>(0);
+  private final Addresses granted = new Addresses();
 
   private int epoch;
   private int theirEpoch;
-  private int theirLevel = 1;
+
   private int acknowledged;
   private int received;
   private int theirBacklog;
@@ -63,6 +69,9 @@ final class Channel {
   /** Whether the counterparty must hear from this ledger, even with no body to send. */
   private boolean mustReach;
 
+  /** Whether it has written to a box in this epoch, and not only to a door. */
+  private boolean hasWritten;
+
   private long answerMillis = Timers.NEVER;
   private long retryMillis = Timers.NEVER;
   private long wakeMillis = Timers.NEVER;
@@ -74,18 +83,13 @@ final class Channel {
     ASK
   }
 
-  Channel(Post post, Counterparty counterparty, Keyring keys) {
+  Channel(Post post, Counterparty counterparty) {
     this.post = post;
     this.counterparty = counterparty;
-    this.keys = keys;
   }
 
   int queued() {
     return sent.size() + unsent.size();
-  }
-
-  int theirLevel() {
-    return theirLevel;
   }
 
   Directory.State state() {
@@ -112,49 +116,79 @@ final class Channel {
     return true;
   }
 
-  /** Anybody on the path could have kept a call and sent it again, so only its boxes are taken. */
+  /**
+   * Anybody on the path could have kept a call and sent it again. So only its boxes are taken,
+   * unless neither side has heard from the other. See {@link #restart} for a first call that was an
+   * old one.
+   */
   void called(Letter call) {
-    if (!isCalling) {
-      shutGranted();
-    }
+    boolean isFirst = call.kind() == Letter.Kind.BODY && theirEpoch == 0 && !hasWritten;
+    errand = isFirst && errand == Errand.NONE && granted.isEmpty() ? Errand.NONE : Errand.ASK;
     isCalling = false;
+    shutGranted(KEPT_BOXES);
     stock.clear();
-    stock.addAll(call.boxes());
-    errand = Errand.ASK;
+    takeBoxes(call);
+    if (isFirst) {
+      theirEpoch = call.from();
+      counterparty.setLevel(call.level());
+      answerMillis = post.context.nowMillis();
+      take(call);
+    }
   }
 
   /** Boxes are used in order, so the notes for any before this one were lost. */
   void usedUp(Address address) {
-    if (granted.contains(address)) {
-      for (Address box = granted.remove(); !box.equals(address); box = granted.remove()) {
-        post.mailbox.shut(box);
-      }
+    int place = granted.placeOf(address);
+    if (place >= 0) {
+      shutGranted(granted.size() - place);
+      granted.removeFirst();
     }
   }
 
   /** A box takes one note, so this letter is not one that came before. */
   void receive(Letter letter) {
     isCalling = false;
-    theirLevel = letter.level();
+    counterparty.setLevel(letter.level());
     theirBacklog = letter.backlog();
-    if (stock.size() < MOST_STOCK) {
-      stock.addAll(letter.boxes());
-    }
-    if (letter.kind() == Letter.Kind.ASK || letter.from() != theirEpoch || letter.to() != epoch) {
+    takeBoxes(letter);
+    if (letter.kind() == Letter.Kind.ASK || letter.to() != epoch) {
       answerMillis = post.context.nowMillis();
     }
-    if (letter.from() != theirEpoch) {
-      boolean wasKnown = theirEpoch != 0;
+    if (theirEpoch == 0) {
       theirEpoch = letter.from();
-      if (wasKnown) {
-        startOver();
-      }
+    } else if (letter.from() != theirEpoch) {
+      restart(letter);
     }
     if (letter.to() == epoch) {
       mustReach = false;
-      acknowledge(letter.received() - acknowledged);
+      acknowledge((short) (letter.received() - acknowledged));
       if (letter.kind() == Letter.Kind.BODY) {
         take(letter);
+      }
+    }
+  }
+
+  /**
+   * If it has had a body already, that was in an old call, and a new epoch makes it forget that.
+   */
+  private void restart(Letter first) {
+    theirEpoch = first.from();
+    answerMillis = post.context.nowMillis();
+    if (first.to() == epoch && first.received() != 0) {
+      epoch = drawEpoch();
+      mustReach = true;
+    }
+    startOver();
+  }
+
+  private int drawEpoch() {
+    return (int) post.draws.next() | 1;
+  }
+
+  private void takeBoxes(Letter letter) {
+    if (stock.size() < MOST_STOCK) {
+      for (long box : letter.boxes()) {
+        stock.add(new Address(box));
       }
     }
   }
@@ -178,9 +212,9 @@ final class Channel {
 
   private void take(Letter letter) {
     if (answerMillis == Timers.NEVER) {
-      answerMillis = post.within(ANSWER_MILLIS);
+      answerMillis = ANSWER_MILLIS + post.within(ANSWER_MILLIS);
     }
-    if (letter.number() == received) {
+    if (letter.number() == (short) received) {
       received++;
       post.tell(listener -> listener.received(counterparty, new ByteReader(letter.body())));
     }
@@ -193,6 +227,7 @@ final class Channel {
     errand = Errand.CALL;
     epoch = 0;
     theirEpoch = 0;
+    hasWritten = false;
     startOver();
   }
 
@@ -212,17 +247,18 @@ final class Channel {
     failures = 0;
     retryMillis = Timers.NEVER;
     stock.clear();
-    shutGranted();
+    shutGranted(0);
   }
 
-  private void shutGranted() {
-    granted.forEach(post.mailbox::shut);
-    granted.clear();
+  private void shutGranted(int newestKept) {
+    while (granted.size() > newestKept) {
+      post.mailbox.shut(granted.removeFirst());
+    }
   }
 
   /** Sends whatever can go, and sets the timer. It is safe to call at any time. */
   void advance() {
-    if (keys.isEmpty()) {
+    if (!counterparty.isLive()) {
       wakeAt(Timers.NEVER);
       return;
     }
@@ -240,7 +276,11 @@ final class Channel {
     }
     if (isWaiting && retryMillis == Timers.NEVER) {
       int first = wantsCall() ? FIRST_CALL_MILLIS : FIRST_RETRY_MILLIS;
-      int millis = Math.min(LONGEST_RETRY_MILLIS, first << Math.min(failures, 4));
+
+      int millis =
+          (int)
+              Math.min(
+                  LONGEST_RETRY_MILLIS, post.backlogMillis() + (first << Math.min(failures, 4)));
       retryMillis = millis + post.within(millis / 4);
     }
     // An answer that is overdue waits for a box, which a note or a refill brings.
@@ -254,13 +294,14 @@ final class Channel {
 
   /** For when every channel has work, which is too much for one entry. */
   void advanceSoon() {
-    wakeAt(post.within(ANSWER_MILLIS));
+    int idleMillis = queued() > 0 ? 0 : IDLE_CALL_MILLIS * post.contacts.size();
+    wakeAt(post.within(SOON_MILLIS + idleMillis));
   }
 
   /** Shows the counterparty which of its cards this ledger now uses. */
   void greet() {
     if (!stock.isEmpty()) {
-      answerMillis = post.within(ANSWER_MILLIS);
+      answerMillis = post.within(SOON_MILLIS);
     }
   }
 
@@ -271,7 +312,7 @@ final class Channel {
 
   private void retry() {
     if (isCalling) {
-      keys.tryAnother();
+      post.contact(counterparty.number()).keys.tryAnother();
     }
     errand = wantsCall() || failures >= RETRIES_BEFORE_CALLING ? Errand.CALL : Errand.ASK;
     failures++;
@@ -280,57 +321,79 @@ final class Channel {
 
   private boolean sendNext() {
     if (errand == Errand.CALL) {
-      isCalling = true;
-      shutGranted();
-      stock.clear();
-      stock.add(post.ciphers.door(keys.current().outward()));
-    }
-    if (stock.isEmpty()) {
+      call();
+      return false;
+    } else if (stock.isEmpty()) {
       return false;
     }
     int wanted = FEWEST_BOXES + (post.spare.hasPlenty() ? theirBacklog : 0);
     int lacking = wanted - granted.size();
     if (errand != Errand.NONE) {
       errand = Errand.NONE;
-      while (!sent.isEmpty()) {
-        unsent.addFirst(sent.removeLast());
-      }
-      post(Letter.Kind.ASK, FEWEST_BOXES, NO_BODY);
+      rewind();
+      write(Letter.Kind.ASK, FEWEST_BOXES, NO_BODY);
     } else if (!unsent.isEmpty() && theirEpoch != 0 && stock.size() > 1) {
+      write(Letter.Kind.BODY, lacking, unsent.element());
       sent.add(unsent.remove());
-      post(Letter.Kind.BODY, lacking, sent.getLast());
     } else if (answerMillis <= post.context.nowMillis()
-        || lacking >= Math.min(wanted / 2, Letter.Kind.GRANT.mostBoxes())) {
+        || lacking >= Math.min(wanted / 2, Letter.boxesBeside(NO_BODY))) {
       // The note in the last box always brings one, or both sides could be left with none.
-      post(Letter.Kind.GRANT, Math.max(lacking, stock.size() == 1 ? 1 : 0), NO_BODY);
+      write(Letter.Kind.GRANT, Math.max(lacking, stock.size() == 1 ? 1 : 0), NO_BODY);
     } else {
       return false;
     }
     return true;
   }
 
-  private void post(Letter.Kind kind, int boxCount, byte[] body) {
-    List<Address> boxes = new ArrayList<>();
-    while (boxes.size() < Math.min(boxCount, kind.mostBoxes())) {
-      boxes.add(post.spare.take(counterparty.number()));
+  /** A first call has a copy of the first body, which is sent again unless the answer counts it. */
+  private void call() {
+    errand = Errand.NONE;
+    isCalling = true;
+    shutGranted(KEPT_BOXES);
+    stock.clear();
+    rewind();
+    Address door = post.ciphers.door(counterparty.outwardKey());
+    if (theirEpoch == 0 && !unsent.isEmpty()) {
+      post(door, Letter.Kind.BODY, FEWEST_BOXES, unsent.element());
+    } else {
+      post(door, Letter.Kind.ASK, FEWEST_BOXES, NO_BODY);
     }
-    granted.addAll(boxes);
-    if (epoch == 0) {
-      epoch = (int) post.draws.next() | 1;
+  }
+
+  private void rewind() {
+    while (!sent.isEmpty()) {
+      unsent.addFirst(sent.removeLast());
     }
+  }
+
+  private void write(Letter.Kind kind, int boxCount, byte[] body) {
+    hasWritten = true;
+    post(stock.removeFirst(), kind, boxCount, body);
+  }
+
+  private void post(Address to, Letter.Kind kind, int boxCount, byte[] body) {
+    long[] boxes = new long[Math.clamp(boxCount, 0, Letter.boxesBeside(body))];
+    for (int i = 0; i < boxes.length; i++) {
+      Address box = post.spare.take(counterparty.number());
+      granted.add(box);
+      boxes[i] = box.bits();
+    }
+    epoch = epoch == 0 ? drawEpoch() : epoch;
     answerMillis = Timers.NEVER;
-    Letter letter =
-        new Letter(
+    int backlog = unsent.size() - (kind == Letter.Kind.BODY ? 1 : 0);
+    post.text.clear();
+    new Letter(
             kind,
             post.context.levels().route(),
             epoch,
             theirEpoch,
-            received,
-            Math.min(unsent.size(), Letter.MOST_BACKLOG),
+            (short) received,
+            (short) (acknowledged + sent.size()),
+            Math.min(backlog, Letter.MOST_BACKLOG),
             boxes,
-            acknowledged + sent.size() - 1,
-            body);
-    post.mailbox.post(post.ciphers.seal(keys.current().outward(), stock.remove(), letter.toText()));
+            body)
+        .write(post.text);
+    post.mailbox.post(post.ciphers.seal(counterparty.outwardKey(), to, post.text.view()));
   }
 
   Frozen freeze() {
@@ -338,8 +401,12 @@ final class Channel {
     List<byte[]> waiting = List.copyOf(unsent);
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
-          out.writeList(stock, Address::write).writeList(granted, Address::write);
-          out.writeInt(epoch).writeInt(theirEpoch).writeInt(theirLevel);
+          stock.write(out);
+          granted.write(out);
+          out.writeInt(epoch)
+              .writeInt(theirEpoch)
+              .writeInt(counterparty.level())
+              .writeBoolean(hasWritten);
           out.writeInt(acknowledged).writeInt(received).writeInt(theirBacklog).writeInt(failures);
           out.writeEnum(errand).writeBoolean(isCalling).writeBoolean(mustReach);
           out.writeLong(answerMillis).writeLong(retryMillis).writeLong(wakeMillis);
@@ -349,11 +416,12 @@ final class Channel {
   }
 
   void restore(ByteReader in) {
-    stock.addAll(in.readList(Address::read));
-    granted.addAll(in.readList(Address::read));
+    stock.restore(in);
+    granted.restore(in);
     epoch = in.readInt();
     theirEpoch = in.readInt();
-    theirLevel = in.readInt();
+    counterparty.setLevel(in.readInt());
+    hasWritten = in.readBoolean();
     acknowledged = in.readInt();
     received = in.readInt();
     theirBacklog = in.readInt();

@@ -1,12 +1,6 @@
 package org.tidewater.ledger.pair;
 
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.util.Arrays;
-import java.util.function.Consumer;
-import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
@@ -19,10 +13,13 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * All that is made from a key, by HMAC-SHA256 of a purpose and some bytes.
+ * All that is made from a key, as the SHA-256 of that key, a purpose and some fields. No purpose's
+ * fields can begin with other fields of that purpose, so a hash that is extended gives nothing
+ * away, and HMAC's three further rounds are not needed.
  *
- * <p>A seal is a synthetic IV: the tag is a MAC of the address and the text, and is also where
- * AES-CTR starts. So it needs no nonce, which a ledger that went back in time would repeat.
+ * <p>A seal is a synthetic IV: its tag is made from the address and the text, and its key stream
+ * from the tag and a counter. So it needs no nonce, which a ledger that went back in time would
+ * repeat.
  */
 final class Ciphers {
   /** Both sides of a pair must agree on these numbers, whatever their releases. */
@@ -35,86 +32,94 @@ final class Ciphers {
     DRAW(6),
     STIR(7);
 
-    private final byte number;
+    private final int number;
 
     Purpose(int number) {
-      this.number = (byte) number;
+      this.number = number;
     }
   }
 
   private static final int TAG_BYTES = 16;
   static final int TEXT_BYTES = Envelope.BYTES - TAG_BYTES;
 
-  private static final byte[] NOTHING = {};
-
   private final Hasher hasher;
-  private final ByteWriter scratch = new ByteWriter(48);
-
-  /** Most ledgers never need it. */
-  private @Nullable Cipher stream;
+  private final ByteWriter input = new ByteWriter(Envelope.BYTES + 32);
 
   Ciphers(Hasher hasher) {
     this.hasher = hasher;
   }
 
-  Secret secret(Secret key, Purpose purpose, byte[] over) {
-    return hasher.mac(key, purpose.number, over);
+  /** Write the fields to this, and then {@link #finish}. */
+  ByteWriter begin(Secret key, Purpose purpose) {
+    input.clear();
+    key.write(input);
+    return input.writeByte(purpose.number);
+  }
+
+  Secret finish() {
+    return hasher.secretOf(input.view());
   }
 
   Address door(Secret key) {
-    return Address.ofDoor(secret(key, Purpose.DOOR, NOTHING).word0());
+    begin(key, Purpose.DOOR);
+    return Address.ofDoor(finish().word0());
   }
 
+  /** Half of the hash and 48 bits of time are as much as fits in one round. */
   Proof proof(Secret key, Attempt attempt) {
-    scratch.clear();
-    attempt.write(scratch);
-    return new Proof(secret(key, Purpose.PROOF, scratch.toArray()).word0());
+    long millis = attempt.cutoff().epochMillis();
+    begin(key, Purpose.PROOF)
+        .writeLong(attempt.hash().word0())
+        .writeLong(attempt.hash().word1())
+        .writeInt((int) millis)
+        .writeByte((int) (millis >>> 32) & 0xff)
+        .writeByte((int) (millis >>> 40) & 0xff);
+    return new Proof(finish().word0());
   }
 
-  Message.Note seal(Secret key, Address address, byte[] text) {
-    byte[] tag = tag(key, address, text);
-    byte[] sealed = Arrays.copyOf(tag, Envelope.BYTES);
-    System.arraycopy(crypt(key, tag, text), 0, sealed, TAG_BYTES, TEXT_BYTES);
-    return new Message.Note(address, new Envelope(sealed));
+  /** The text is padded with zeros. */
+  Message.Note seal(Secret key, Address address, ByteBuffer text) {
+    ByteBuffer sealed = ByteBuffer.allocate(Envelope.BYTES).position(TAG_BYTES).put(text);
+    Secret tag = tag(key, address, sealed);
+    crypt(key, sealed.putLong(0, tag.word0()).putLong(Long.BYTES, tag.word1()));
+    return new Message.Note(address, new Envelope(sealed.array()));
   }
 
   /** Null unless it was sealed with this key, for its address. */
-  byte @Nullable [] open(Secret key, Message.Note note) {
-    ByteReader sealed = new ByteReader(note.envelope().toArray());
-    byte[] tag = sealed.readRaw(TAG_BYTES);
-    byte[] text = crypt(key, tag, sealed.readRaw(TEXT_BYTES));
-    return MessageDigest.isEqual(tag, tag(key, note.address(), text)) ? text : null;
+  @Nullable ByteReader open(Secret key, Message.Note note) {
+    ByteBuffer sealed = ByteBuffer.wrap(note.envelope().toArray());
+    crypt(key, sealed);
+    Secret tag = tag(key, note.address(), sealed);
+    long differences =
+        (tag.word0() ^ sealed.getLong(0)) | (tag.word1() ^ sealed.getLong(Long.BYTES));
+    return differences == 0 ? new ByteReader(sealed.array(), TAG_BYTES, TEXT_BYTES) : null;
   }
 
-  private byte[] tag(Secret key, Address address, byte[] text) {
-    byte[] over = bytesOf(out -> out.writeLong(address.bits()).writeRaw(text, 0, TEXT_BYTES));
-    return Arrays.copyOf(mac(key, Purpose.TAG, over), TAG_BYTES);
+  @SuppressWarnings("ByteBufferBackingArray") // Each is made here, around a whole array.
+  private Secret tag(Secret key, Address address, ByteBuffer plain) {
+    begin(key, Purpose.TAG)
+        .writeLong(address.bits())
+        .writeRaw(plain.array(), TAG_BYTES, TEXT_BYTES);
+    return finish();
   }
 
-  private byte[] crypt(Secret key, byte[] tag, byte[] text) {
-    try {
-      if (stream == null) {
-        stream = Cipher.getInstance("AES/CTR/NoPadding");
-      }
-      stream.init(
-          Cipher.ENCRYPT_MODE,
-          new SecretKeySpec(mac(key, Purpose.STREAM, NOTHING), "AES"),
-          new IvParameterSpec(tag));
-      return stream.doFinal(text);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK has no AES-CTR", e);
+  private void crypt(Secret key, ByteBuffer sealed) {
+    for (int at = TAG_BYTES; at < Envelope.BYTES; at += 4 * Long.BYTES) {
+      begin(key, Purpose.STREAM)
+          .writeLong(sealed.getLong(0))
+          .writeLong(sealed.getLong(Long.BYTES))
+          .writeByte(at);
+      Secret stream = finish();
+      mask(sealed, at, stream.word0());
+      mask(sealed, at + Long.BYTES, stream.word1());
+      mask(sealed, at + 2 * Long.BYTES, stream.word2());
+      mask(sealed, at + 3 * Long.BYTES, stream.word3());
     }
   }
 
-  private byte[] mac(Secret key, Purpose purpose, byte[] over) {
-    scratch.clear();
-    secret(key, purpose, over).write(scratch);
-    return scratch.toArray();
-  }
-
-  static byte[] bytesOf(Consumer<ByteWriter> value) {
-    ByteWriter out = new ByteWriter();
-    value.accept(out);
-    return out.toArray();
+  private static void mask(ByteBuffer sealed, int at, long stream) {
+    if (at < Envelope.BYTES) {
+      sealed.putLong(at, sealed.getLong(at) ^ stream);
+    }
   }
 }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,25 +71,26 @@ public final class Counterparties {
   private final Context context;
   private final Post post;
   private final Noise noise = new Noise();
-  private final List<Counterparty> all = new ArrayList<>();
-  private final Map<String, Counterparty> byName = new LinkedHashMap<>();
+  private final List<Contact> all;
 
-  /** Of each newest card that is trusted. */
-  private final Map<String, Counterparty> byAlias = new LinkedHashMap<>();
+  /** With the aliases of each newest card that is trusted. */
+  private final Names names;
 
-  private final Map<CardKey, Counterparty> byKey = new LinkedHashMap<>();
+  private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
 
   // An instruction asks for its counterparty more than once.
   private @Nullable PartyName lastSought;
-  private @Nullable Counterparty lastFound;
+  private int lastFound;
 
   private int generation = 1;
   private int oldestGeneration = 1;
   private long doorsMillis = Timers.NEVER;
 
-  public Counterparties(Context context, Links links) {
+  public Counterparties(Context context, Links links, LongSupplier lagMillis) {
     this.context = context;
-    this.post = new Post(context, new Mailbox(context, links, new Sorter()));
+    this.post = new Post(context, new Mailbox(context, links, new Sorter()), lagMillis);
+    this.all = post.contacts;
+    this.names = new Names(context.hasher());
   }
 
   public Mailbox mailbox() {
@@ -101,21 +104,31 @@ public final class Counterparties {
   /** By the name on its card, or by a BIC or LEI there. */
   public @Nullable Counterparty find(PartyName name) {
     if (!name.equals(lastSought)) {
-      String key = name.key();
-      Counterparty named = byName.get(key);
-      lastFound = named != null ? named : byAlias.get(key);
+      lastFound = names.numberOf(name);
       lastSought = name;
     }
-    return lastFound;
+    return lastFound == 0 ? null : get(lastFound);
   }
 
   public Counterparty get(int number) {
-    return all.get(number - 1);
+    return new Counterparty(post, number);
+  }
+
+  private @Nullable Contact contactOf(PartyName name) {
+    int number = names.numberOf(name);
+    return number == 0 ? null : post.contact(number);
+  }
+
+  /** As {@link Post#backlogMillis}. */
+  public long backlogMillis() {
+    return post.backlogMillis();
   }
 
   public Directory directory() {
     return new Directory(
-        generation, oldestGeneration, all.stream().map(Counterparty::toEntry).toList());
+        generation,
+        oldestGeneration,
+        all.stream().map(each -> each.toEntry(post.channels.get(each.number - 1))).toList());
   }
 
   /** Takes an instruction's entropy, for {@link #noise}. */
@@ -125,12 +138,12 @@ public final class Counterparties {
 
   /** For a payer that names no counterparty. */
   public Proof noise(Attempt attempt) {
-    return noise.of(attempt);
+    return noise.of(attempt, post.ciphers);
   }
 
   /** Whether it has this card just as it is, as it does when only its own key is changing. */
   public boolean trusts(Card card) {
-    Counterparty known = byKey.get(card.key());
+    Contact known = byKey.get(card.key());
     return known != null && known.keys.cards().contains(card);
   }
 
@@ -149,15 +162,16 @@ public final class Counterparties {
 
   private @Nullable Refusal add(Carding.Add add) {
     Card card = add.card();
-    Counterparty known = byName.get(card.name().key());
+    Contact holder = contactOf(card.name());
+    Contact known = holder != null && holder.name.key().equals(card.name().key()) ? holder : null;
     Refusal refusal = whyNot(add, known);
     if (refusal != null) {
       return refusal;
     }
     post.draws.stir(add.entropy());
-    Counterparty counterparty = known != null ? known : enrol(card.name());
-    boolean returns = known != null && !known.isLive();
-    boolean rotates = known != null && known.isLive() && !byKey.containsKey(card.key());
+    Contact counterparty = known != null ? known : enrol(card.name());
+    boolean returns = known != null && known.keys.isEmpty();
+    boolean rotates = known != null && !returns && !byKey.containsKey(card.key());
     unlist(counterparty);
     List<PairKey> useful =
         add.keys().stream()
@@ -169,20 +183,21 @@ public final class Counterparties {
     }
     list(counterparty);
     post.spare.plan();
-    if (returns) {
-      counterparty.channel.renew();
-    } else if (rotates) {
-      counterparty.channel.greet();
-    }
-    if (known != null) {
-      counterparty.channel.advance();
+    Channel channel = post.channels.get(counterparty.number - 1);
+    if (channel != null) {
+      if (returns) {
+        channel.renew();
+      } else if (rotates) {
+        channel.greet();
+      }
+      channel.advance();
     }
     return null;
   }
 
-  private @Nullable Refusal whyNot(Carding.Add add, @Nullable Counterparty known) {
+  private @Nullable Refusal whyNot(Carding.Add add, @Nullable Contact known) {
     Card card = add.card();
-    if (Stream.concat(card.names().stream().map(this::find), Stream.of(byKey.get(card.key())))
+    if (Stream.concat(card.names().stream().map(this::contactOf), Stream.of(byKey.get(card.key())))
         .anyMatch(holder -> holder != null && !holder.equals(known))) {
       return Refusal.CARD_CONFLICT;
     }
@@ -199,30 +214,30 @@ public final class Counterparties {
     return context.memory().hasRoomForAccount() ? null : Refusal.MEMORY_FULL;
   }
 
-  private Counterparty enrol(PartyName name) {
-    all.add(new Counterparty(post, all.size() + 1, name, generation));
-    byName.put(name.key(), all.getLast());
-    return all.getLast();
+  private Contact enrol(PartyName name) {
+    return post.enrol(name, generation);
   }
 
-  private void list(Counterparty counterparty) {
+  private void list(Contact counterparty) {
     lastSought = null;
+    names.put(counterparty.name, counterparty.number);
     List<Card> cards = counterparty.keys.cards();
     cards.forEach(card -> byKey.put(card.key(), counterparty));
     if (!cards.isEmpty()) {
-      cards.getLast().aliases().forEach(alias -> byAlias.put(alias.key(), counterparty));
+      cards.getLast().aliases().forEach(alias -> names.put(alias, counterparty.number));
     }
   }
 
-  private void unlist(Counterparty counterparty) {
-    for (Card card : counterparty.keys.cards()) {
-      byKey.remove(card.key());
-      card.aliases().forEach(alias -> byAlias.remove(alias.key(), counterparty));
+  private void unlist(Contact counterparty) {
+    List<Card> cards = counterparty.keys.cards();
+    cards.forEach(card -> byKey.remove(card.key()));
+    if (!cards.isEmpty()) {
+      cards.getLast().aliases().forEach(alias -> names.put(alias, 0));
     }
   }
 
   private @Nullable Refusal revoke(Carding.Revoke revoke) {
-    Counterparty counterparty = find(revoke.name());
+    Contact counterparty = contactOf(revoke.name());
     if (counterparty == null) {
       return Refusal.UNKNOWN_COUNTERPARTY;
     }
@@ -230,9 +245,9 @@ public final class Counterparties {
     boolean wasTrusted = counterparty.keys.revoke(revoke.upToGeneration());
     list(counterparty);
     if (wasTrusted) {
-      post.tell(listener -> listener.revoked(counterparty));
-      counterparty.channel.renew();
-      counterparty.channel.advance();
+      post.tell(listener -> listener.revoked(get(counterparty.number)));
+      post.channel(counterparty.number).renew();
+      post.channel(counterparty.number).advance();
     }
     return null;
   }
@@ -258,9 +273,9 @@ public final class Counterparties {
   public void rebuilt() {
     post.draws.stir(new Secret(context.nowMillis(), 0, 0, 0));
     post.spare.forgetAll();
-    for (Counterparty each : all) {
-      each.channel.renew();
-      each.channel.advanceSoon();
+    for (Contact each : all) {
+      post.channel(each.number).renew();
+      post.channel(each.number).advanceSoon();
     }
   }
 
@@ -273,7 +288,7 @@ public final class Counterparties {
       post.spare.refill();
     }
     for (int left = MOST_TIMERS_AT_ONCE; left > 0 && post.timers.isDue(nowMillis); left--) {
-      get(post.timers.poll()).channel.advance();
+      post.channel(post.timers.poll()).advance();
     }
   }
 
@@ -281,7 +296,7 @@ public final class Counterparties {
   private void openDoors() {
     doorsMillis = Timers.NEVER;
     Map<Long, Integer> doors = new TreeMap<>();
-    all.forEach(each -> each.keys.openDoors(door -> doors.put(door.bits(), each.number())));
+    all.forEach(each -> each.keys.openDoors(door -> doors.put(door.bits(), each.number)));
     doors.forEach((door, number) -> post.mailbox.open(new Address(door), number));
   }
 
@@ -298,22 +313,22 @@ public final class Counterparties {
         post.spare.lose(note.address(), context.nowMillis());
         return;
       }
-      Counterparty from = get(label);
+      Channel channel = post.channel(label);
       boolean isCall = note.address().isDoor();
       if (!isCall) {
-        from.channel.usedUp(note.address());
+        channel.usedUp(note.address());
       }
       try {
-        Letter letter = from.keys.open(note);
+        Letter letter = get(label).open(note);
         if (isCall) {
-          from.channel.called(letter);
+          channel.called(letter);
         } else {
-          from.channel.receive(letter);
+          channel.receive(letter);
         }
       } catch (MalformedException e) {
         context.raise(Alarm.NOTE_UNREADABLE);
       }
-      from.channel.advance();
+      channel.advance();
     }
 
     /** A box that a counterparty was given is like any lost note, which it sends again. */
@@ -322,7 +337,7 @@ public final class Counterparties {
       long untilMillis = context.nowMillis() + AFTER_REFUSAL_MILLIS;
       if (label == SpareBoxes.LABEL) {
         post.spare.lose(address, untilMillis);
-      } else if (get(label).keys.loseDoor(address)) {
+      } else if (post.contact(label).keys.loseDoor(address)) {
         doorsMillis = Math.min(doorsMillis, untilMillis);
       }
     }
@@ -330,11 +345,14 @@ public final class Counterparties {
     @Override
     public void lostAll() {
       post.spare.forgetAll();
-      for (Counterparty each : all) {
+      for (Contact each : all) {
         doorsMillis = context.nowMillis() + 1;
         each.keys.loseDoors();
-        each.channel.loseBoxes();
-        each.channel.advanceSoon();
+        Channel channel = post.channels.get(each.number - 1);
+        if (channel != null) {
+          channel.loseBoxes();
+          channel.advanceSoon();
+        }
       }
     }
   }
@@ -351,7 +369,8 @@ public final class Counterparties {
   }
 
   private Frozen freeze() {
-    List<Frozen> channels = all.stream().map(each -> each.channel.freeze()).toList();
+    List<Frozen> channels =
+        post.channels.stream().filter(Objects::nonNull).map(Channel::freeze).toList();
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
           noise.write(out.writeInt(generation).writeInt(oldestGeneration).writeLong(doorsMillis));
@@ -360,8 +379,9 @@ public final class Counterparties {
           out.writeList(
               all,
               (each, _) -> {
-                each.name().write(out);
+                each.name.write(out);
                 each.keys.write(out);
+                out.writeBoolean(post.channels.get(each.number - 1) != null);
               });
         }),
         out -> channels.forEach(channel -> channel.writeTo(out)));
@@ -374,11 +394,15 @@ public final class Counterparties {
     noise.restore(in);
     post.draws.restore(in);
     post.spare.restore(in);
+    List<Channel> channels = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
-      Counterparty counterparty = enrol(PartyName.read(in));
+      Contact counterparty = enrol(PartyName.read(in));
       counterparty.keys.restore(in);
       list(counterparty);
+      if (in.readBoolean()) {
+        channels.add(post.channel(counterparty.number));
+      }
     }
-    all.forEach(each -> each.channel.restore(in));
+    channels.forEach(channel -> channel.restore(in));
   }
 }

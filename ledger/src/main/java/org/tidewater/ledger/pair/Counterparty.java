@@ -1,55 +1,87 @@
 package org.tidewater.ledger.pair;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.context.Invariant;
-import org.tidewater.ledger.view.Directory;
+import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
 
-/** A ledger that this one can trade with by name. It stays the same through every rotation. */
-public final class Counterparty {
-  public static final int BODY_BYTES = 104;
+/**
+ * A ledger that this one can trade with by name. It stays the same through every rotation. Its row
+ * has all that a trade needs unless it sends notes, and follows from its {@link Contact}.
+ */
+public final class Counterparty extends Row {
+  public static final int BODY_BYTES = Letter.MOST_BODY_BYTES;
 
-  final Keyring keys;
-  final Channel channel;
+  private static final RowLayout LAYOUT = new RowLayout();
+  private static final RowLayout.Wide OUTWARD = LAYOUT.wide();
+  private static final RowLayout.Wide INWARD = LAYOUT.wide();
+  private static final RowLayout.Field LEVEL = LAYOUT.bits(8);
+  private static final RowLayout.Field LIVE = LAYOUT.flag();
+  static final int WIDTH = LAYOUT.words();
 
   private final Post post;
-  private final int number;
-  private final PartyName name;
 
-  Counterparty(Post post, int number, PartyName name, int ownGeneration) {
+  Counterparty(Post post, int number) {
+    super(post.rows, number - 1);
     this.post = post;
-    this.number = number;
-    this.name = name;
-    this.keys = new Keyring(post, ownGeneration);
-    this.channel = new Channel(post, this, keys);
   }
 
   /** From 1, and the same at every replica. */
   public int number() {
-    return number;
+    return slot() + 1;
+  }
+
+  private Contact contact() {
+    return post.contact(number());
   }
 
   public PartyName name() {
-    return name;
+    return contact().name;
   }
 
   /** Its name, and the BICs and LEI on its newest card that is trusted. */
   public List<PartyName> names() {
-    return isLive() ? keys.cards().getLast().names() : List.of(name);
+    return isLive() ? contact().keys.cards().getLast().names() : List.of(name());
   }
 
   /** Whether it has a card that is not revoked. */
   public boolean isLive() {
-    return !keys.isEmpty();
+    return is(LIVE);
+  }
+
+  /** The newest that it is known to have too, or null once all its cards are revoked. */
+  void setKey(@Nullable PairKey key) {
+    set(LIVE, key != null);
+    if (key != null) {
+      set(OUTWARD, key.outward());
+      set(INWARD, key.inward());
+    }
+  }
+
+  Secret outwardKey() {
+    return getSecret(OUTWARD);
+  }
+
+  Secret inwardKey() {
+    return getSecret(INWARD);
   }
 
   /** The least level of the links from it to the roots, as its last note said. */
   public int level() {
-    return channel.theirLevel();
+    return (int) get(LEVEL);
+  }
+
+  void setLevel(int level) {
+    set(LEVEL, level);
   }
 
   /**
@@ -59,31 +91,34 @@ public final class Counterparty {
    */
   public boolean send(byte[] body) {
     Invariant.check(body.length <= BODY_BYTES, "a body does not fit in a note");
-    return isLive() && channel.send(body);
+    return isLive() && post.channel(number()).send(body);
   }
 
   /** For this ledger's lock that pays it. It must be live, as for {@link #guess}. */
   public Proof prove(Attempt attempt) {
-    return post.ciphers.proof(keys.current().outward(), attempt);
+    return post.ciphers.proof(outwardKey(), attempt);
   }
 
   /** Whether a lock that pays this ledger is its. */
   public boolean hasProved(Attempt attempt, Proof proof) {
-    return keys.hasProved(attempt, proof);
+    return (isLive() && proves(inwardKey(), attempt, proof))
+        || contact().keys.all().anyMatch(key -> proves(key.inward(), attempt, proof));
+  }
+
+  private boolean proves(Secret key, Attempt attempt, Proof proof) {
+    return post.ciphers.proof(key, attempt).bits() == proof.bits();
   }
 
   /** A secret that both sides can work out. They may differ until a note follows a rotation. */
-  public Secret guess(boolean weSell, byte[] fields) {
-    PairKey key = keys.current();
-    return post.ciphers.secret(
-        weSell ? key.outward() : key.inward(), Ciphers.Purpose.GUESS, fields);
+  public Secret guess(boolean weSell, MatchTerms terms) {
+    terms.writeShared(
+        post.ciphers.begin(getSecret(weSell ? OUTWARD : INWARD), Ciphers.Purpose.GUESS));
+    return post.ciphers.finish();
   }
 
-  Directory.Entry toEntry() {
-    return new Directory.Entry(
-        name,
-        List.copyOf(keys.cards()),
-        isLive() ? channel.state() : Directory.State.REVOKED,
-        channel.queued());
+  /** Throws {@link MalformedException} if no key opens it. */
+  Letter open(Message.Note note) {
+    ByteReader text = isLive() ? post.ciphers.open(inwardKey(), note) : null;
+    return Letter.read(text != null ? text : contact().keys.open(note));
   }
 }

@@ -10,17 +10,36 @@ final class Draws {
   private Secret key = new Secret(0, 0, 0, 0);
   private long drawn;
 
+  /** One hash gives four draws. */
+  private Secret block = key;
+
   Draws(Ciphers ciphers) {
     this.ciphers = ciphers;
   }
 
   void stir(Secret entropy) {
-    key = ciphers.secret(key, Ciphers.Purpose.STIR, Ciphers.bytesOf(entropy::write));
+    entropy.write(ciphers.begin(key, Ciphers.Purpose.STIR));
+    key = ciphers.finish();
+    fill();
   }
 
   long next() {
-    byte[] count = Ciphers.bytesOf(out -> out.writeLong(drawn++));
-    return ciphers.secret(key, Ciphers.Purpose.DRAW, count).word0();
+    int place = (int) (drawn % 4);
+    if (place == 0) {
+      fill();
+    }
+    drawn++;
+    return switch (place) {
+      case 0 -> block.word0();
+      case 1 -> block.word1();
+      case 2 -> block.word2();
+      default -> block.word3();
+    };
+  }
+
+  private void fill() {
+    ciphers.begin(key, Ciphers.Purpose.DRAW).writeLong(drawn / 4);
+    block = ciphers.finish();
   }
 
   int below(int bound) {
@@ -34,5 +53,6 @@ final class Draws {
   void restore(ByteReader in) {
     drawn = in.readLong();
     key = Secret.read(in);
+    fill();
   }
 }

@@ -6,15 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
-import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
-import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -43,6 +42,7 @@ final class Keyring {
   }
 
   private final Post post;
+  private final int number;
   private final List<Card> cards = new ArrayList<>(1);
   private final List<CardKey> revoked = new ArrayList<>(0);
 
@@ -52,10 +52,8 @@ final class Keyring {
   /** Which of this ledger's cards the counterparty last used, or is taken to have. */
   private int knownGeneration;
 
-  /** What {@link #current} last gave, until a key or that generation changes. */
-  private @Nullable PairKey current;
-
-  Keyring(Post post, int ownGeneration) {
+  Keyring(Post post, int number, int ownGeneration) {
+    this.number = number;
     this.post = post;
     this.knownGeneration = ownGeneration;
   }
@@ -66,7 +64,7 @@ final class Keyring {
   }
 
   boolean isEmpty() {
-    return current == null && cards.isEmpty();
+    return cards.isEmpty();
   }
 
   @Nullable Refusal whyNot(Card card) {
@@ -97,7 +95,6 @@ final class Keyring {
       int oldest = cards.removeFirst().generation();
       drop(key -> key.theirGeneration == oldest);
     }
-    current = null;
     int before = keys.size();
     for (PairKey pair : pairs) {
       if (find(card.generation(), pair.generation()) == null) {
@@ -107,6 +104,7 @@ final class Keyring {
     keys.sort(
         Comparator.<Key>comparingInt(key -> -key.theirGeneration)
             .thenComparingInt(key -> -key.pair.generation()));
+    publish();
     return keys.size() > before;
   }
 
@@ -122,18 +120,19 @@ final class Keyring {
     }
     revoked.subList(0, Math.max(0, revoked.size() - MOST_REVOKED)).clear();
     drop(key -> key.theirGeneration <= upToGeneration);
+    publish();
     return cards.size() < before;
   }
 
   void retireBefore(int ownGeneration) {
     drop(key -> key.pair.generation() < ownGeneration);
     knownGeneration = Math.max(knownGeneration, ownGeneration);
+    publish();
   }
 
   private void drop(Predicate<Key> which) {
     keys.stream().filter(which).forEach(key -> post.mailbox.shut(key.door));
     keys.removeIf(which);
-    current = null;
   }
 
   private @Nullable Key find(int theirGeneration, int ownGeneration) {
@@ -146,12 +145,13 @@ final class Keyring {
   }
 
   /** The newest that the counterparty is known to have too. */
-  PairKey current() {
-    if (current == null) {
-      Key known = find(cards.getLast().generation(), knownGeneration);
-      current = (known != null ? known : keys.getFirst()).pair;
-    }
-    return current;
+  private PairKey current() {
+    Key known = find(cards.getLast().generation(), knownGeneration);
+    return (known != null ? known : keys.getFirst()).pair;
+  }
+
+  private void publish() {
+    new Counterparty(post, number).setKey(isEmpty() ? null : current());
   }
 
   /** A counterparty that does not answer may hold this ledger's other card. */
@@ -159,26 +159,21 @@ final class Keyring {
     int theirs = cards.getLast().generation();
     int older = current().generation() - 1;
     knownGeneration = find(theirs, older) != null ? older : keys.getFirst().pair.generation();
-    current = null;
+    publish();
   }
 
-  boolean hasProved(Attempt attempt, Proof proof) {
-    return (current != null && proves(current, attempt, proof))
-        || keys.stream().anyMatch(key -> proves(key.pair, attempt, proof));
+  Stream<PairKey> all() {
+    return keys.stream().map(key -> key.pair);
   }
 
-  private boolean proves(PairKey key, Attempt attempt, Proof proof) {
-    return post.ciphers.proof(key.inward(), attempt).bits() == proof.bits();
-  }
-
-  /** Throws {@link MalformedException} if no key opens it. */
-  Letter open(Message.Note note) {
+  /** The key that opens it is used from now on. Throws {@link MalformedException} if none does. */
+  ByteReader open(Message.Note note) {
     for (Key key : keys) {
-      byte[] text = post.ciphers.open(key.pair.inward(), note);
+      ByteReader text = post.ciphers.open(key.pair.inward(), note);
       if (text != null) {
         knownGeneration = key.pair.generation();
-        current = null;
-        return Letter.read(new ByteReader(text));
+        publish();
+        return text;
       }
     }
     throw new MalformedException("no key opens the note");
@@ -227,5 +222,6 @@ final class Keyring {
       keys.add(new Key(in.readInt(), PairKey.read(in), Address.read(in)));
       keys.getLast().isDoorOpen = in.readBoolean();
     }
+    publish();
   }
 }

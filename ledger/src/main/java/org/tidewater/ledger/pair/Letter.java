@@ -1,74 +1,82 @@
 package org.tidewater.ledger.pair;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.MalformedException;
 
 /**
- * What is inside a note's seal.
+ * What is inside a note's seal. Counts of bodies wrap around, and only their differences matter.
  *
  * @param level the least of the links from its sender to the roots
  * @param from its sender's epoch, which changes when that ledger forgets what it has said
  * @param to the receiver's epoch as its sender knows it, or 0. The numbers count only under both
  * @param received how many bodies its sender has had
+ * @param number how many bodies came before this one
  * @param backlog how many more bodies wait for a box, up to {@link #MOST_BACKLOG}
  * @param boxes new addresses to write to its sender at
- * @param number how many bodies came before this one
  */
-@SuppressWarnings("ArrayRecordComponent") // It is never compared, and its body never changes.
+@SuppressWarnings("ArrayRecordComponent") // It is never compared, and its arrays never change.
 record Letter(
     Kind kind,
     int level,
     int from,
     int to,
-    int received,
+    short received,
+    short number,
     int backlog,
-    List<Address> boxes,
-    int number,
+    long[] boxes,
     byte[] body) {
   enum Kind {
-    /** It has a body, and room for one box. */
     BODY,
     /** It only gives boxes and acknowledges. */
     GRANT,
     /** The same, from a sender that has heard nothing and wants an answer. */
-    ASK;
-
-    int mostBoxes() {
-      return this == BODY ? 1 : 14;
-    }
+    ASK
   }
 
   static final int MOST_BACKLOG = 255;
+  static final byte[] NO_BODY = {};
 
-  byte[] toText() {
-    ByteWriter out = new ByteWriter(Ciphers.TEXT_BYTES);
-    out.writeEnum(kind).writeByte(boxes.size()).writeByte(level);
-    out.writeInt(from).writeInt(to).writeInt(received).writeByte(backlog);
-    boxes.forEach(box -> box.write(out));
-    out.writeInt(number).writeRaw(body, 0, body.length);
-    return Arrays.copyOf(out.toArray(), Ciphers.TEXT_BYTES);
+  private static final Kind[] KINDS = Kind.values();
+  private static final int ROOM_BYTES = Ciphers.TEXT_BYTES - 16;
+
+  /** It leaves room for two boxes. */
+  static final int MOST_BODY_BYTES = ROOM_BYTES - 2 * Long.BYTES;
+
+  static int boxesBeside(byte[] body) {
+    return (ROOM_BYTES - body.length) / Long.BYTES;
+  }
+
+  void write(ByteWriter out) {
+    out.writeEnum(kind).writeByte(level).writeInt(from).writeInt(to);
+    out.writeInt((received << Short.SIZE) | Short.toUnsignedInt(number));
+    out.writeByte(backlog).writeByte(boxes.length);
+    for (long box : boxes) {
+      out.writeLong(box);
+    }
+    out.writeRaw(body, 0, body.length);
   }
 
   static Letter read(ByteReader in) {
-    Kind kind = in.readEnum(Kind.values());
-    int count = in.readByte();
-    if (count > kind.mostBoxes()) {
-      throw new MalformedException("too many boxes: " + count);
+    Kind kind = in.readEnum(KINDS);
+    int level = in.readByte();
+    int from = in.readInt();
+    int to = in.readInt();
+    int counts = in.readInt();
+    int backlog = in.readByte();
+    long[] boxes = new long[in.readByte()];
+    for (int i = 0; i < boxes.length; i++) {
+      boxes[i] = in.readLong();
     }
+    byte[] body = kind == Kind.BODY ? in.readRaw(in.remaining()) : NO_BODY;
     return new Letter(
         kind,
-        in.readByte(),
-        in.readInt(),
-        in.readInt(),
-        in.readInt(),
-        in.readByte(),
-        IntStream.range(0, count).mapToObj(_ -> Address.read(in)).toList(),
-        in.readInt(),
-        in.readRaw(kind == Kind.BODY ? Counterparty.BODY_BYTES : 0));
+        level,
+        from,
+        to,
+        (short) (counts >>> Short.SIZE),
+        (short) counts,
+        backlog,
+        boxes,
+        body);
   }
 }

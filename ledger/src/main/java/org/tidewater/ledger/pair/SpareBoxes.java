@@ -1,8 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.table.Timers;
@@ -18,11 +15,13 @@ final class SpareBoxes {
   /** Counterparties are numbered from 1. */
   static final int LABEL = 0;
 
-  private static final int FULL = 256;
-  private static final int LOW = FULL * 3 / 4;
+  private static final int FEWEST = 256;
+
+  /** Any parent takes so many at once. */
+  private static final int MOST = 2_048;
 
   /** Kept for quiet pairs, so that a busy one holds none of them up. */
-  private static final int RESERVE = FULL / 4;
+  private static final int RESERVE = FEWEST / 4;
 
   private static final int LEISURE_MILLIS = 2_000;
   private static final int HASTE_MILLIS = 10;
@@ -30,7 +29,12 @@ final class SpareBoxes {
   private final Context context;
   private final Mailbox mailbox;
   private final Draws draws;
-  private final List<Address> spare = new ArrayList<>();
+  private final Addresses spare = new Addresses();
+
+  /** It doubles whenever they run out between two refills, and halves when they do not. */
+  private int full = FEWEST;
+
+  private int taken;
   private long dueMillis = Timers.NEVER;
   private long restUntilMillis;
 
@@ -49,10 +53,10 @@ final class SpareBoxes {
   }
 
   Address take(int label) {
-    Collections.swap(spare, draws.below(spare.size()), spare.size() - 1);
-    Address address = spare.removeLast();
+    Address address = spare.remove(draws.below(spare.size()));
+    taken++;
     mailbox.relabel(address, label);
-    if (spare.size() == LOW || spare.size() == RESERVE || dueMillis == Timers.NEVER) {
+    if (spare.size() == low() || spare.size() == RESERVE || dueMillis == Timers.NEVER) {
       plan();
     }
     return address;
@@ -60,11 +64,15 @@ final class SpareBoxes {
 
   /** Sees that more are on their way, if they are needed. */
   void plan() {
-    if (spare.size() <= LOW) {
+    if (spare.size() <= low()) {
       long atMillis =
           context.nowMillis() + 1 + draws.below(hasPlenty() ? LEISURE_MILLIS : HASTE_MILLIS);
       dueMillis = Math.max(restUntilMillis, Math.min(dueMillis, atMillis));
     }
+  }
+
+  private int low() {
+    return full * 3 / 4;
   }
 
   long dueMillis() {
@@ -73,30 +81,40 @@ final class SpareBoxes {
 
   void refill() {
     dueMillis = Timers.NEVER;
-    while (spare.size() < FULL) {
-      spare.add(Address.ofBox(draws.next()));
-      mailbox.open(spare.getLast(), LABEL);
+    full = Math.clamp(taken >= full - RESERVE ? 2L * full : full / 2, FEWEST, MOST);
+    taken = 0;
+    while (spare.size() < full) {
+      Address address = Address.ofBox(draws.next());
+      spare.add(address);
+      mailbox.open(address, LABEL);
     }
   }
 
   /** None is opened in its place before the time given. */
   void lose(Address address, long untilMillis) {
-    spare.remove(address);
+    int place = spare.placeOf(address);
+    if (place >= 0) {
+      spare.remove(place);
+    }
     restUntilMillis = Math.max(restUntilMillis, untilMillis);
     plan();
   }
 
   void forgetAll() {
-    spare.forEach(mailbox::shut);
-    spare.clear();
+    while (!spare.isEmpty()) {
+      mailbox.shut(spare.removeFirst());
+    }
   }
 
   void write(ByteWriter out) {
-    out.writeList(spare, Address::write).writeLong(dueMillis).writeLong(restUntilMillis);
+    spare.write(out);
+    out.writeInt(full).writeInt(taken).writeLong(dueMillis).writeLong(restUntilMillis);
   }
 
   void restore(ByteReader in) {
-    spare.addAll(in.readList(Address::read));
+    spare.restore(in);
+    full = in.readInt();
+    taken = in.readInt();
     dueMillis = in.readLong();
     restUntilMillis = in.readLong();
   }

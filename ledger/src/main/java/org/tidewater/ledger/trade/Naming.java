@@ -31,7 +31,6 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Takes an instruction by name from its guess, through {@link Matching}, to a hash that it can
@@ -46,7 +45,6 @@ public final class Naming implements Principals {
   private final Counterparties counterparties;
   private final Matching matching;
   private final Unlisted unlisted;
-  private final ByteWriter scratch = new ByteWriter(80);
 
   Naming(
       Context context, Parties parties, Archive archive, Lag lag, Counterparties counterparties) {
@@ -81,7 +79,7 @@ public final class Naming implements Principals {
     row.name(other.number(), requireNonNull(request.secret()), order, original);
     if (isGuessable(order) && !order.held() && row.notBeforeMillis() <= context.nowMillis()) {
       MatchTerms terms = MatchTerms.of(order, context.hasher());
-      Secret guess = guess(other, order.holdsSecret(), terms);
+      Secret guess = other.guess(order.holdsSecret(), terms);
       HashLock hash = context.hasher().hash(guess);
       if (!matching.isAlleged(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
         row.setSecret(guess);
@@ -96,7 +94,7 @@ public final class Naming implements Principals {
   Stream<HashLock> guessOf(Order.Settle order) {
     Counterparty other = counterpartyOf(order);
     return other != null && other.isLive() && isGuessable(order)
-        ? Stream.of(context.hasher().hash(guess(other, order.holdsSecret(), MatchTerms.of(order))))
+        ? Stream.of(context.hasher().hash(other.guess(order.holdsSecret(), MatchTerms.of(order))))
         : Stream.empty();
   }
 
@@ -148,12 +146,6 @@ public final class Naming implements Principals {
         && byName.commonId() != null
         && byName.amendment() == 0
         && byName.allegement() == 0;
-  }
-
-  private Secret guess(Counterparty other, boolean sells, MatchTerms terms) {
-    scratch.clear();
-    terms.writeShared(scratch);
-    return other.guess(sells, scratch.toArray());
   }
 
   /**
@@ -261,7 +253,7 @@ public final class Naming implements Principals {
     boolean sells = !theirs.holdsSecret();
     PartyRow row =
         table.firstPlayer(
-            context.hasher().hash(guess(from, sells, theirs)), sells, PartyRow::isGuessing);
+            context.hasher().hash(from.guess(sells, theirs)), sells, PartyRow::isGuessing);
     if (row != null) {
       row.guessUntil(0);
       parties.party(row).advance();

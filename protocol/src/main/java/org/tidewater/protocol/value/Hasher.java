@@ -29,6 +29,13 @@ public final class Hasher {
     return HashLock.at(buffer.array(), BLOCK_BYTES);
   }
 
+  /** The hash of all that remains of these bytes. */
+  public Secret secretOf(ByteBuffer bytes) {
+    sha256.update(bytes);
+    finish();
+    return new Secret(word(0), word(1), word(2), word(3));
+  }
+
   public long firstWordOfHash(byte[] bytes) {
     digest(bytes, bytes.length);
     return word(0);
