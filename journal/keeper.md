@@ -67,7 +67,8 @@ The two commits differ in more than the keeper, so its own share of that 11% is 
 
 ## What did not go
 
-We expected to delete marks, witnesses and the wait for parents. But a ledger must serve while it is uncovered, and then they are all that it has. `Fitness` now gives the one answer to whether books may serve, but the findings that feed it are still made in `Rejoin`, `Comeback`, `RollbackGuard` and `Turns`.
+We expected to delete marks, witnesses and the wait for parents. But a ledger must serve while it is uncovered, and then they are all that it has. A restore keeps its confirmation too. A rebuild in its place would cut every link of a cash root that had lost nothing, and no later disk could then be tried.
+`FitnessMachine` gives the one answer to whether books may serve, but the findings that feed it are still made in `Rejoin`, `Comeback`, `RollbackGuard` and `Turns`.
 
 ## Not built
 

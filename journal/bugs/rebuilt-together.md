@@ -24,6 +24,10 @@ The instruction still knows its hash, so its ledger [seeks the leg](../rebuildin
 | `LostBooks` 622 | A bank answered the lost root without a child, which later showed a settlement | The root knows that somebody is missing, and takes a late word |
 | `LostBooks` 106 | An institution dropped a rebuilt fund's postings, which had no seals | It holds them for its operator, as a root does |
 | `LostBooks` 1186 | Old disks expired an instruction while their parent was unheard | Nothing ends unsettled until the parent has answered |
+| `LostBooks` 2152 | Only a lost custodian's clients had seen a trade settle, and the lost cash root refunded it | The depository passes their word on, and the trade is held |
+| `LostBooks` 2309 | A fund sold shares again while their debit was in its institution's suspense | Its locks in that asset are refused until it has echoed that debit |
+| `LostBooks` 2476 | The depository asked the cash root to decide a trade that its old books had settled, and booked it twice | It asks only about those with no outcome there |
+| `LostBooks` 2717 | Old disks ran on, and used a link's positions again | A child is asked for all since the last that it acknowledged |
 | `LostBooks` 162 and 532 | The cash root knew that a trade had settled, but nobody in its tree knew the amount | It waits for the payer to seek its leg |
 
 ## Test

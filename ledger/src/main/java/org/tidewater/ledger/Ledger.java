@@ -417,7 +417,8 @@ public final class Ledger implements StateMachine {
         nowMillis(),
         parts.trees.parents(),
         parts.book.frozenAccounts(),
-        postings());
+        postings(),
+        parts.suspense.unposted());
   }
 
   @Override

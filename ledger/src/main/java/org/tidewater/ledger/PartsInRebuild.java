@@ -60,6 +60,11 @@ record PartsInRebuild(Parts parts) implements Workings {
   }
 
   @Override
+  public void offerToAll() {
+    parts.reception.lostWork().offerToAll();
+  }
+
+  @Override
   public void offer(HashLock hash) {
     parts.reception.lostWork().offer(hash);
   }

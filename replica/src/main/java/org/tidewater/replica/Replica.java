@@ -13,6 +13,7 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
@@ -98,6 +99,9 @@ public interface Replica {
   void onEvents(Runnable listener);
 
   ReplicaStatus status();
+
+  /** May these books serve, and if not, why not? */
+  Fitness fitness();
 
   /**
    * Whether its leader, when last heard, was waiting for no parent's word on its books or its time.

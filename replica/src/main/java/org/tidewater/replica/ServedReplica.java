@@ -14,6 +14,7 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
@@ -22,7 +23,6 @@ import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.cover.CoverStatus;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.member.Fitness;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.ship.Shipper;
 
@@ -131,6 +131,11 @@ final class ServedReplica implements Replica, Shipper.Owner {
   @Override
   public boolean isCopying() {
     return member.isCopying();
+  }
+
+  @Override
+  public Fitness fitness() {
+    return member.fitness();
   }
 
   private ReplicaStatus.Phase phase() {

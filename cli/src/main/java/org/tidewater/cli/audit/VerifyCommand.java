@@ -119,6 +119,12 @@ final class VerifyCommand extends Subcommand {
           Json.name(check), verdict, faults > 0 ? faults + " found" : extent(check, auditor));
       findings.firstFaults(check).forEach(fault -> out.println("    " + fault));
     }
+    auditor
+        .inSuspense()
+        .forEach((asset, units) ->
+            out.printf(
+                "%d units of %s have been paid, but are still in some account: see 'tidewater suspense list'.%n",
+                units, asset));
     if (!heading.isSealed()) {
       out.println("An export of 0.1 has no seal, so the name and times above are not checked.");
     }
@@ -129,7 +135,12 @@ final class VerifyCommand extends Subcommand {
                 + (statements.isEmpty() ? "" : "wholly ")
                 + "reconciled with "
                 + String.join(" or ", unreconciled.stream().map(LedgerName::value).toList());
-    out.println(findings.failed().isEmpty() ? "VERIFIED" + caveat : "FAILED");
+    out.println(
+        findings.failed().isEmpty()
+            ? "VERIFIED"
+                + (auditor.inSuspense().isEmpty() ? "" : " with debits in suspense")
+                + caveat
+            : "FAILED");
     out.flush();
   }
 

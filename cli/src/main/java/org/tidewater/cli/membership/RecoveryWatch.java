@@ -97,7 +97,7 @@ final class RecoveryWatch {
               ledger,
               unproved.contains(ledger)
                   ? ledger
-                      + " is serving, and no neighbour has a message that it lacks. Now follow 'After an unproved recovery' in "
+                      + " is serving, and no neighbour has a message that it lacks. Now follow 'After a loss' in "
                       + RUNBOOK
                   : ledger + " is serving, with nothing lost."));
     }
@@ -186,7 +186,7 @@ final class RecoveryWatch {
       return rebuilding;
     } else if (now.stage() == Condition.Stage.BEHIND) {
       throw new IOException(
-          "%s is frozen, because its neighbours have messages that its keeper lacks. If no later disk is left, run 'tidewater rebuild'; see 'If it is behind' in %s"
+          "%s is frozen, because its neighbours have messages that its keeper lacks. If no later disk is left, run 'tidewater rebuild'; see %s"
               .formatted(ledger, RUNBOOK));
     } else if (now.stage() == Condition.Stage.UNCONFIRMED) {
       return Optional.of(ledger + " waits to hear from " + String.join(", ", now.unheard()));

@@ -33,11 +33,26 @@ class ConsoleSuspenseTest extends ConsoleFixture {
 
     signIn(ALDER, live.network().profile(ALDER).token());
     browser.sees("#suspense", "that no neighbour saw are lost", hash);
+    assertThat(browser.find("#suspense-decide").isDisplayed()).isFalse();
+    intercept(
+        "/suspense($|[?])",
+        "Response.json({...await (await send()).json(), held: [{hash: 'a', child: 'fund'}]})",
+        Integer.MAX_VALUE);
     browser.fill("#suspense", "hash", hash, "account", LiveNetwork.ACCOUNT);
     browser.click("#suspense", "Allocate");
 
     browser.eventually(() -> assertThat(browser.text("#suspense tbody")).doesNotContain(hash));
     assertThat(operator.suspense(null).join().legCount()).isEqualTo(before.legCount() - 2);
+    decideWhatOnlyThePageThinksIsHeld();
+  }
+
+  /** A real held record takes a second lost ledger. The refusal shows that the word arrived. */
+  private static void decideWhatOnlyThePageThinksIsHeld() {
+    String hash = "ab".repeat(32);
+    browser.sees("#suspense", "Held for fund");
+    browser.fill("#suspense-decide", "hash", hash, "outcome", "refunded");
+    browser.click("#suspense", "Decide");
+    browser.sees("#suspense-decide", "with this hash is in suspense or held");
   }
 
   private static void rebuildFrom(String backup) throws Exception {

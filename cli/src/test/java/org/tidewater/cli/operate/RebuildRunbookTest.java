@@ -32,21 +32,24 @@ class RebuildRunbookTest {
                 folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
         Terminal terminal = new Terminal(folder)) {
       trade(live);
-      follow(terminal, "Back up");
+      follow(terminal, "backups", "Back up");
       trade(live);
       String balances = "balances --ledger alder " + LiveNetwork.ACCOUNT;
       String before = live.succeed(balances);
       assertThat(live.succeed("rebuild --ledger alder")).contains("Nothing was rebuilt");
 
-      follow(terminal, "Restore a backup");
+      follow(terminal, "backups", "Restore a backup");
       terminal.type("./tidewater up");
       live.adoptProcesses();
       assertThat(live.fail("rebuild --ledger alder")).contains("add --accept-local-loss");
-      assertThat(follow(terminal, "Rebuild a ledger")).contains("alder is rebuilt");
+      assertThat(follow(terminal, "disaster", "Rebuild a ledger")).contains("alder is rebuilt");
 
       assertThat(live.fail(balances)).contains("in suspense");
+      String export = folder.resolve("alder.audit").toString();
+      live.succeed("audit export --ledger alder", export);
+      assertThat(live.succeed("audit verify", export)).contains("VERIFIED with debits in suspense");
       String hashes =
-          HASH.matcher(follow(terminal, "After a rebuild"))
+          HASH.matcher(follow(terminal, "disaster", "After a loss"))
               .results()
               .map(MatchResult::group)
               .distinct()
@@ -67,7 +70,7 @@ class RebuildRunbookTest {
     }
   }
 
-  private static String follow(Terminal terminal, String heading) throws IOException {
-    return terminal.follow(Manual.read("docs/operate/disaster.md").under(heading));
+  private static String follow(Terminal terminal, String page, String heading) throws IOException {
+    return terminal.follow(Manual.read("docs/operate/" + page + ".md").under(heading));
   }
 }

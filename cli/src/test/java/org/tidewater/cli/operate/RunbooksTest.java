@@ -153,7 +153,7 @@ class RunbooksTest {
     assertThat(live.network().survey().client(ALDER, 1).metrics().join())
         .contains("tidewater_replica_caught_up{ledger=\"alder\"} 0.0");
 
-    follow("vouch");
+    follow("disaster", "Vouch");
     trading.awaitMoreSettled();
     replicas.get(2).start();
     keeper.start();
@@ -183,7 +183,7 @@ class RunbooksTest {
 
   @Test
   void nightlyBackups() throws IOException, InterruptedException {
-    follow("disaster", "Nightly backups");
+    follow("backups", "Nightly backups");
     assertThat(folder.resolve("backups/alder-000002.twb")).isNotEmptyFile();
   }
 
@@ -200,7 +200,7 @@ class RunbooksTest {
     String move = cent + "--reference once --from growth/a --to growth/b --profile";
     live.succeed(move, profile("growth-desk"));
     live.succeed("drain --ledger alder --wait");
-    follow("disaster", "Back up");
+    follow("backups", "Back up");
     assertThat(live.fail("restore --config", config(), "--from", backup()))
         .contains("--accept-local-loss");
     assertThat(live.fail("restore --accept-local-loss --config", config(), "--from", backup()))
@@ -208,7 +208,7 @@ class RunbooksTest {
 
     Path namesake = folder.resolve(NetworkFolder.DEFAULT).resolve("nodes/alder-growth-0/data");
     Files.createDirectories(namesake);
-    follow("disaster", "Restore a backup");
+    follow("backups", "Restore a backup");
     assertThat(namesake).as("another ledger's data").isDirectory();
     live.adoptProcesses();
     replicas(CUSTODIAN).forEach(NodeProcess::kill);
@@ -222,7 +222,7 @@ class RunbooksTest {
         .contains("confirmed their links: harbor-custody");
     assertThat(live.fail("excuse --ledger alder --child harbor-custody")).contains("no child");
     assertServesNothing();
-    assertThat(follow("disaster", "Hear from the neighbours"))
+    assertThat(follow("backups", "Hear from the neighbours"))
         .contains("alder is draining", "alarms: restored", "restored from a backup");
     assertThat(live.client(ALDER).credentials().list().join().credentials())
         .allMatch(issued -> issued.revokedAt() != null)
@@ -231,7 +231,7 @@ class RunbooksTest {
     live.succeed("resume --ledger alder");
 
     assertThat(live.fail(issue, profile("renamed"), "renamed")).contains("booked twice", "orders");
-    follow("disaster", "Let the desks back in");
+    follow("backups", "Let the desks back in");
     assertThat(live.succeed(move, profile("growth-desk-restored"))).contains("sent before");
     assertThat(live.fail(move, profile("growth-desk"))).contains("unauthenticated");
     long last = live.client(ALDER).credentials().whoAmI().join().lastEvent();
@@ -242,14 +242,14 @@ class RunbooksTest {
 
   @Test
   void anOldBackupStaysFrozenUntilTheLaterDisksAreBack() throws IOException, InterruptedException {
-    follow("disaster", "Back up");
+    follow("backups", "Back up");
     assertThat(live.succeed("restore --check --from", backup()))
         .contains("a whole backup of alder");
     trading.awaitMoreSettled();
 
     // As an earlier restore leaves it.
     terminal.type("for node in .tidewater/nodes/alder-*; do mkdir -p $node/data.aside/old; done");
-    follow("disaster", "Restore a backup");
+    follow("backups", "Restore a backup");
     terminal.type("test ! -e .tidewater/nodes/alder-1/data.aside/data");
     terminal.type("./tidewater up");
     assertThat(live.fail("condition --ledger alder --wait=60"))
@@ -260,17 +260,17 @@ class RunbooksTest {
     live.succeed("restore --config", config(), "--from", backup(), "--export", export);
     live.succeed("audit verify", export);
 
-    follow("disaster", "If it is behind");
+    follow("backups", "If it is behind");
     // On a slow machine, two outages on end would outlast the deadlines of the trades that wait.
     live.adoptProcesses();
     live.awaitWhole();
     trading.awaitMoreSettled();
 
     // A second try, with one machine's last disk gone.
-    follow("disaster", "Restore a backup");
+    follow("backups", "Restore a backup");
     terminal.type("rm -r .tidewater/nodes/alder-0/data.aside; ./tidewater up");
     assertThat(live.fail("condition --ledger alder --wait=60")).contains("alder is frozen");
-    follow("disaster", "If it is behind");
+    follow("backups", "If it is behind");
     live.succeed("condition --ledger alder --wait=60");
   }
 

@@ -2,7 +2,9 @@ package org.tidewater.ledger.audit;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
@@ -23,6 +25,7 @@ public final class Auditor {
   private final Map<Asset, Long> openingTotals;
 
   private final int balances;
+  private final List<Settlement> unbooked;
   private long postings;
   private long secrets;
 
@@ -52,7 +55,8 @@ public final class Auditor {
     requireCovered(known, believedThrough);
     recount.close(reader.closingBalances());
     balances = reader.closingBalances().size();
-    openingTotals = conservation.close(reader.closingBalances());
+    openingTotals = conservation.close(reader.closingBalances(), reader.unbooked());
+    unbooked = reader.unbooked();
   }
 
   /**
@@ -98,6 +102,13 @@ public final class Auditor {
 
   public Heading heading() {
     return heading;
+  }
+
+  /** By how many units the accounts show too much of each asset, for debits in suspense. */
+  public Map<Asset, Long> inSuspense() {
+    Map<Asset, Long> totals = new TreeMap<>();
+    unbooked.forEach(one -> totals.merge(one.asset(), -one.amount(), Conservation::add));
+    return totals;
   }
 
   public Findings findings() {

@@ -3,6 +3,7 @@ package org.tidewater.ledger.audit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Asset;
@@ -49,12 +50,16 @@ final class Conservation {
   }
 
   /** Returns the omnibus in each asset where the export begins, working back from the books. */
-  Map<Asset, Long> close(List<JournalLine.Carried> books) {
+  Map<Asset, Long> close(List<JournalLine.Carried> books, List<Settlement> unbooked) {
+    List<Settlement> inside = unbooked.stream().filter(one -> one.position() == 0).toList();
+    inside.forEach(
+        one -> rebuilt.computeIfPresent(one.asset(), (_, sum) -> add(sum, one.amount())));
     requireBalanced();
     unbalanced.putAll(rebuilt);
     requireBalanced();
     Map<Asset, Long> totals = new TreeMap<>();
     books.forEach(line -> totals.merge(line.asset(), line.balance(), Conservation::add));
+    inside.forEach(one -> totals.merge(one.asset(), one.amount(), Conservation::add));
     fromParents.forEach((asset, sum) -> totals.merge(asset, -sum, Conservation::add));
     return totals;
   }

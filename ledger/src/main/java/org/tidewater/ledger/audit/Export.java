@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.posting.Checkpoint;
@@ -28,6 +29,7 @@ public final class Export implements Iterable<byte[]> {
   private final List<Heading.Parent> parents;
   private final Accounts accounts;
   private final Postings postings;
+  private final List<Settlement> unbooked;
 
   /** Reads nothing yet. The accounts and the postings are frozen, at the same moment. */
   public Export(
@@ -35,12 +37,15 @@ public final class Export implements Iterable<byte[]> {
       long nowMillis,
       List<Heading.Parent> parents,
       Accounts accounts,
-      Postings postings) {
+      Postings postings,
+      Stream<JournalLine.Posting> inSuspense) {
     this.ledger = ledger;
     this.nowMillis = nowMillis;
     this.parents = parents;
     this.accounts = accounts;
     this.postings = postings;
+    this.unbooked =
+        inSuspense.map(one -> Settlement.of(one.cause().parentPosition(), one)).toList();
   }
 
   /** Each block has its length before it. */
@@ -70,10 +75,14 @@ public final class Export implements Iterable<byte[]> {
     Stream<byte[]> heading = Stream.of(start).map(this::heading);
     Stream<byte[]> balances =
         balances().gather(Gatherers.windowFixed(BALANCES_PER_BLOCK)).map(Export::block);
+    Stream<byte[]> debits =
+        unbooked.stream()
+            .gather(Gatherers.windowFixed(BALANCES_PER_BLOCK))
+            .map(some -> new ByteWriter().writeList(some, Settlement::write).toArray());
     Stream<byte[]> pages =
         LongStream.rangeClosed(tape.pageOf(start.address()), tape.pageOf(tape.end()))
             .mapToObj(tape.pages());
-    return Stream.concat(Stream.concat(heading, balances), pages)
+    return Stream.concat(Stream.concat(heading, balances), Stream.concat(debits, pages))
         .gather(Seal.appended())
         .iterator();
   }
@@ -83,7 +92,16 @@ public final class Export implements Iterable<byte[]> {
     ChainHead head =
         ChainHead.of(tape.end(), tape.pages().apply(tape.pageOf(tape.end())), tape.pageBytes());
     int blocks = Math.toIntExact(Math.ceilDiv(balances().count(), BALANCES_PER_BLOCK));
-    return new Heading(true, ledger, nowMillis, parents, blocks, tape.pageBytes(), start, head)
+    return new Heading(
+            true,
+            ledger,
+            nowMillis,
+            parents,
+            blocks,
+            Math.ceilDiv(unbooked.size(), BALANCES_PER_BLOCK),
+            tape.pageBytes(),
+            start,
+            head)
         .toBytes();
   }
 

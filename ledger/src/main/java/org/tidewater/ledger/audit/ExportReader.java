@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.tape.FrozenTape;
@@ -24,6 +25,7 @@ final class ExportReader {
   private final Heading heading;
   private final FrozenTape tape;
   private final List<JournalLine.Carried> balances = new ArrayList<>();
+  private final List<Settlement> unbooked = new ArrayList<>();
   private long nextPage;
   private byte @Nullable [] page;
 
@@ -37,6 +39,9 @@ final class ExportReader {
         balances.add(in.read(Export::readBalance));
       }
     }
+    for (int left = heading.suspenseBlocks(); left > 0; left--) {
+      unbooked.addAll(new ByteReader(nextBlock()).read(in -> in.readList(Settlement::read)));
+    }
     tape = new FrozenTape(this::turnTo, heading.pageBytes(), heading.head().end());
     nextPage = tape.pageOf(heading.start().address());
     heads = Stream.concat(known.stream(), Stream.of(heading.head())).toList();
@@ -49,6 +54,11 @@ final class ExportReader {
   /** As the books stated them. */
   List<JournalLine.Carried> closingBalances() {
     return balances;
+  }
+
+  /** The debits in suspense, which have settled and are in no account yet. */
+  List<Settlement> unbooked() {
+    return unbooked;
   }
 
   JournalLines lines() {

@@ -10,8 +10,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
 /**
- * An export's first block. Blocks of balances follow it, then the journal's pages, and a {@link
- * Seal}.
+ * An export's first block. Blocks of balances follow it, then those of debits in suspense, then the
+ * journal's pages, and a {@link Seal}.
  *
  * @param isSealed false for an export of version 1, which ends with its last page
  * @param takenMillis the log's time
@@ -23,11 +23,12 @@ public record Heading(
     long takenMillis,
     List<Parent> parents,
     int balanceBlocks,
+    int suspenseBlocks,
     int pageBytes,
     Checkpoint start,
     ChainHead head) {
   private static final int MAGIC = 0x54574158; // "TWAX"
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final Tree[] TREES = Tree.values();
 
   /** The parent in one tree, and how many of its messages had been applied. */
@@ -39,7 +40,9 @@ public record Heading(
   }
 
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(isSealed ? VERSION : 1);
+    // An auditor's earlier release can read any export that has nothing in suspense.
+    int version = suspenseBlocks > 0 ? VERSION : isSealed ? 2 : 1;
+    ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(version);
     ledger.write(out);
     out.writeLong(takenMillis)
         .writeList(
@@ -48,7 +51,11 @@ public record Heading(
               parent.name().write(to.writeEnum(parent.tree()));
               to.writeLong(parent.received());
             });
-    start.write(out.writeInt(balanceBlocks).writeInt(pageBytes));
+    out.writeInt(balanceBlocks);
+    if (version == VERSION) {
+      out.writeInt(suspenseBlocks);
+    }
+    start.write(out.writeInt(pageBytes));
     return out.writeLong(head.end()).writeString(head.digest()).toArray();
   }
 
@@ -56,14 +63,16 @@ public record Heading(
     if (in.readInt() != MAGIC) {
       throw new MalformedException("it is not an audit export");
     }
+    int version = in.readVersion(VERSION, "the audit export");
     Heading heading =
         new Heading(
-            in.readVersion(VERSION, "the audit export") > 1,
+            version > 1,
             LedgerName.read(in),
             in.readLong(),
             in.readList(
                 from -> new Parent(from.readEnum(TREES), LedgerName.read(from), from.readLong())),
             in.readInt(),
+            version > 2 ? in.readInt() : 0,
             in.readInt(),
             Checkpoint.read(in),
             new ChainHead(in.readLong(), in.readString()));

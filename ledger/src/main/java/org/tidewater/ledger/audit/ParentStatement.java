@@ -9,6 +9,8 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * A parent's statement of a child's omnibus.
@@ -38,6 +40,20 @@ public record ParentStatement(
           posting.asset(),
           posting.amount(),
           proof == null ? "" : proof.hash().toString());
+    }
+
+    void write(ByteWriter out) {
+      asset.write(out.writeLong(position));
+      out.writeLong(amount).writeString(hash);
+    }
+
+    static Settlement read(ByteReader in) {
+      return new Settlement(in.readLong(), Asset.read(in), in.readLong(), in.readString());
+    }
+
+    /** After a rebuild, the two ends may give it different positions. */
+    Settlement anywhere() {
+      return new Settlement(0, asset, amount, hash);
     }
 
     boolean isOfSameBlock(Settlement other) {

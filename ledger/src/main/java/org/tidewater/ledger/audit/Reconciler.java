@@ -1,9 +1,11 @@
 package org.tidewater.ledger.audit;
 
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.audit.ParentStatement.Settlement;
@@ -17,6 +19,7 @@ final class Reconciler {
   private final Iterator<JournalLine> lines;
   private final ParentStatement statement;
   private final Findings findings;
+  private final Set<Settlement> unbooked;
   private final List<Heading.Parent> links;
   private final Map<Asset, Long> ourOmnibus = new TreeMap<>();
   private final Map<Asset, Long> theirOmnibus;
@@ -40,6 +43,8 @@ final class Reconciler {
     this.lines = export.lines();
     this.statement = statement;
     this.findings = findings;
+    this.unbooked =
+        new LinkedHashSet<>(export.unbooked().stream().map(Settlement::anywhere).toList());
     links =
         heading.parents().stream().filter(link -> link.name().equals(statement.parent())).toList();
     ourOmnibus.putAll(openingTotals);
@@ -131,6 +136,9 @@ final class Reconciler {
   }
 
   private void differ(@Nullable Settlement theirEnd, @Nullable Settlement ourEnd) {
+    if (ourEnd == null && theirEnd != null && unbooked.remove(theirEnd.anywhere())) {
+      return;
+    }
     fault(
         "it has "
             + Objects.toString(theirEnd, "nothing")

@@ -10,8 +10,8 @@ import org.tidewater.ledger.audit.ParentStatement.Settlement;
 
 /**
  * Settlements that one end of a link shows where the other does not. After a rebuild neither
- * journal is in the link's order, and one may give a position from after the cut, so a partner may
- * yet come.
+ * journal is in the link's order, and they may give it different positions, so a partner may yet
+ * come.
  */
 final class Stragglers {
   /** A cut moves a link's positions far past this, and no traffic does. */
@@ -32,14 +32,9 @@ final class Stragglers {
     if (one == null) {
       return;
     }
-    Settlement content = new Settlement(0, one.asset(), one.amount(), one.hash());
+    Settlement content = one.anywhere();
     Deque<Settlement> partners = other.getOrDefault(content, new ArrayDeque<>());
-    Settlement partner = partners.peek();
-    if (partner != null
-        && (partner.position() == one.position()
-            || Math.max(partner.position(), one.position()) >= FIRST_CUT_POSITION)) {
-      partners.remove();
-    } else {
+    if (partners.poll() == null) {
       own.computeIfAbsent(content, _ -> new ArrayDeque<>(1)).add(one);
     }
   }

@@ -102,6 +102,13 @@ public record Testimony(List<Item> items, @Nullable End end) {
    */
   public record Undecided(Attempt attempt) implements Item {}
 
+  /** From the depository: a child says that it has booked this attempt, and has no seal to show. */
+  public record Hearsay(Cutoff cutoff, Secret secret) implements Item {
+    public Attempt attempt() {
+      return new Attempt(secret.hash(), cutoff);
+    }
+  }
+
   /**
    * Where the sender's end of the link now stands.
    *
@@ -184,6 +191,10 @@ public record Testimony(List<Item> items, @Nullable End end) {
         decision.attempt().cutoff().write(out);
         decision.memo().write(out);
       }
+      case Hearsay(Cutoff cutoff, Secret secret) -> {
+        cutoff.write(out.writeByte(6));
+        secret.write(out);
+      }
       case Awaited leg ->
           leg.hash().write(out.writeByte(5).writeEnum(leg.tree()).writeEnum(leg.direction()));
       case Undecided(Attempt attempt) -> attempt.write(out.writeByte(4));
@@ -212,6 +223,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
         Direction direction = Direction.read(in);
         yield new Awaited(HashLock.read(in), tree, direction);
       }
+      case 6 -> new Hearsay(Cutoff.read(in), Secret.read(in));
       case 4 -> new Undecided(Attempt.read(in));
       default -> throw new MalformedException("no such item of testimony");
     };

@@ -2,19 +2,31 @@ package org.tidewater.ledger.context;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 
 /** What a rebuild leaves for every trade to heed. Those who set it store it. */
 public final class Aftermath {
   private final Map<Asset, Long> unbooked = new TreeMap<>();
   private long spentCutoffMillis;
+  private BiPredicate<LedgerName, Asset> debtors = (_, _) -> false;
 
   /**
    * What has left this ledger, and is still in its accounts because nobody has said whose it was.
    */
   public long unbooked(Asset asset) {
     return unbooked.isEmpty() ? 0 : unbooked.getOrDefault(asset, 0L);
+  }
+
+  /** Whether some of that may be this child's, which was lost too and could spend it again. */
+  public boolean mayOwe(LedgerName child, Asset asset) {
+    return debtors.test(child, asset);
+  }
+
+  public void findDebtorsBy(BiPredicate<LedgerName, Asset> test) {
+    debtors = test;
   }
 
   public boolean hasUnbooked(Predicate<Asset> wanted) {

@@ -60,6 +60,12 @@ record Assertion(
         && (due.local == key.local() || !isOpen());
   }
 
+  /** Of a posting. */
+  Testimony.Hearsay asHearsay() {
+    return new Testimony.Hearsay(
+        attempt().cutoff(), ((Testimony.Posted) item).settlement().secret());
+  }
+
   Via via() {
     return item instanceof Testimony.Open open ? open.via() : ((Testimony.Posted) item).via();
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.tidewater.ledger.book.Cause;
@@ -112,7 +113,7 @@ final class Deposer {
     Set<Testimony.Item> below = new LinkedHashSet<>();
     below.addAll(awaited(workings, evidence));
     if (config.role() != Role.INSTITUTION || config.isFund() || request.rootIsLost()) {
-      addFromChildren(evidence, below);
+      addFromChildren(evidence, below, hasNoOutcomeIn(workings));
     }
     return depose(
         postings,
@@ -129,10 +130,17 @@ final class Deposer {
   }
 
   /** It shows an institution's parent which trades were its funds', so that is the last resort. */
-  private void addFromChildren(Evidence evidence, Set<Testimony.Item> below) {
+  private void addFromChildren(
+      Evidence evidence, Set<Testimony.Item> below, Predicate<Attempt> hasNoOutcome) {
     for (Assertion one : evidence.asserted()) {
-      if (toOtherRoot && one.kind() == Kind.TRADE && !one.isExpect()) {
+      if (toOtherRoot
+          && one.kind() == Kind.TRADE
+          && !one.isExpect()
+          && hasNoOutcome.test(one.attempt())) {
         below.add(new Testimony.Undecided(one.attempt()));
+        if (!one.isOpen()) {
+          below.add(one.asHearsay());
+        }
       } else if (!one.key().local() && isParentIn(one.key().tree())) {
         below.add(passedOn(one));
       }
@@ -145,6 +153,16 @@ final class Deposer {
         below.add(new Testimony.Posted(0, due.settlement, Via.NONE, Seal.NONE));
       }
     }
+  }
+
+  /** The cash root would decide any other a second time, and the depository book it twice. */
+  private Predicate<Attempt> hasNoOutcomeIn(Workings oldBooks) {
+    Set<Attempt> ended = new TreeSet<>(oldBooks.endedAttempts().toList());
+    return attempt ->
+        attempt.cutoff().epochMillis() > context.nowMillis()
+            ? !ended.contains(attempt)
+            : oldBooks.relays().stream()
+                .anyMatch(relay -> relay.records().lock(attempt, Direction.OUT) != null);
   }
 
   /** In order of hash, which says nothing of whose each is. */

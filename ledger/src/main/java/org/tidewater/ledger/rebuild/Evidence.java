@@ -25,6 +25,7 @@ import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -68,6 +69,9 @@ final class Evidence {
   /** Settled trades whose leg no child has shown either. It waits for its payer to seek it. */
   final Map<HashLock, Testimony.Decided> legless = new TreeMap<>();
 
+  /** At the cash root, trades that a ledger under the depository says it has booked. */
+  final Map<HashLock, Testimony.Hearsay> hearsay = new TreeMap<>();
+
   /** The attempts that the old books had ended ahead of their cut-offs. */
   final NavigableSet<Attempt> ended = new TreeSet<>();
 
@@ -86,6 +90,7 @@ final class Evidence {
   void begin() {
     assertions.clear();
     rulings.clear();
+    hearsay.clear();
     undecided.clear();
     for (Witness witness : witnesses.all()) {
       long position = witness.link.acknowledged();
@@ -94,6 +99,17 @@ final class Evidence {
         position++;
         if (message instanceof Message.Settled settled) {
           add(new Unsent(witness.name(), position, settled));
+        } else if (message instanceof Message.Restated leg && witness.isChild) {
+          add(
+              new Unsent(
+                  witness.name(),
+                  position,
+                  new Message.Settled(
+                      leg.leg().tree(),
+                      leg.attempt(),
+                      leg.direction(),
+                      leg.secret(),
+                      Amount.ZERO)));
         } else if (message instanceof Message.Decided(Attempt attempt, Secret secret, _)) {
           decided.put(attempt, new Testimony.Decided(0, new Message.Decided(attempt, secret)));
         }
@@ -122,7 +138,14 @@ final class Evidence {
         due.seal = posted.seal();
       }
       case Testimony.Awaited leg when from.isChild -> await(leg, HolderCode.of(from.name()));
-      case Testimony.Decided one when across -> take(one);
+      case Testimony.Hearsay word when across -> hearsay.put(word.secret().hash(), word);
+      case Testimony.Decided one when across -> {
+        // The cash root's old books have booked those in their outbox.
+        if (context.config().role() != Role.CENTRAL_BANK
+            || !decided.containsKey(one.decision().attempt())) {
+          take(one);
+        }
+      }
       case Testimony.Undecided(Attempt attempt) when across -> undecided.add(attempt);
       default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
@@ -299,13 +322,17 @@ final class Evidence {
               one.child(),
               one.key().direction(),
               one.leg(),
-              !one.isOpen() || legless.containsKey(one.key().hash()),
+              !one.isOpen()
+                  || legless.containsKey(one.key().hash())
+                  || hearsay.containsKey(one.key().hash()),
               false));
     }
     undecided.stream()
         .filter(attempt -> assertedOf(attempt.hash()).isEmpty())
-        .forEach(
-            attempt -> held.add(new Rebuild.Held(attempt.hash(), null, null, null, false, false)));
+        .forEach(attempt ->
+            held.add(
+                new Rebuild.Held(
+                    attempt.hash(), null, null, null, hearsay.containsKey(attempt.hash()), false)));
     return held;
   }
 
@@ -318,6 +345,7 @@ final class Evidence {
         });
     out.writeList(dues.values(), Due::write);
     out.writeList(ended, Attempt::write);
+    out.writeList(hearsay.values(), Testimony::writeItem);
     out.writeList(legless.values(), Testimony::writeItem);
     out.writeList(
         assertions.values().stream().flatMap(Set::stream).toList(),
@@ -346,6 +374,8 @@ final class Evidence {
     }
     in.readList(Due::read).forEach(due -> dues.put(Due.Key.of(due.settlement, due.local), due));
     ended.addAll(in.readList(Attempt::read));
+    in.readList(_ -> (Testimony.Hearsay) Testimony.readItem(in))
+        .forEach(word -> hearsay.put(word.secret().hash(), word));
     in.readList(_ -> (Testimony.Decided) Testimony.readItem(in))
         .forEach(one -> legless.put(one.decision().attempt().hash(), one));
     for (int left = in.readCount(); left > 0; left--) {

@@ -290,7 +290,7 @@ final class Inference {
     }
     List<Assertion> said =
         evidence.assertedOf(attempt.hash()).stream().filter(one -> one.isOf(attempt)).toList();
-    if ((kind == Kind.TRADE && !otherRootIsSure)
+    if ((kind == Kind.TRADE && (!otherRootIsSure || evidence.hearsay.containsKey(attempt.hash())))
         || said.stream().anyMatch(one -> !one.isOpen() && !witnesses.of(one).listens())) {
       return true;
     }
@@ -357,7 +357,11 @@ final class Inference {
     if (isTrade && role == Role.DEPOSITORY) {
       return Refusal.DECIDED_ELSEWHERE;
     }
-    if (word.settled() && said.stream().filter(this::settleOnTrust).toList().isEmpty()) {
+    Testimony.Hearsay hearsay = evidence.hearsay.remove(word.hash());
+    if (word.settled() && hearsay != null) {
+      evidence.take(
+          new Testimony.Decided(0, new Message.Decided(hearsay.attempt(), hearsay.secret())));
+    } else if (word.settled() && said.stream().filter(this::settleOnTrust).toList().isEmpty()) {
       return Refusal.NOBODY_SAW_IT_SETTLE;
     }
     if (!word.settled()) {

@@ -2,11 +2,8 @@ package org.tidewater.ledger.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -14,11 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
@@ -31,7 +26,6 @@ import org.tidewater.ledger.rebuild.Witnesses.Witness;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.Suspense;
-import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
@@ -39,9 +33,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -75,27 +67,19 @@ public final class Rebuild {
 
   private final Context context;
   private final Links links;
-  private final Book book;
   private final Recovery recovery;
   private final Suspense suspense;
   private final Workings workings;
   private final Witnesses witnesses;
   private final Evidence evidence;
-  private final Searches searches;
+  private final LooseEnds looseEnds;
   private final Renumbering renumbering = new Renumbering();
 
   // The span in which changes that no neighbour saw are lost.
   private long lostFromMillis;
   private long lostUntilMillis;
 
-  /**
-   * The parents that were lost along with whoever decides, until they hear that all below have
-   * answered.
-   */
-  private final Set<LedgerName> toldOfLack = new TreeSet<>();
-
   private boolean waitsForChildren;
-  private long restarts;
 
   public Rebuild(
       Context context,
@@ -106,21 +90,13 @@ public final class Rebuild {
       Workings workings) {
     this.context = context;
     this.links = links;
-    this.book = book;
     this.recovery = recovery;
     this.suspense = suspense;
     this.workings = workings;
     this.witnesses = new Witnesses(context.config(), links);
     this.evidence = new Evidence(context, witnesses);
-    this.searches =
-        new Searches(
-            context,
-            links,
-            suspense,
-            witnesses,
-            evidence,
-            workings,
-            () -> restate(List.of(), false));
+    this.looseEnds =
+        new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
   }
 
   /** Why an operator cannot begin one, or null. */
@@ -211,7 +187,7 @@ public final class Rebuild {
     // A parent that was lost too may have been answered without this child.
     boolean isLate =
         witness.isChild
-            && !toldOfLack.isEmpty()
+            && !looseEnds.toldOfLack.isEmpty()
             && (!waitsForChildren || recovery.isExcused(witness.name()));
     if (isRebuilding() && !isLate) {
       witness.end = end;
@@ -219,44 +195,7 @@ public final class Rebuild {
     }
     witness.unsettledEnd = end;
     if (!isRebuilding()) {
-      passUpWordOf(witness);
-      tellIfWhole();
-      hearOutLateChildren();
-    }
-  }
-
-  private void passUpWordOf(Witness late) {
-    int code = HolderCode.of(late.name());
-    evidence.dues.values().stream()
-        .filter(due -> due.holder == code && !due.local && due.abovePosition == 0)
-        .forEach(due -> report(due.settlement));
-    evidence.unmatched(late).forEach(this::seekAbove);
-  }
-
-  private void seekAbove(Assertion one) {
-    if (!one.key().local() && one.item() instanceof Testimony.Posted posted) {
-      report(posted.settlement());
-    }
-    if (!one.key().local() || !one.isOpen()) {
-      searches.seekForChild(one.key().hash(), one.key().direction(), one.leg());
-    }
-  }
-
-  private void report(Settlement leg) {
-    LedgerName parent = searches.parentIn(leg.leg().tree());
-    if (parent != null && toldOfLack.contains(parent)) {
-      searches.report(leg);
-    }
-  }
-
-  private void hearOutLateChildren() {
-    for (Witness late : witnesses.all()) {
-      if (late.unsettledEnd != null
-          && evidence.unmatched(late).noneMatch(one -> searches.awaitsParent(one.key().hash()))) {
-        late.end = late.unsettledEnd;
-        late.unsettledEnd = null;
-        restate(List.of(late), false);
-      }
+      looseEnds.hearLate(witness);
     }
   }
 
@@ -283,9 +222,7 @@ public final class Rebuild {
     workings.startAfresh(lostUntilMillis);
     spendCutoffs();
     recovery.endRebuild();
-    searches.startAfresh();
-    restate(witnesses.all(), true);
-    hearOutLateChildren();
+    looseEnds.conclude();
   }
 
   private void spendCutoffs() {
@@ -293,80 +230,6 @@ public final class Rebuild {
         .aftermath()
         .spendCutoffsUpTo(
             lostUntilMillis == 0 ? 0 : lostUntilMillis + context.ladder().furthestCutoffMillis());
-  }
-
-  /**
-   * Acts on all that is known, and lets the links to these neighbours go on if they wait for that.
-   */
-  private void restate(Collection<Witness> resumed, boolean isFirst) {
-    for (Witness witness : resumed) {
-      Testimony.End end = witness.end;
-      if (end != null && !end.rebuilding()) {
-        witness.link.restart(/* lastSent= */ end.received(), /* lastReceived= */ end.sent());
-      } else {
-        witness.link.restart(
-            Link.pastAll(witness.request.id(), witness.link.sent()), witness.link.received());
-      }
-    }
-    restarts++;
-    disownWhatIsClaimed();
-    new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches).run();
-    for (Witness witness : resumed) {
-      if (witness.listens()) {
-        witness.link.send(new Message.Resumed());
-        reopen(witness.link);
-      }
-    }
-    if (isFirst) {
-      workings.restateInstructions();
-    } else {
-      suspense
-          .after(null)
-          .map(entry -> entry.settlement().attempt().hash())
-          .toList()
-          .forEach(workings::offer);
-    }
-    for (SuspenseEntry offset : suspense.after(null).filter(SuspenseEntry::isOffset).toList()) {
-      // A child has booked it, and the parent did not state it.
-      Settlement leg = offset.settlement().opposite();
-
-      if (isFirst && context.config().isFund()) {
-        report(leg);
-      }
-      searches.seekForChild(leg.attempt().hash(), leg.direction(), leg.leg());
-    }
-    evidence.asserted().forEach(this::seekAbove);
-    if (isFirst) {
-      witnesses.children().filter(child -> child.unsettledEnd != null).forEach(this::passUpWordOf);
-    }
-    searches.reviewAll();
-    suspense.park();
-    tellIfWhole();
-  }
-
-  private void tellIfWhole() {
-    if (witnesses.children().allMatch(Witness::hasSpoken)) {
-      toldOfLack.forEach(parent -> links.get(parent).send(new Message.Resumed()));
-      toldOfLack.clear();
-    }
-  }
-
-  /** No child's bare word takes a leg from an instruction that has claimed it. */
-  private void disownWhatIsClaimed() {
-    for (Due due : evidence.dues.values()) {
-      HashLock hash = due.attempt().hash();
-      if (due.stage == Due.Stage.SUSPENDED
-          && !suspense.wasAllocated(hash)
-          && suspense.find(hash, due.settlement.direction(), due.leg()) == null) {
-        due.name(HolderCode.OWN);
-      }
-    }
-  }
-
-  private void reopen(Link link) {
-    link.become(Link.State.OPEN);
-    workings.reopened(link);
-    searches.askAgain(link);
   }
 
   /** Whether this request is new, and is to be logged. */
@@ -407,7 +270,7 @@ public final class Rebuild {
             request.rootIsLost()
                 && context.config().role().isHub()
                 && witnesses.noteThatRootIsLost();
-        toldOfLack.add(link.neighbour());
+        looseEnds.toldOfLack.add(link.neighbour());
       }
       if (witness.listens()) {
         // It has since lost the cut that it answered from.
@@ -421,7 +284,7 @@ public final class Rebuild {
     } else {
       link.cut(request.id(), Math.max(request.sent(), request.received()));
       recovery.forgetComparison(link.neighbour());
-      restarts++;
+      looseEnds.restarts++;
       workings.cut(link);
       if (witness != null && witness.end != null) {
         witness.end = witness.end.ofOneThatIsRebuilt();
@@ -451,7 +314,8 @@ public final class Rebuild {
             : holdsRecordOf(asker)
                 || workings.relays().stream().anyMatch(relay -> relay.recordsOf(asker) > 0);
     boolean isAll =
-        context.config().trusts(asker) || Stream.of(Tree.values()).noneMatch(searches::mayFindMore);
+        context.config().trusts(asker)
+            || Stream.of(Tree.values()).noneMatch(looseEnds.searches::mayFindMore);
     return recovery.isServing() && link.state() == Link.State.CUT && !outcomesToCome
         ? deposer.whileServing(postings.get(), workings.relays(), evidence.undecided, isAll)
         : null;
@@ -464,130 +328,11 @@ public final class Rebuild {
 
   /** Takes a message that ends a cut or a doubt, and says whether it was one. */
   public boolean receive(Link sender, @Nullable Message message) {
-    if (message instanceof Message.Resumed && sender.state() == Link.State.CUT) {
-      reopen(sender);
-      return true;
-    } else if (message instanceof Message.Resumed) {
-      return noteWhole(sender);
-    } else if (message
-        instanceof Message.Restated(var attempt, var secret, var kind, var direction, var leg)) {
-      Settlement settlement = new Settlement(attempt, secret, kind, direction, leg);
-      return takeFromParent(sender, settlement) || takeFromChild(sender, settlement);
-    } else if (message instanceof Message.Seek seek) {
-      return searches.fromChild(sender, seek);
-    } else if (message instanceof Message.Unseen answer) {
-      boolean isFromParent = searches.fromParent(sender, answer);
-      hearOutLateChildren();
-      return isFromParent;
-    } else if (evidence.undecided.isEmpty()
-        || !sender.neighbour().equals(context.config().otherRoot())) {
-      return false;
-    } else if (message instanceof Message.Decided decided
-        && evidence.undecided.contains(decided.attempt())) {
-      long position = context.config().role() == Role.DEPOSITORY ? context.messagePosition() : 0;
-      evidence.take(
-          new Testimony.Decided(
-              position, new Message.Decided(decided.attempt(), decided.secret())));
-      evidence.undecided.remove(decided.attempt());
-    } else if (!(message instanceof Message.Release release
-        && evidence.undecided.remove(release.attempt()))) {
-      return false;
-    }
-    restate(List.of(), false);
-    return true;
-  }
-
-  /** Every ledger below this child has now answered. */
-  private boolean noteWhole(Link sender) {
-    Witness child = witnesses.find(sender.neighbour());
-    if (child != null && child.unsettledEnd != null) {
-      child.unsettledEnd = child.unsettledEnd.lackingNone();
-      tellIfWhole();
-    } else if (child != null && child.end != null && child.end.lacksSome()) {
-      child.end = child.end.lackingNone();
-      restate(List.of(), false);
-    }
-    return child != null;
-  }
-
-  private boolean takeFromParent(Link sender, Settlement leg) {
-    if (!sender.neighbour().equals(searches.parentIn(leg.leg().tree()))) {
-      return false;
-    }
-    if (evidence.assertions.containsKey(leg.attempt().hash())) {
-      evidence.due(leg, false).abovePosition = context.messagePosition();
-      restate(List.of(), false);
-    } else {
-      Due due = new Due(leg, false);
-      due.abovePosition = context.messagePosition();
-      suspense.add(new SuspenseEntry(leg, due.placing(), false, null));
-      workings.offer(leg.attempt().hash());
-      suspense.park();
-    }
-    suspense.net(leg);
-    searches.found(leg);
-    hearOutLateChildren();
-    return true;
-  }
-
-  /** From a ledger that answered this child late. It counts for no more than it would have then. */
-  private boolean takeFromChild(Link sender, Settlement leg) {
-    Witness child = witnesses.find(sender.neighbour());
-    if (child == null || !child.isChild || !child.lacksSome()) {
-      return false;
-    }
-    if (suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()) != null) {
-      return true;
-    }
-    if (context.config().role().isHub()) {
-      report(leg);
-    } else {
-      evidence.take(child, new Testimony.Posted(0, leg, Via.NONE, Seal.NONE));
-      restate(List.of(), false);
-    }
-    return true;
-  }
-
-  /** Null unless the account is the omnibus of a child that can be told. */
-  private @Nullable Link linkBelow(AccountPath account) {
-    Link link = account.isOmnibus() && book.has(account) ? links.find(account.child()) : null;
-    return link != null && link.state() == Link.State.OPEN ? link : null;
+    return looseEnds.receive(sender, message);
   }
 
   public Result clear(Clearing request) {
-    return switch (request) {
-      case Clearing.Allocate allocate -> {
-        Result result = suspense.allocate(allocate, linkBelow(allocate.account()));
-        searches.review(allocate.hash());
-        yield result;
-      }
-      case Clearing.Decide decide -> decide(decide);
-    };
-  }
-
-  private Result decide(Clearing.Decide word) {
-    Boolean earlier = evidence.rulings.get(word.hash());
-    if (earlier != null && earlier == word.settled()) {
-      return Result.DONE;
-    }
-    Refusal refusal =
-        evidence.holds(word.hash()) && !searches.awaitsParent(word.hash())
-            ? new Inference(context.config(), book, witnesses, evidence).rule(word)
-            : ruleOut(word);
-    if (refusal != null) {
-      return new Result.Refused(refusal, Field.HASH);
-    }
-    restate(List.of(), false);
-    return Result.DONE;
-  }
-
-  private @Nullable Refusal ruleOut(Clearing.Decide word) {
-    Refusal refusal = searches.whyNotRuleOut(word.hash());
-    if (refusal != null || (word.settled() && !evidence.legless.containsKey(word.hash()))) {
-      return refusal != null ? refusal : Refusal.NOBODY_SAW_IT_SETTLE;
-    }
-    evidence.rulings.put(word.hash(), word.settled());
-    return null;
+    return looseEnds.clear(request);
   }
 
   /** Whether it has been asked, and has not said all. */
@@ -613,16 +358,16 @@ public final class Rebuild {
   public List<Held> held() {
     return isRebuilding()
         ? List.of()
-        : Stream.concat(evidence.held().stream(), searches.held()).toList();
+        : Stream.concat(evidence.held().stream(), looseEnds.searches.held()).toList();
   }
 
   /** Changes whenever a link's positions may have jumped. It is no part of the state. */
   public long restarts() {
-    return restarts;
+    return looseEnds.restarts;
   }
 
   public Searches searches() {
-    return searches;
+    return looseEnds.searches;
   }
 
   public Suspense suspense() {
@@ -634,7 +379,7 @@ public final class Rebuild {
     long open =
         (long) suspense.size()
             + absent().size()
-            + searches.waiting()
+            + looseEnds.searches.waiting()
             + Math.max(evidence.assertions.size(), evidence.undecided.size());
     return open == 0 || isRebuilding() ? Map.of() : Map.of(Alarm.SUSPENSE, open);
   }
@@ -668,8 +413,8 @@ public final class Rebuild {
         out.writeLong(lostFromMillis).writeLong(lostUntilMillis).writeBoolean(waitsForChildren));
     evidence.write(out);
     renumbering.write(out);
-    searches.write(out);
-    out.writeList(toldOfLack, LedgerName::write);
+    looseEnds.searches.write(out);
+    out.writeList(looseEnds.toldOfLack, LedgerName::write);
   }
 
   private void restore(ByteReader in) {
@@ -679,8 +424,8 @@ public final class Rebuild {
     witnesses.restore(in);
     evidence.restore(in);
     renumbering.restore(in);
-    searches.restore(in);
-    toldOfLack.addAll(in.readList(LedgerName::read));
+    looseEnds.searches.restore(in);
+    looseEnds.toldOfLack.addAll(in.readList(LedgerName::read));
     spendCutoffs();
   }
 }

@@ -29,6 +29,7 @@ import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -150,6 +151,10 @@ public final class Searches {
     }
   }
 
+  boolean hasStrayDebit(Asset asset) {
+    return !strays.isEmpty() && strays.hasDebit(asset);
+  }
+
   void noteStray(Settlement leg, int holder) {
     strays.add(leg, holder);
   }
@@ -179,8 +184,9 @@ public final class Searches {
     return true;
   }
 
-  /** The parent has handed this leg down, and it is in suspense. */
-  void found(Settlement leg) {
+  /** The parent has handed this leg down, and it is in suspense. Says whether it was sought. */
+  boolean found(Settlement leg) {
+    boolean wasSought = open.containsKey(leg.attempt().hash());
     noteStray(leg, HolderCode.UNKNOWN);
     heardOf(
         leg.attempt().hash(),
@@ -189,6 +195,7 @@ public final class Searches {
     if (offer != null) {
       heardOf(offer, seek -> isLike(leg, seek));
     }
+    return wasSought || offer != null;
   }
 
   private void heardOf(HashLock hash, Predicate<Message.Seek> isAnswered) {

@@ -2,10 +2,13 @@ package org.tidewater.ledger.rebuild;
 
 import java.util.Comparator;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -26,7 +29,8 @@ final class Strays {
   private final Suspense suspense;
 
   /** With the child's {@link HolderCode}, if that is known. */
-  private final Map<Movement, Map<HashLock, Integer>> holders = new TreeMap<>(Movement.ORDER);
+  private final NavigableMap<Movement, Map<HashLock, Integer>> holders =
+      new TreeMap<>(Movement.ORDER);
 
   Strays(Suspense suspense) {
     this.suspense = suspense;
@@ -51,6 +55,11 @@ final class Strays {
       like.remove(leg.attempt().hash());
       holders.remove(movement, Map.of());
     }
+  }
+
+  boolean hasDebit(Asset asset) {
+    Movement next = holders.ceilingKey(new Movement(Direction.OUT, new Leg(asset, new Amount(1))));
+    return next != null && next.direction() == Direction.OUT && next.leg().asset().equals(asset);
   }
 
   boolean mayBeOf(LedgerName child, HashLock hash, Movement movement) {

@@ -95,6 +95,8 @@ final class Witnesses {
     byCode.clear();
     for (Link link : links.all()) {
       Witness old = earlier.get(link.neighbour());
+      // Old disks may have run on, and given positions past the acknowledged ones to other
+      // messages.
       boolean sendsOutcomes = config.trusts(link.neighbour()) && config.role() != Role.CENTRAL_BANK;
       add(
           link,
@@ -109,7 +111,7 @@ final class Witnesses {
                   config.role().isRoot())
               : new Testimony.Request(
                   id,
-                  sendsOutcomes ? link.settledThrough() : link.sent(),
+                  sendsOutcomes ? link.settledThrough() : link.acknowledged(),
                   booksMillis,
                   link.sent(),
                   link.acknowledged(),

@@ -33,6 +33,9 @@ public interface Workings {
   /** Lets the instruction with this hash take its legs out of suspense, once all are there. */
   void offer(HashLock hash);
 
+  /** The same for every instruction. */
+  void offerToAll();
+
   /** Lets the instructions in the old books take their own legs out of suspense. */
   void restateInstructions();
 }

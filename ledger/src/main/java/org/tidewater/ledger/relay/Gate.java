@@ -47,9 +47,10 @@ final class Gate {
 
   boolean admitsLock(Holder holder, MessageView lock) {
     return admitsWork(holder, lock.scope())
-        && (isOwn(holder)
-            ? context.aftermath().unbooked(lock.asset()) == 0
-            : context.memory().hasRoomForLock())
+        && (holder instanceof Child child
+            ? context.memory().hasRoomForLock()
+                && !context.aftermath().mayOwe(child.link.neighbour(), lock.asset())
+            : context.aftermath().unbooked(lock.asset()) == 0)
         && (lock.cutoffMillis() > context.aftermath().spentCutoffMillis()
             || goesToParent(lock.scope()))
         && context

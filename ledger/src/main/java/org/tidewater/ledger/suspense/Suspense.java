@@ -35,6 +35,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -63,6 +64,13 @@ public final class Suspense {
   private final NavigableMap<HashLock, List<Allocated>> allocated = new TreeMap<>();
 
   private final MarkIndex marks;
+
+  /**
+   * How many debits each child has been handed and has yet to send back, which says that it has
+   * them.
+   */
+  private final Map<Pocket, Integer> unechoed =
+      new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
 
   private @Nullable AccountPath account;
   private int size;
@@ -345,8 +353,35 @@ public final class Suspense {
     give(handDown(entry, child), new SuspenseEntry.Owner(omnibus, null));
   }
 
+  /** Whether a lock that comes from this child now may have been made before it knew of a debit. */
+  public boolean awaitsEcho(LedgerName child, Asset asset) {
+    return !unechoed.isEmpty() && unechoed.containsKey(omnibus(child, asset));
+  }
+
+  /** False unless it was awaited. */
+  public boolean takeEcho(LedgerName child, Settlement leg) {
+    boolean awaited = leg.isDebit() && awaitsEcho(child, leg.leg().asset());
+    if (awaited) {
+      unechoed.computeIfPresent(
+          omnibus(child, leg.leg().asset()), (_, count) -> count == 1 ? null : count - 1);
+    }
+    return awaited;
+  }
+
+  /** A cut has dropped them. */
+  public void forgetEchoes(LedgerName child) {
+    unechoed.keySet().removeIf(pocket -> pocket.account().child().equals(child));
+  }
+
+  private static Pocket omnibus(LedgerName child, Asset asset) {
+    return new Pocket(AccountPath.omnibusOf(child), asset);
+  }
+
   private SuspenseEntry handDown(SuspenseEntry entry, Link child) {
     Settlement one = entry.settlement();
+    if (one.isDebit()) {
+      unechoed.merge(omnibus(child.neighbour(), one.leg().asset()), 1, Integer::sum);
+    }
     child.send(
         new Message.Restated(one.attempt(), one.secret(), one.kind(), one.direction(), one.leg()));
     book.omnibusOf(child.neighbour()).markPosted(one.leg().asset(), child.sent());
@@ -370,6 +405,12 @@ public final class Suspense {
   }
 
   private void writeAllocated(ByteWriter out) {
+    out.writeInt(unechoed.size());
+    unechoed.forEach((pocket, count) -> {
+      pocket.account().write(out);
+      pocket.asset().write(out);
+      out.writeInt(count);
+    });
     out.writeNullable(account, AccountPath::write);
     out.writeList(
         allocated.values().stream().flatMap(List::stream).toList(),
@@ -380,6 +421,9 @@ public final class Suspense {
   }
 
   private void restore(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      unechoed.put(new Pocket(AccountPath.read(in), Asset.read(in)), in.readInt());
+    }
     account = in.readNullable(AccountPath::read);
     if (account != null) {
       var _ = book.reserve(account);

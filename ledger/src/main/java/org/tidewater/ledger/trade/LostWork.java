@@ -97,27 +97,27 @@ public final class LostWork {
             .filter(Objects::nonNull)
             .toList();
     for (PartyRow row : players) {
-      Traces.Found more =
-          row.pairing() == NamedRow.Pairing.FOUND ? traces.under(hash, row.order()) : null;
-      if (more != null) {
-        parties.naming().found(row, hash, more.cashUnits());
+      if (row.awaitsMatch() && suspense.size() > 0 && !hasRecord(row)) {
+        findHashOf(row);
       }
-      if (isWhole(row)) {
+      Traces.Found more =
+          row.pairing() == NamedRow.Pairing.FOUND ? traces.under(row.hash(), row.order()) : null;
+      if (more != null) {
+        parties.naming().found(row, row.hash(), more.cashUnits());
+      }
+      if (isWhole(row) && !row.isFinished()) {
         parties.party(row).setHold(row.hold().heldBy(Subtree.WHOLE));
       } else if (row.phase() == Phase.ENDING || row.phase() == Phase.UNMATCHED) {
         parties.party(row).advance();
       }
     }
-    if (players.isEmpty() && suspense.holds(hash)) {
-      // One by name does not know its hash yet.
-      for (PartyRow row : parties.oldestFirst()) {
-        if (row.isByName() && !row.isFinished() && !hasRecord(row)) {
-          findHashOf(row);
-          if (row.hash().equals(hash)) {
-            claim(row);
-            parties.party(row).advance();
-          }
-        }
+  }
+
+  /** For legs that nobody sought. An instruction by name may not know its hash yet. */
+  public void offerToAll() {
+    for (PartyRow row : parties.oldestFirst()) {
+      if (lacksALeg(row) && (row.awaitsMatch() || isHalfFound(row))) {
+        offer(row.hash());
       }
     }
   }

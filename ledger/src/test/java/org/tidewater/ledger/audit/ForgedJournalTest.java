@@ -197,7 +197,7 @@ class ForgedJournalTest {
     balances().forEach(line -> Export.writeBalance(line, stated));
     List<byte[]> blocks = new ArrayList<>();
     blocks.add(
-        new Heading(true, LEDGER, nowMillis, parents, 1, tape.pageBytes(), start, head())
+        new Heading(true, LEDGER, nowMillis, parents, 1, 0, tape.pageBytes(), start, head())
             .toBytes());
     blocks.add(stated.toArray());
     for (long page = tape.pageOf(start.address()); page <= tape.pageOf(tape.end()); page++) {

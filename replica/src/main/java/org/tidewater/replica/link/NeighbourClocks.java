@@ -268,7 +268,7 @@ public final class NeighbourClocks {
 
   private void warnOfLead(long leadMillis, Object other) {
     observer.warn(
-        "%s: %s, since its clocks are %d s ahead of those of %s; see docs/operate/vouch.md"
+        "%s: %s, since its clocks are %d s ahead of those of %s; see docs/operate/disaster.md"
             .formatted(
                 ledger.config().name(),
                 clock.hasTime() ? "goes on from its earlier time" : "logs nothing",

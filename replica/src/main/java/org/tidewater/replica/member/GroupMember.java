@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
@@ -23,6 +24,7 @@ import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.member.FitnessMachine.Event;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.rejoin.Copy;
@@ -60,15 +62,6 @@ public final class GroupMember {
     void skipped();
   }
 
-  private enum Stage {
-    PROBING,
-    RUNNING,
-    /** Writing a peer's snapshot. The old Raft node is left untouched, and then replaced. */
-    INSTALLING,
-    /** Its books are not the group's. It hears and says nothing more, and keeps its disk. */
-    DIVERGED
-  }
-
   private final ReplicaConfig config;
   private final Observer observer;
   private final RaftContext context;
@@ -86,9 +79,8 @@ public final class GroupMember {
   private final @Nullable Comeback comeback;
   private final Vouching vouching;
 
-  private Stage stage = Stage.PROBING;
-  private Fitness fitness = Fitness.PROBING;
-  private boolean caughtUp;
+  private final FitnessMachine fitness;
+
   private boolean awaitsOwnDisk;
 
   private long standsFromMillis;
@@ -160,6 +152,7 @@ public final class GroupMember {
         keeper == null
             ? null
             : new Comeback(config.name(), keeper, loader, store.shelf(), observer);
+    fitness = new FitnessMachine(log, rejoin, crossCheck, comeback);
     vouching =
         new Vouching(
             context,
@@ -167,7 +160,7 @@ public final class GroupMember {
             rejoin,
             comeback,
             observer,
-            () -> stage == Stage.PROBING,
+            fitness::isProbing,
             this::goOnByOperatorsWord);
   }
 
@@ -190,8 +183,8 @@ public final class GroupMember {
   public void receive(int peer, PeerMessage message) {
     switch (message) {
       case PeerMessage.Raft raft -> handle(peer, raft);
-      case PeerMessage.Check check when stage == Stage.RUNNING -> confirmation.receive(peer, check);
-      case PeerMessage.OnDisk note when stage == Stage.RUNNING -> confirmation.receive(peer, note);
+      case PeerMessage.Check check when fitness.isRunning() -> confirmation.receive(peer, check);
+      case PeerMessage.OnDisk note when fitness.isRunning() -> confirmation.receive(peer, note);
       case PeerMessage.Cleared news -> gate.receive(peer, news);
       case PeerMessage.Digest report -> {
         crossCheck.receive(peer, report);
@@ -207,11 +200,11 @@ public final class GroupMember {
   }
 
   private void handle(int peer, PeerMessage.Raft message) {
-    if (stage != Stage.RUNNING
+    if (!fitness.isRunning()
         || (message instanceof PeerMessage.VoteRequest && !rejoin.isVoting())) {
       return;
     }
-    if (message instanceof PeerMessage.Invitation && !caughtUp) {
+    if (message instanceof PeerMessage.Invitation && !fitness.isLevel()) {
       return;
     }
     if (message instanceof PeerMessage.Append append && append.term() >= raft().term()) {
@@ -238,7 +231,7 @@ public final class GroupMember {
   public void receive(KeeperFrame.Reply reply) {
     if (keeper != null && reply instanceof KeeperFrame.Holdings holdings) {
       keeper.hearTime(holdings.wallMillis(), now());
-      if (stage == Stage.PROBING && !standing().restored()) {
+      if (fitness.isProbing() && !standing().restored()) {
         Optional.ofNullable(holdings.named()).map(keeper::stopBefore).ifPresent(departure::hear);
       }
     }
@@ -261,7 +254,7 @@ public final class GroupMember {
 
   /** Hears that this disk holds a leader's log this far. Returns whether that committed any. */
   public boolean synced(Position position) {
-    if (stage != Stage.RUNNING) {
+    if (!fitness.isRunning()) {
       return false;
     }
     confirmation.synced(position);
@@ -286,7 +279,7 @@ public final class GroupMember {
     copies.beginTurn(nowMillis);
     comebackDueMillis = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
     reviewRejoin();
-    if (stage != Stage.RUNNING) {
+    if (!fitness.isRunning()) {
       confirmation.expire(nowMillis); // A copy may be waiting.
       gate.step(nowMillis, Vote.NOBODY);
       return;
@@ -310,7 +303,7 @@ public final class GroupMember {
     if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY && !isGroupOld()) {
       startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
     }
-    if (!caughtUp && !awaitsOwnDisk && isLevel(nowMillis)) {
+    if (!fitness.isLevel() && !awaitsOwnDisk && holdsAllCommitted(nowMillis)) {
       // An operator takes "caught up" to mean that another replica may go, so it must be durable.
       awaitsOwnDisk = true;
       long index = applied().index();
@@ -318,7 +311,7 @@ public final class GroupMember {
     }
   }
 
-  private boolean isLevel(long nowMillis) {
+  private boolean holdsAllCommitted(long nowMillis) {
     return rejoin.isVoting()
         && !copies.isAwaited(nowMillis)
         && readyLeader() != Vote.NOBODY
@@ -327,8 +320,8 @@ public final class GroupMember {
 
   private void syncedThrough(long index) {
     awaitsOwnDisk = false;
-    if (stage == Stage.RUNNING && !copies.isAwaited(now())) {
-      caughtUp = true;
+    if (fitness.isRunning() && !copies.isAwaited(now())) {
+      fitness.on(Event.LEVEL);
       observer.notice(config.name() + ": caught up at index " + index);
     }
   }
@@ -338,7 +331,7 @@ public final class GroupMember {
     if (isDiverged()) {
       return Long.MAX_VALUE;
     }
-    if (stage == Stage.RUNNING) {
+    if (fitness.isRunning()) {
       raft()
           .clock()
           .saveIfQuiet(ledger().nowMillis(), () -> log.nextTimerMillis() != Long.MAX_VALUE);
@@ -346,7 +339,7 @@ public final class GroupMember {
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
     // again.
     long due =
-        stage == Stage.RUNNING
+        fitness.isRunning()
             ? Math.min(raft().flush(nowMillis), confirmation.dueMillis())
             : nowMillis + PROBE_MILLIS;
     if (!rejoin.isVoting()) {
@@ -370,8 +363,8 @@ public final class GroupMember {
     if (rejoin.isVoting()) {
       context.store().endDoubt();
     }
-    if (stage == Stage.PROBING && rejoin.heardEnough()) {
-      stage = Stage.RUNNING;
+    if (fitness.isProbing() && rejoin.heardEnough()) {
+      fitness.on(Event.HEARD_ENOUGH);
       if (comeback != null) {
         comeback.end();
       }
@@ -384,7 +377,7 @@ public final class GroupMember {
   /** Such a replica acknowledges first and applies afterwards, since a commit waits for that. */
   private boolean isFollowing() {
     int leader = readyLeader();
-    return caughtUp && leader != Vote.NOBODY && leader != context.self();
+    return fitness.isLevel() && leader != Vote.NOBODY && leader != context.self();
   }
 
   /** Whether {@link #applyCommitted} has work that should wait no longer. */
@@ -398,7 +391,9 @@ public final class GroupMember {
   }
 
   private void startFetch(int peer) {
-    caughtUp &= !copies.startFetch(peer);
+    if (copies.startFetch(peer)) {
+      fitness.on(Event.NEEDS_A_COPY);
+    }
   }
 
   /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
@@ -421,7 +416,7 @@ public final class GroupMember {
       return;
     }
     log.applyIncludedIn(image);
-    stage = Stage.INSTALLING;
+    fitness.on(Event.COPY_ARRIVED);
     raft().recount(); // Or a sync that is under way could end in a commit.
     confirmation.reset();
     if (image.position().index() <= applied().index()) {
@@ -437,7 +432,7 @@ public final class GroupMember {
     }
     log.continueWith(replay, copy);
     confirmation.reset();
-    stage = Stage.RUNNING;
+    fitness.on(Event.COPY_INSTALLED);
     sessions.renew();
     raft().start(Math.max(copy.term(), rejoin.highestTerm()));
     sessions.greetAll();
@@ -446,8 +441,7 @@ public final class GroupMember {
   /** Stops this replica until its process ends. To its peers it is as good as down. */
   public void diverge(String why) {
     if (!isDiverged()) {
-      stage = Stage.DIVERGED;
-      caughtUp = false;
+      fitness.on(Event.BOOKS_DIFFER);
       copies.dropFetch();
       confirmation.reset();
       gate.reset();
@@ -460,7 +454,7 @@ public final class GroupMember {
   }
 
   public boolean isDiverged() {
-    return stage == Stage.DIVERGED;
+    return fitness.isDiverged();
   }
 
   public void replaced(int peer) {
@@ -469,14 +463,14 @@ public final class GroupMember {
 
   /** A peer's connection has closed, as it does at once when its process ends. */
   public void lost(int peer) {
-    if (stage == Stage.RUNNING && peer != context.self() && raft().leader() == peer) {
+    if (fitness.isRunning() && peer != context.self() && raft().leader() == peer) {
       raft().giveUpOnLeader();
     }
   }
 
   private void goOnByOperatorsWord() {
     reviewRejoin(); // No peer may hear that it votes before it is in its new term.
-    if (stage == Stage.RUNNING) {
+    if (fitness.isRunning()) {
       raft().start(rejoin.highestTerm());
     }
   }
@@ -488,9 +482,7 @@ public final class GroupMember {
 
   /** The leader, once an entry of its term is applied here; until then {@link Vote#NOBODY}. */
   public int readyLeader() {
-    return stage == Stage.RUNNING && applied().term() == raft().term()
-        ? raft().leader()
-        : Vote.NOBODY;
+    return fitness.isRunning() && applied().term() == raft().term() ? raft().leader() : Vote.NOBODY;
   }
 
   public int self() {
@@ -498,25 +490,7 @@ public final class GroupMember {
   }
 
   public Fitness fitness() {
-    Fitness now = assess();
-    if (now != fitness && !fitness.mayBecome(now)) {
-      throw new IllegalStateException(config.name() + " went from " + fitness + " to " + now);
-    }
-    fitness = now;
-    return now;
-  }
-
-  private Fitness assess() {
-    if (isDiverged()) {
-      return Fitness.DIVERGED;
-    } else if (caughtUp && !crossCheck.isDisputed()) {
-      return Fitness.of(ledger().recovery());
-    } else if (isGroupOld()) {
-      return Fitness.DISKS_OLD;
-    } else if (stage != Stage.PROBING) {
-      return Fitness.CATCHING_UP;
-    }
-    return comebackStatus() == null ? Fitness.PROBING : Fitness.WITH_KEEPER;
+    return fitness.now();
   }
 
   public Vouching vouching() {
@@ -528,7 +502,7 @@ public final class GroupMember {
   }
 
   public boolean isCopying() {
-    return copies.isFetching() || stage == Stage.INSTALLING;
+    return copies.isFetching() || fitness.isInstalling();
   }
 
   public Confirmation confirmation() {
@@ -540,12 +514,12 @@ public final class GroupMember {
   }
 
   private boolean mayLoad() {
-    return stage == Stage.PROBING && !departure.isUnderWay();
+    return fitness.isProbing() && !departure.isUnderWay();
   }
 
   /** Whether it votes, and knows that its group has not gone back to old disks. */
   public boolean isEstablished() {
-    return stage == Stage.RUNNING && rejoin.isVoting() && raft().isAssured();
+    return fitness.isRunning() && rejoin.isVoting() && raft().isAssured();
   }
 
   public Gate gate() {

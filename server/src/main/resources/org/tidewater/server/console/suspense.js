@@ -14,11 +14,16 @@ export function watchSuspense(session) {
   const panel = new Panel(root, session, load, (page) => {
     const pages = pager.controls('legs', page.next, panel.refresh);
     root.hidden = page.legs.length + page.held.length + page.unheard.length === 0 && !pages;
+    byId('suspense-decide').hidden = page.held.length === 0;
     say(byId('suspense-span'), span(page));
     redraw(root.querySelector('tbody'), page.held.map(heldRow), page.legs.map(legRow), pages && el('tr', {}, el('td', { colspan: 4 }, pages)));
   });
   onSubmit(root.querySelector('form'), async ({ hash, asset, account }) => {
     await session.ledger.post('suspense/allocate', {}, { hash, asset: asset || undefined, account });
+    session.changed();
+  });
+  onSubmit(byId('suspense-decide'), async ({ hash, outcome }) => {
+    await session.ledger.post('suspense/decide', {}, { hash, settled: outcome === 'settled' });
     session.changed();
   });
   return panel;

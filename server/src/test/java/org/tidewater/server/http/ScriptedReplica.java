@@ -27,6 +27,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
@@ -253,6 +254,11 @@ final class ScriptedReplica implements Replica {
   @Override
   public boolean isCopying() {
     return copying.getAndSet(false);
+  }
+
+  @Override
+  public Fitness fitness() {
+    return Fitness.of(inspect().recovery());
   }
 
   @Override

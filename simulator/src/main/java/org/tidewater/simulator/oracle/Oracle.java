@@ -182,4 +182,9 @@ public final class Oracle {
     long nowMillis = cluster.world().timeline().wallMillis();
     return cluster.books(ledger).health(nowMillis).alarms().containsKey(Alarm.LEGS_DIFFER);
   }
+
+  /** Every journal must pass its audit, whatever is in suspense. */
+  public void audit() {
+    journals.judge();
+  }
 }

@@ -72,6 +72,7 @@ public final class LostBooks {
       }
       strike(drawVictims());
       operators.finish();
+      simulation.oracle().audit();
       clients.sendAllAgain();
       simulation.runUntil("all is sent again", clients::isAnswered);
     }

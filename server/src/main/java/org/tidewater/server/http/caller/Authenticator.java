@@ -71,7 +71,7 @@ public final class Authenticator {
       // One that is cut off would not hear of a revocation. One that awaits an election will.
       throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
     }
-    if (!ledger.replica().inspect().recovery().isServing()) {
+    if (ledger.replica().fitness().isWithheld()) {
       // Books that have gone back in time may have forgotten its revocation.
       throw new ApiException(Refusals.of(Failure.WITHHELD));
     }

@@ -94,15 +94,14 @@ public final class ServedLedger {
     if (!hasLeader()) {
       return Refusals.of(Failure.UNAVAILABLE);
     }
+    Failure unfit = replica.fitness().refusal();
     LedgerReader books = replica.inspect();
-    if (!books.isFrozen()) {
-      return replica.isOpen() ? whyClosed(books) : STARTING;
+    if (unfit != null) {
+      return Refusals.of(unfit);
+    } else if (books.isFrozen()) {
+      return Refusals.of(Refusal.FROZEN, Field.NONE);
     }
-    if (books.recovery().isServing() && books.recovery().awaitsParent()) {
-      return Refusals.of(Failure.PARENT_UNHEARD);
-    }
-    return Refusals.of(
-        books.recovery().isServing() ? Refusal.FROZEN : Refusal.WITHHELD, Field.NONE);
+    return replica.isOpen() ? whyClosed(books) : STARTING;
   }
 
   /** Never a 429, which a client would wait out and a supervisor might take for health. */

@@ -1,13 +1,9 @@
-package org.tidewater.replica.member;
+package org.tidewater.replica.answer;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.replica.answer.Failure;
 
-/**
- * May these books serve? Every answer to a client, and the phase that a replica shows, follows from
- * this one state.
- */
+/** May these books serve? Each replica has one answer, which its {@code FitnessMachine} gives. */
 public enum Fitness {
   /** Starting, and asking its peers how far the log had got. */
   PROBING(Failure.UNAVAILABLE),
@@ -19,6 +15,8 @@ public enum Fitness {
   DISKS_OLD(Failure.WITHHELD),
   /** It has yet to hold all that a leader has committed, or a peer disputes its books. */
   CATCHING_UP(Failure.UNAVAILABLE),
+  /** Writing a peer's snapshot. The old Raft node is left untouched, and then replaced. */
+  INSTALLING(Failure.UNAVAILABLE),
   /** The whole group has restarted, and a parent has yet to say that these books are not old. */
   PARENT_UNHEARD(Failure.PARENT_UNHEARD),
   SERVING(null),
@@ -47,13 +45,13 @@ public enum Fitness {
   /** Whether the replica holds its group's log, whatever that says of the books. */
   public boolean isCaughtUp() {
     return switch (this) {
-      case PROBING, WITH_KEEPER, DISKS_OLD, CATCHING_UP, DIVERGED -> false;
+      case PROBING, WITH_KEEPER, DISKS_OLD, INSTALLING, CATCHING_UP, DIVERGED -> false;
       case PARENT_UNHEARD, SERVING, HALTED, UNCONFIRMED, BEHIND, REBUILDING -> true;
     };
   }
 
-  /** What the log itself says. */
-  static Fitness of(Recovery recovery) {
+  /** What a log says of its books, which is all there is to say once a replica has caught up. */
+  public static Fitness of(Recovery recovery) {
     return switch (recovery.stage()) {
       case SERVING -> recovery.awaitsParent() ? PARENT_UNHEARD : SERVING;
       case FROM_BACKUP, CONFIRMING -> UNCONFIRMED;
@@ -63,15 +61,8 @@ public enum Fitness {
     };
   }
 
-  /** The one-way doors. A replica can apply several entries between two looks, and skip states. */
-  boolean mayBecome(Fitness next) {
-    return switch (this) {
-      case PROBING, WITH_KEEPER, DISKS_OLD -> true;
-      case CATCHING_UP -> next != PROBING && next != WITH_KEEPER;
-      case PARENT_UNHEARD, SERVING, HALTED, UNCONFIRMED, BEHIND, REBUILDING ->
-          next.isCaughtUp() || next == CATCHING_UP || next == DIVERGED;
-
-      case DIVERGED -> next == DIVERGED;
-    };
+  /** Whether the books may have gone back in time, and so apply nothing but their own recovery. */
+  public boolean isWithheld() {
+    return isCaughtUp() && refusal == Failure.WITHHELD;
   }
 }

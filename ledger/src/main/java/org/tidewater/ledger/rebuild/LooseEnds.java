@@ -1,0 +1,343 @@
+package org.tidewater.ledger.rebuild;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.rebuild.Witnesses.Witness;
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.ledger.suspense.SuspenseEntry;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Via;
+
+/** Acts on a rebuild's evidence, and again whenever a late neighbour or an operator adds to it. */
+final class LooseEnds {
+  private final Context context;
+  private final Links links;
+  private final Book book;
+  private final Suspense suspense;
+  private final Workings workings;
+  private final Witnesses witnesses;
+  private final Evidence evidence;
+  private final Renumbering renumbering;
+  final Searches searches;
+
+  /**
+   * The parents that were lost with whoever decides, until they hear that all below have spoken.
+   */
+  final Set<LedgerName> toldOfLack = new TreeSet<>();
+
+  long restarts;
+
+  LooseEnds(
+      Context context,
+      Links links,
+      Book book,
+      Suspense suspense,
+      Workings workings,
+      Witnesses witnesses,
+      Evidence evidence,
+      Renumbering renumbering) {
+    this.context = context;
+    this.links = links;
+    this.book = book;
+    this.suspense = suspense;
+    this.workings = workings;
+    this.witnesses = witnesses;
+    this.evidence = evidence;
+    this.renumbering = renumbering;
+    this.searches =
+        new Searches(
+            context,
+            links,
+            suspense,
+            witnesses,
+            evidence,
+            workings,
+            () -> restate(List.of(), false));
+    context.aftermath().findDebtorsBy(this::mayOwe);
+  }
+
+  /** A root stops no whole branch for one leg. */
+  private boolean mayOwe(LedgerName child, Asset asset) {
+    if (context.config().role().isRoot()) {
+      return false;
+    }
+    Witness witness = searches.hasStrayDebit(asset) ? witnesses.find(child) : null;
+    return suspense.awaitsEcho(child, asset) || (witness != null && !witness.listens());
+  }
+
+  /** The ledger has heard enough, and has dropped its own records. */
+  void conclude() {
+    searches.startAfresh();
+    restate(witnesses.all(), true);
+    hearOutLateChildren();
+  }
+
+  void hearLate(Witness child) {
+    passUpWordOf(child);
+    tellIfWhole();
+    hearOutLateChildren();
+  }
+
+  /**
+   * Acts on all that is known, and lets the links to these neighbours go on if they wait for that.
+   */
+  private void restate(Collection<Witness> resumed, boolean isFirst) {
+    for (Witness witness : resumed) {
+      Testimony.End end = witness.end;
+      if (end != null && !end.rebuilding()) {
+        witness.link.restart(/* lastSent= */ end.received(), /* lastReceived= */ end.sent());
+      } else {
+        witness.link.restart(
+            Link.pastAll(witness.request.id(), witness.link.sent()), witness.link.received());
+      }
+    }
+    restarts++;
+    disownWhatIsClaimed();
+    new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches).run();
+    for (Witness witness : resumed) {
+      if (witness.listens()) {
+        witness.link.send(new Message.Resumed());
+        reopen(witness.link);
+      }
+    }
+    if (isFirst) {
+      workings.restateInstructions();
+    } else {
+      workings.offerToAll();
+    }
+    for (SuspenseEntry offset : suspense.after(null).filter(SuspenseEntry::isOffset).toList()) {
+      // A child has booked it, and the parent did not state it.
+      Settlement leg = offset.settlement().opposite();
+
+      if (isFirst && context.config().isFund()) {
+        report(leg);
+      }
+      searches.seekForChild(leg.attempt().hash(), leg.direction(), leg.leg());
+    }
+    evidence.asserted().forEach(this::seekAbove);
+    if (isFirst) {
+      witnesses.children().filter(child -> child.unsettledEnd != null).forEach(this::passUpWordOf);
+    }
+    searches.reviewAll();
+    suspense.park();
+    tellIfWhole();
+  }
+
+  /** No child's bare word takes a leg from an instruction that has claimed it. */
+  private void disownWhatIsClaimed() {
+    for (Due due : evidence.dues.values()) {
+      HashLock hash = due.attempt().hash();
+      if (due.stage == Due.Stage.SUSPENDED
+          && !suspense.wasAllocated(hash)
+          && suspense.find(hash, due.settlement.direction(), due.leg()) == null) {
+        due.name(HolderCode.OWN);
+      }
+    }
+  }
+
+  private void reopen(Link link) {
+    link.become(Link.State.OPEN);
+    workings.reopened(link);
+    suspense.forgetEchoes(link.neighbour());
+    searches.askAgain(link);
+  }
+
+  private void passUpWordOf(Witness late) {
+    int code = HolderCode.of(late.name());
+    evidence.dues.values().stream()
+        .filter(due -> due.holder == code && !due.local && due.abovePosition == 0)
+        .forEach(due -> report(due.settlement));
+    evidence.unmatched(late).forEach(this::seekAbove);
+  }
+
+  private void seekAbove(Assertion one) {
+    if (!one.key().local() && one.item() instanceof Testimony.Posted posted) {
+      report(posted.settlement());
+    }
+    if (!one.key().local() || !one.isOpen()) {
+      searches.seekForChild(one.key().hash(), one.key().direction(), one.leg());
+    }
+  }
+
+  private void report(Settlement leg) {
+    LedgerName parent = searches.parentIn(leg.leg().tree());
+    if (parent != null && toldOfLack.contains(parent)) {
+      searches.report(leg);
+    }
+  }
+
+  private void tellIfWhole() {
+    if (witnesses.children().allMatch(Witness::hasSpoken)) {
+      toldOfLack.forEach(parent -> links.get(parent).send(new Message.Resumed()));
+      toldOfLack.clear();
+    }
+  }
+
+  private void hearOutLateChildren() {
+    for (Witness late : witnesses.all()) {
+      if (late.unsettledEnd != null
+          && evidence.unmatched(late).noneMatch(one -> searches.awaitsParent(one.key().hash()))) {
+        late.end = late.unsettledEnd;
+        late.unsettledEnd = null;
+        restate(List.of(late), false);
+      }
+    }
+  }
+
+  /** Takes a message that ends a cut or a doubt, and says whether it was one. */
+  boolean receive(Link sender, @Nullable Message message) {
+    if (message instanceof Message.Resumed && sender.state() == Link.State.CUT) {
+      reopen(sender);
+      return true;
+    } else if (message instanceof Message.Resumed) {
+      return noteWhole(sender);
+    } else if (message
+        instanceof Message.Restated(var attempt, var secret, var kind, var direction, var leg)) {
+      Settlement settlement = new Settlement(attempt, secret, kind, direction, leg);
+      return takeFromParent(sender, settlement)
+          || suspense.takeEcho(sender.neighbour(), settlement)
+          || takeFromChild(sender, settlement);
+    } else if (message instanceof Message.Seek seek) {
+      return searches.fromChild(sender, seek);
+    } else if (message instanceof Message.Unseen answer) {
+      boolean isFromParent = searches.fromParent(sender, answer);
+      hearOutLateChildren();
+      return isFromParent;
+    } else if (evidence.undecided.isEmpty()
+        || !sender.neighbour().equals(context.config().otherRoot())) {
+      return false;
+    } else if (message instanceof Message.Decided decided
+        && evidence.undecided.contains(decided.attempt())) {
+      long position = context.config().role() == Role.DEPOSITORY ? context.messagePosition() : 0;
+      evidence.take(
+          new Testimony.Decided(
+              position, new Message.Decided(decided.attempt(), decided.secret())));
+      evidence.undecided.remove(decided.attempt());
+    } else if (!(message instanceof Message.Release release
+        && evidence.undecided.remove(release.attempt()))) {
+      return false;
+    }
+    restate(List.of(), false);
+    return true;
+  }
+
+  /** Every ledger below this child has now answered. */
+  private boolean noteWhole(Link sender) {
+    Witness child = witnesses.find(sender.neighbour());
+    if (child != null && child.unsettledEnd != null) {
+      child.unsettledEnd = child.unsettledEnd.lackingNone();
+      tellIfWhole();
+    } else if (child != null && child.end != null && child.end.lacksSome()) {
+      child.end = child.end.lackingNone();
+      restate(List.of(), false);
+    }
+    return child != null;
+  }
+
+  private boolean takeFromParent(Link sender, Settlement leg) {
+    if (!sender.neighbour().equals(searches.parentIn(leg.leg().tree()))) {
+      return false;
+    }
+    if (leg.isDebit()) {
+      sender.send(
+          new Message.Restated(
+              leg.attempt(), leg.secret(), leg.kind(), leg.direction(), leg.leg()));
+    }
+    if (evidence.assertions.containsKey(leg.attempt().hash())) {
+      evidence.due(leg, false).abovePosition = context.messagePosition();
+      restate(List.of(), false);
+    } else {
+      Due due = new Due(leg, false);
+      due.abovePosition = context.messagePosition();
+      suspense.add(new SuspenseEntry(leg, due.placing(), false, null));
+      workings.offer(leg.attempt().hash());
+      suspense.park();
+    }
+    suspense.net(leg);
+    if (!searches.found(leg)) {
+      workings.offerToAll();
+    }
+    hearOutLateChildren();
+    return true;
+  }
+
+  /** From a ledger that answered this child late. It counts for no more than it would have then. */
+  private boolean takeFromChild(Link sender, Settlement leg) {
+    Witness child = witnesses.find(sender.neighbour());
+    if (child == null || !child.isChild || !child.lacksSome()) {
+      return false;
+    }
+    if (suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()) != null) {
+      return true;
+    }
+    if (context.config().role().isHub()) {
+      report(leg);
+    } else {
+      evidence.take(child, new Testimony.Posted(0, leg, Via.NONE, Seal.NONE));
+      restate(List.of(), false);
+    }
+    return true;
+  }
+
+  /** Null unless the account is the omnibus of a child that can be told. */
+  private @Nullable Link linkBelow(AccountPath account) {
+    Link link = account.isOmnibus() && book.has(account) ? links.find(account.child()) : null;
+    return link != null && link.state() == Link.State.OPEN ? link : null;
+  }
+
+  Result clear(Clearing request) {
+    return switch (request) {
+      case Clearing.Allocate allocate -> {
+        Result result = suspense.allocate(allocate, linkBelow(allocate.account()));
+        searches.review(allocate.hash());
+        yield result;
+      }
+      case Clearing.Decide decide -> decide(decide);
+    };
+  }
+
+  private Result decide(Clearing.Decide word) {
+    Boolean earlier = evidence.rulings.get(word.hash());
+    if (earlier != null && earlier == word.settled()) {
+      return Result.DONE;
+    }
+    Refusal refusal =
+        evidence.holds(word.hash()) && !searches.awaitsParent(word.hash())
+            ? new Inference(context.config(), book, witnesses, evidence).rule(word)
+            : ruleOut(word);
+    if (refusal != null) {
+      return new Result.Refused(refusal, Field.HASH);
+    }
+    restate(List.of(), false);
+    return Result.DONE;
+  }
+
+  private @Nullable Refusal ruleOut(Clearing.Decide word) {
+    Refusal refusal = searches.whyNotRuleOut(word.hash());
+    if (refusal != null || (word.settled() && !evidence.legless.containsKey(word.hash()))) {
+      return refusal != null ? refusal : Refusal.NOBODY_SAW_IT_SETTLE;
+    }
+    evidence.rulings.put(word.hash(), word.settled());
+    return null;
+  }
+}
