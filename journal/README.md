@@ -53,6 +53,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Cheaper commits](cheaper-commits.md) | Which work can a commit do without, and which designs did not pay? |
 | [Leading together](leading-together.md) | Where does a turn go, and which ledgers should share a loop? |
 | [Shared turns](shared-turns.md) | What does a trade cost outside applying, when many ledgers share a loop? |
+| [Two visits for an entry](two-visits.md) | Where does the wait go, and what do the keeper, absent children and a distant site cost? |
 | [Client connections](client-connections.md) | How does a client tell a paused replica from a slow one? |
 | [Desks on one ledger](desks.md) | Where is a credential checked, and what does a desk learn from a ticket that another has used? |
 | [Answers that were false](false-answers.md) | When must a look-up ask other ledgers, and whom can a restored ledger do without? |
