@@ -55,6 +55,7 @@ public final class ApplyCost {
 
   private final class Node {
     final Ledger ledger;
+    final org.tidewater.replica.member.Fixtures fixtures = new org.tidewater.replica.member.Fixtures();
     final List<Command.Request> requests = new ArrayList<>();
     final List<java.util.function.Consumer<Ticket>> callbacks = new ArrayList<>();
     final List<Command> deliveries = new ArrayList<>();
@@ -116,6 +117,7 @@ public final class ApplyCost {
 
     /** What is timed. */
     List<Result> decodeAndApply(byte[] entry) {
+      fixtures.load(ledger);
       List<Command> commands = new ArrayList<>();
       for (ByteReader in = new ByteReader(entry); in.remaining() > 0; ) {
         commands.add(CommandCodec.read(in));

@@ -25,11 +25,17 @@ public record Salt(long secret) {
   public long of(String text, long qualifier) {
     long sum = mix(secret, qualifier, text.length());
     long word = 0;
-    for (int i = 0; i < text.length(); i++) {
-      word = word << Character.SIZE | text.charAt(i);
-      if (i % 4 == 3) {
-        sum = mix(sum, word, 0);
-      }
+    int at = 0;
+    for (; at + 4 <= text.length(); at += 4) {
+      word =
+          (long) text.charAt(at) << 48
+              | (long) text.charAt(at + 1) << 32
+              | (long) text.charAt(at + 2) << 16
+              | text.charAt(at + 3);
+      sum = mix(sum, word, 0);
+    }
+    for (; at < text.length(); at++) {
+      word = word << Character.SIZE | text.charAt(at);
     }
     return mix(mix(sum, word, 0), 0, 0);
   }

@@ -34,6 +34,7 @@ final class AppliedLog {
   private final Deferral deferral = new Deferral();
   private RaftGroup raft;
   private StateMachine ledger;
+  private Fixtures fixtures;
   private Position applied;
   private Lineage lineage;
   private long digest;
@@ -59,6 +60,7 @@ final class AppliedLog {
 
   void adopt(LogReplay replay) {
     ledger = replay.ledger();
+    fixtures = new Fixtures();
     applied = replay.applied();
     lastFilled = applied;
     timerKnown = false;
@@ -97,6 +99,7 @@ final class AppliedLog {
     long bytes = 0;
     while (raft.log().unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
       Entry entry = requireNonNull(raft.log().pollCommitted());
+      fixtures.load(ledger);
       long workBefore = ledger.work();
       apply(entry);
       bytes += entry.body().length + (ledger.work() - workBefore) / LOOKS_A_BYTE;
