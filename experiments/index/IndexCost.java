@@ -13,12 +13,12 @@ import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.simulator.layout.*;
 
 /**
- * What a new key costs in three stores, each with 64 MiB of cache: one look-up that misses, and one
+ * What a new key costs in three stores, each with 64 MiB of cache or -DcacheMib: one look-up that misses, and one
  * insertion. It reports at 3 million keys, at each tenfold of that, and at the end.
  * Usage: java -cp tidewater-rigs.jar:rocksdbjni.jar:h2.jar IndexCost.java own|rocksdb|mvstore KEYS FOLDER
  */
 public class IndexCost {
-  private static final int CACHE_BYTES = 64 << 20;
+  private static final int CACHE_BYTES = Integer.getInteger("cacheMib", 64) << 20;
   private static final int SAMPLE = 500_000;
 
   interface Store {
@@ -136,6 +136,7 @@ public class IndexCost {
     /** As a snapshot does. */
     public void tidy() throws IOException {
       shelf.takeUnsynced().sync(index.extents());
+      shelf.closeFiles();
       for (Extent kept : index.extents()) {
         long pagesPerFile = kept.series().level() < 4 ? 1_024 : 8_192;
         try (var files = Files.newDirectoryStream(folder, kept.series().name().toLowerCase() + "-*")) {

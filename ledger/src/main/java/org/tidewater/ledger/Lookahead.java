@@ -5,6 +5,7 @@ import static org.tidewater.ledger.relay.RecordLookahead.Use.POST;
 import static org.tidewater.ledger.relay.RecordLookahead.Use.READ;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -14,6 +15,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.match.VenueLookahead;
 import org.tidewater.ledger.relay.RecordLookahead;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.trade.PartyLookahead;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
@@ -38,9 +40,16 @@ final class Lookahead {
   private final @Nullable RecordLookahead cash;
   private final @Nullable PartyLookahead parties;
   private final HoldingLookahead holdings;
+  private final Archive archive;
+  private final int mostInputs;
+
+  /** The keys of moves. Most entries have none. */
+  private @Nullable Digests moves;
 
   Lookahead(long timeMillis, Parts parts, int mostInputs) {
     context = parts.context;
+    archive = parts.archive;
+    this.mostInputs = mostInputs;
     nowMillis = Math.max(timeMillis, context.nowMillis());
     Role role = context.config().role();
     isRoot = role.isRoot();
@@ -68,6 +77,7 @@ final class Lookahead {
     long sum = securities == null ? 0 : securities.loadKeys();
     sum += cash == null ? 0 : cash.loadKeys();
     sum += parties == null ? 0 : parties.loadKeys();
+    sum += moves == null ? 0 : archive.touchAll(moves);
     sum += holdings.loadKeys();
 
     sum += securities == null ? 0 : securities.loadRows();
@@ -86,6 +96,11 @@ final class Lookahead {
   }
 
   void note(Command.Instruct request) {
+    if (request.order() instanceof Order.Move move) {
+      moves = moves == null ? new Digests(mostInputs) : moves;
+      moves.add(archive.keyOf(request.client(), request.reference()));
+      holdings.note(move.to(), move.leg().asset());
+    }
     if (parties == null || !(request.order() instanceof Order.Settle order)) {
       return;
     }

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -67,9 +68,9 @@ public final class MemoryDisk implements Disk {
   }
 
   void flipBit(String name, int offset) {
-    byte[] bytes = get(name);
-    bytes[offset] ^= 1;
-    put(name, bytes);
+    Content content = files.get(name);
+    content.bytes[offset] ^= 1;
+    content.durable = content.bytes.clone();
   }
 
   /** Writes a whole file, and does not sync it. */

@@ -57,6 +57,12 @@ public final class JvmOptions {
   /** A packed network of this many takes its heaps at once; a smaller one should start quickly. */
   private static final int LEDGERS_TO_BE_LARGE = 100;
 
+  /**
+   * A large ledger's accounts and filters are read at random, and small pages would double the
+   * wait.
+   */
+  private static final long MIB_FOR_HUGE_PAGES = 2_000;
+
   private static final long MAX_TOUCHED_MIB = 3_072;
   private static final long MAX_INITIAL_MIB = 4_096;
   private static final int MAX_COLLECTORS = 8;
@@ -157,7 +163,8 @@ public final class JvmOptions {
             "-XX:CompileThresholdScaling=0.2");
     if (steps < STEPS_TO_BE_A_HUB) {
       // The heap starts small, grows early under load, and shrinks again when the load has gone.
-      return join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));
+      List<String> growing = join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));
+      return heapMib(process) < MIB_FOR_HUGE_PAGES ? growing : onHugePages(growing);
     }
     // A virtual machine can take seconds over the first touch of a gigabyte, in mid-collection.
     long initialMib = Math.min(MAX_TOUCHED_MIB, heapMib(process) * 3 / 5);

@@ -39,6 +39,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 /** Every client's finished instructions, which are its events. */
 public final class Archive {
   private final Context context;
+  private final ByteWriter scratch = new ByteWriter();
   private final Keys keys = new Keys();
   private final Clients clients = new Clients();
   private final EventLog events;
@@ -62,7 +63,6 @@ public final class Archive {
     this.context = context;
     this.clock = new RetentionClock(context.limits().keepMillis());
     int pageBytes = context.limits().pageBytes();
-    ByteWriter scratch = new ByteWriter();
     Function<Series, Tape> tape = series -> new Tape(series, shelf, pageBytes);
     indexes = new Indexes(context, shelf, keys);
     Tape outcomes = tape.apply(OUTCOMES);
@@ -141,7 +141,7 @@ public final class Archive {
   /** Records a move, an issue or a redemption, and returns it as its client sees it. */
   public Instruction addDone(ClientId id, Reference reference, Order order) {
     trails.include(order);
-    add(id, Ending.local(reference, order));
+    add(id, Ending.local(reference, order, scratch));
     long event = clients.called(id).events.last();
     return new Instruction(
         reference, order, null, Status.SETTLED, false, 0, event, context.nowMillis(), null, null);
@@ -346,7 +346,7 @@ public final class Archive {
       Instruction done = outcome.instruction();
       long digest = digestOf(outcome, byNumber);
       if (done.hash() == null) {
-        Ending ending = Ending.local(done.reference(), done.order());
+        Ending ending = Ending.local(done.reference(), done.order(), scratch);
         register.addBooking(digest, outcome.client(), done.event(), ending, done.finishedMillis());
       } else {
         indexTrade(recent, digest, outcome.usedHash(), page);

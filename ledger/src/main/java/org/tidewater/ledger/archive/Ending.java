@@ -31,8 +31,8 @@ public record Ending(
     @Nullable Match match) {
 
   /** Of a move, an issue or a redemption, which is done at once. */
-  public static Ending local(Reference reference, Order order) {
-    byte[] stored = StoredOrder.encode(reference, order, new ByteWriter());
+  public static Ending local(Reference reference, Order order, ByteWriter scratch) {
+    byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(reference, stored, 1, null, false, 0, Status.SETTLED, false, null, null);
   }
 

@@ -58,26 +58,26 @@ final class OutcomeTrails {
   long append(ByteWriter record) {
     begunAt = Math.min(begunAt, tape.end());
     long page = tape.pageFor(0);
-    writeLinks(page);
+    links.clear();
+    writeLinks(page, links);
     if (tape.pageFor(record.size() + links.size()) != page) {
       // No link is shorter from there, so the record still does not fit the page before.
-      writeLinks(++page);
+      page++;
     }
+    writeLinks(page, record);
     for (Account account : accounts) {
       var _ = account.extendTrail(Trails.Kind.OUTCOMES, placeOf(page));
     }
     accounts.clear();
-    return tape.append(
-        links.size() == 0 ? record : record.writeRaw(links.toArray(), 0, links.size()));
+    return tape.append(record);
   }
 
-  private void writeLinks(long page) {
-    links.clear();
+  private void writeLinks(long page, ByteWriter out) {
     int written = 0;
     for (Account account : accounts) {
       int back = pagesBack(page, account.trailEnd(Trails.Kind.OUTCOMES));
       if (back != 0 && back != written) {
-        Compact.writeNumber(back, links);
+        Compact.writeNumber(back, out);
         written = back;
       }
     }

@@ -37,6 +37,7 @@ public final class Book {
   private final Totals totals;
   private final BiConsumer<Account, Asset> onChanged;
   private final Recorder recorder;
+  private HoldingLookahead lookahead;
   private @Nullable AccountPath reserved;
 
   /** Currencies that have run out since this replica started, so that their gauges fall to zero. */
@@ -46,6 +47,7 @@ public final class Book {
   public Book(Salt salt, BiConsumer<Account, Asset> onChanged, Recorder recorder) {
     this.accounts = Accounts.none(salt);
     this.totals = new Totals(accounts, salt);
+    this.lookahead = new HoldingLookahead(accounts, totals, 0);
     this.recorder = recorder;
     this.onChanged = onChanged;
   }
@@ -133,7 +135,10 @@ public final class Book {
   }
 
   public HoldingLookahead lookahead(int mostHoldings) {
-    return new HoldingLookahead(accounts, totals, mostHoldings);
+    if (lookahead.most() < mostHoldings) {
+      lookahead = new HoldingLookahead(accounts, totals, mostHoldings);
+    }
+    return lookahead;
   }
 
   /** The account that follows this one in order of path, or with null the first. */
@@ -253,8 +258,8 @@ public final class Book {
   private void change(int account, long key, long firstBy, long secondBy) {
     int rowsBy = accounts.holdings.change(account, key, firstBy, secondBy);
     totals.changed(account, key, firstBy, secondBy, rowsBy);
-    if (rowsBy > 0) {
-      totals.grew(account);
+    if (rowsBy != 0) {
+      totals.resized(account, rowsBy);
     }
   }
 

@@ -34,7 +34,7 @@ final class BookCodec {
         .accountsWithin(null)
         .forEach(account -> {
           codec.writeName(accounts.names.bytes(account));
-          codec.writeHoldings(accounts.holdings.held(account));
+          codec.writeHoldings(accounts.holdings, account);
         });
   }
 
@@ -46,28 +46,45 @@ final class BookCodec {
     lastName = name;
   }
 
-  private void writeHoldings(long[] table) {
-    long[] assets =
-        Figures.assets(table, key -> Figure.HELD.matches(key) || Figure.SINCE.matches(key));
+  private void writeHoldings(Holdings holdings, int account) {
+    long only = holdings.keyInRow(account);
+    if (only != 0 && Figure.HELD.matches(only)) {
+      Compact.writeNumber(1, out);
+      writeHolding(
+          Figure.packedAsset(only),
+          holdings.first(account, only),
+          holdings.secondInRow(account),
+          0);
+      return;
+    }
+    long[] table = holdings.held(account);
+    long[] assets = Figures.assets(table, _ -> true);
     Compact.writeNumber(assets.length, out);
     for (long asset : assets) {
       long key = Figure.HELD.of(asset);
-      long locked = figures.second(table, key);
-      long since = figures.first(table, Figure.SINCE.of(asset));
-      long turn = figures.first(turns, key);
-      Compact.writeNumber(
-          turn << FLAG_BITS | (locked == 0 ? 0 : HAS_LOCKED) | (since == 0 ? 0 : HAS_SINCE), out);
-      if (turn == 0) {
-        turns = figures.add(turns, key, Figures.size(turns) + 1, 0);
-        out.writeLong(asset);
-      }
-      Compact.writeNumber(figures.first(table, key), out);
-      if (locked != 0) {
-        Compact.writeNumber(locked, out);
-      }
-      if (since != 0) {
-        Compact.writeNumber(since, out);
-      }
+      writeHolding(
+          asset,
+          figures.first(table, key),
+          figures.second(table, key),
+          figures.first(table, Figure.SINCE.of(asset)));
+    }
+  }
+
+  private void writeHolding(long asset, long balance, long locked, long since) {
+    long key = Figure.HELD.of(asset);
+    long turn = figures.first(turns, key);
+    Compact.writeNumber(
+        turn << FLAG_BITS | (locked == 0 ? 0 : HAS_LOCKED) | (since == 0 ? 0 : HAS_SINCE), out);
+    if (turn == 0) {
+      turns = figures.add(turns, key, Figures.size(turns) + 1, 0);
+      out.writeLong(asset);
+    }
+    Compact.writeNumber(balance, out);
+    if (locked != 0) {
+      Compact.writeNumber(locked, out);
+    }
+    if (since != 0) {
+      Compact.writeNumber(since, out);
     }
   }
 }

@@ -33,6 +33,10 @@ public final class HoldingLookahead {
     nameDigests = new long[most];
   }
 
+  int most() {
+    return ids.length;
+  }
+
   public void alsoLoad(Waiters waiters) {
     this.waiters = waiters;
   }

@@ -53,6 +53,15 @@ final class Holdings {
     return firstOf(numbers) - secondOf(numbers);
   }
 
+  /** Or 0, if it has a table or nothing. */
+  long keyInRow(int account) {
+    return rows.get(account, KEY);
+  }
+
+  long secondInRow(int account) {
+    return secondOf(rows.get(account, NUMBERS));
+  }
+
   private long numbers(int account, long key) {
     return rows.get(account, KEY) == key ? rows.get(account, NUMBERS) : 0;
   }

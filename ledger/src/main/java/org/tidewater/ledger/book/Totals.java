@@ -29,6 +29,9 @@ final class Totals {
    */
   private static final int GROWTH_PER_WEIGHING = 512;
 
+  /** Most new rows only take the place of others, as instructions come and go. */
+  private static final int REGROWTH_PER_WEIGHING = 16 * GROWTH_PER_WEIGHING;
+
   /** A group with this many accounts has been weighed since it became large, all but certainly. */
   static final int SURELY_KEPT = LARGE + 12 * GROWTH_PER_WEIGHING;
 
@@ -55,7 +58,9 @@ final class Totals {
     /** How many rows its accounts have. */
     long rows;
 
+    /** It is worth summing again at twice as many. */
     long rowsWhenSummed;
+
     long @Nullable [] kept;
 
     Group(AccountPath path, @Nullable Group above) {
@@ -69,7 +74,7 @@ final class Totals {
         return kept;
       }
       long[] sum = accounts.sum(path);
-      rowsWhenSummed = rows;
+      rowsWhenSummed = Math.max(rows, (long) ROWS_PER_SUM / 2 * Figures.size(sum));
       kept = rows >= (long) ROWS_PER_SUM * Figures.size(sum) ? sum : null;
       return sum;
     }
@@ -101,6 +106,10 @@ final class Totals {
   private long[] waiting = new long[WIDTH];
   private int waitingWords;
   private long growths;
+
+  /** How many rows have lately gone, and not been replaced. */
+  private int shrunk;
+
   private int assets;
 
   /** Kept only so that the loads that feed it are not optimised away. */
@@ -201,7 +210,8 @@ final class Totals {
   /** Ties a new and empty account to the sums above it, each of which has one of its neighbours. */
   void opened(int account, AccountPath path, int before, int after) {
     accounts.rows.setGroup(account, Math.max(sharedGroup(before, path), sharedGroup(after, path)));
-    grew(account);
+    shrunk = 0;
+    resized(account, 1);
   }
 
   /** A group's number is above those of the groups that hold it. */
@@ -213,9 +223,11 @@ final class Totals {
     return group == null ? 0 : group.number;
   }
 
-  /** An account is new, or has one more row. */
-  void grew(int account) {
-    if ((salt.of(++growths, 0) & (GROWTH_PER_WEIGHING - 1)) == 0) {
+  /** An account is new, or has a row more or less. */
+  void resized(int account, int rowsBy) {
+    int perWeighing = shrunk > 0 ? REGROWTH_PER_WEIGHING : GROWTH_PER_WEIGHING;
+    shrunk = Math.clamp(shrunk - (long) rowsBy, 0, LARGE);
+    if (rowsBy > 0 && (salt.of(++growths, 0) & (perWeighing - 1)) == 0) {
       keepIfLarge(accounts.names.path(account).parent());
     }
   }

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.index;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Damage;
@@ -12,6 +13,9 @@ import org.tidewater.protocol.wire.ByteWriter;
  * which page it is, and nothing about a run need be in memory.
  */
 final class Run {
+  private static final int HOMES_A_SLAB = 32;
+  private static final long[] NO_SLAB = {};
+
   private final Level level;
   private final RunPage layout;
   private final long first;
@@ -23,11 +27,17 @@ final class Run {
   private final long keys;
   private final long lastTapePage;
 
-  /** The filters of its first pages, each from when it is first needed. */
-  private long[] @Nullable [] cached = new long[0][];
+  /**
+   * The filters of its first pages, each from when it is first needed. Many share an array, so that
+   * a look-up waits for one load and not three.
+   */
+  private long[][] slabs = {};
 
-  /** How much of each it keeps. */
-  private int cachedBytes;
+  private final BitSet cached = new BitSet();
+
+  // Of how many pages it may keep the filter, and how much of each.
+  private int cachedHomes;
+  private int cachedWords;
 
   Run(Level level, long first, int pages, int homes, long keys, long lastTapePage) {
     this.level = level;
@@ -67,12 +77,14 @@ final class Run {
   void allow(long bytes) {
     int each = bytes >= filterBytes() ? layout.filterBytes() : layout.shortFilterBytes();
     int count = (int) Math.min(homes, bytes / each);
-    cached = count == cached.length ? cached : Arrays.copyOf(cached, count);
-    for (int home = 0; each < cachedBytes && home < count; home++) {
-      long[] filter = cached[home];
-      cached[home] = filter == null ? null : Arrays.copyOf(filter, each / Long.BYTES);
+    if (count < cachedHomes || each != cachedWords * Long.BYTES) {
+      cached.clear(each == cachedWords * Long.BYTES ? count : 0, cachedHomes);
     }
-    cachedBytes = each;
+    int kept = Math.ceilDiv(cached.length(), HOMES_A_SLAB);
+    slabs = Arrays.copyOf(slabs, Math.ceilDiv(count, HOMES_A_SLAB));
+    Arrays.fill(slabs, kept, slabs.length, NO_SLAB);
+    cachedHomes = count;
+    cachedWords = each / Long.BYTES;
   }
 
   byte[] page(int place) {
@@ -91,33 +103,42 @@ final class Run {
 
   private boolean passes(int home, int block, long bits) {
     long stamp = level.stamp(first + home) + block;
-    int from = block * RunPage.BLOCK_WORDS;
-    long[] filter = home < cached.length ? filterAt(home) : null;
-    if (filter == null || from >= filter.length) {
+    if (home >= cachedHomes || block * RunPage.BLOCK_WORDS >= cachedWords) {
       byte[] bytes =
           level.readUnchecked(first + home, RunPage.offsetOf(block), RunPage.BLOCK_BYTES);
       long[] words = RunPage.words(bytes, 0, RunPage.BLOCK_WORDS);
       // Reading the whole page will report one that is damaged.
       return !RunPage.isSound(words, 0, stamp) || RunPage.mayHold(words, 0, bits);
     }
-    Damage.check(RunPage.isSound(filter, from, stamp), "the index of outcomes");
-    return RunPage.mayHold(filter, from, bits);
+    if (!cached.get(home)) {
+      load(home);
+    }
+    long[] slab = slabs[home / HOMES_A_SLAB];
+    Damage.check(RunPage.isSound(slab, placeOf(home, block), stamp), "the index of outcomes");
+    return RunPage.mayHold(slab, placeOf(home, block), bits);
   }
 
-  private long[] filterAt(int home) {
-    long[] filter = cached[home];
-    if (filter == null) {
-      filter = RunPage.filter(page(home), cachedBytes);
-      cached[home] = filter;
+  private void load(int home) {
+    int slab = home / HOMES_A_SLAB;
+    if (slabs[slab].length == 0) {
+      slabs[slab] = new long[Math.min(HOMES_A_SLAB, homes - slab * HOMES_A_SLAB) * cachedWords];
     }
-    return filter;
+    RunPage.filter(page(home)).get(slabs[slab], placeOf(home, 0), cachedWords);
+    cached.set(home);
+  }
+
+  private int placeOf(int home, int block) {
+    return home % HOMES_A_SLAB * cachedWords + block * RunPage.BLOCK_WORDS;
   }
 
   long touch(long key, long bits) {
     int home = SortedKeys.home(key, homes);
-    long[] filter = home < cached.length ? cached[home] : null;
-    int from = layout.blockOf(bits) * RunPage.BLOCK_WORDS;
-    return filter == null ? 0 : filter[from] + filter[from + RunPage.BLOCK_WORDS - 1];
+    if (!cached.get(home)) {
+      return 0;
+    }
+    long[] slab = slabs[home / HOMES_A_SLAB];
+    int from = placeOf(home, layout.blockOf(bits));
+    return slab[from] + slab[from + RunPage.BLOCK_WORDS - 1];
   }
 
   <T> @Nullable T find(long key, LongFunction<@Nullable T> search) {

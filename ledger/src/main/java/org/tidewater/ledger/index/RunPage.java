@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import org.tidewater.ledger.tape.Page;
 
@@ -39,6 +40,7 @@ final class RunPage {
   /** In standard deviations of its keys. A page then overflows less than once in a million. */
   private static final int SPARE_ROOM = 5;
 
+  private static final int TWIST = 23;
   private static final long ODD = 0x9e3779b97f4a7c15L;
 
   private final int pageBytes;
@@ -101,8 +103,8 @@ final class RunPage {
       filter[block * BLOCK_WORDS + BIT_WORDS] =
           checksum(filter, block * BLOCK_WORDS, stamp + block);
     }
-    ByteBuffer bytes = ByteBuffer.wrap(page).putChar(Page.HEADER_BYTES, (char) count);
-    bytes.position(FILTER_AT).asLongBuffer().put(filter);
+    ByteBuffer.wrap(page).putChar(Page.HEADER_BYTES, (char) count);
+    filter(page).put(filter);
     Page.seal(page);
     return page;
   }
@@ -149,8 +151,8 @@ final class RunPage {
     return count(page) == capacity && key(page, capacity - 1) <= key;
   }
 
-  static long[] filter(byte[] page, int bytes) {
-    return words(page, FILTER_AT, bytes / Long.BYTES);
+  static LongBuffer filter(byte[] page) {
+    return ByteBuffer.wrap(page).position(FILTER_AT).asLongBuffer();
   }
 
   static long[] words(byte[] bytes, int from, int count) {
@@ -198,11 +200,11 @@ final class RunPage {
     return all != 0;
   }
 
-  /** Each step can be undone, so a change to any one word always shows. */
+  /** A change to any one word always shows. No step waits for a multiplication. */
   private static long checksum(long[] words, int from, long stamp) {
-    long sum = stamp;
+    long sum = stamp * ODD;
     for (int word = 0; word < BIT_WORDS; word++) {
-      sum = Long.rotateLeft((sum ^ words[from + word]) * ODD, Integer.SIZE);
+      sum = Long.rotateLeft(sum, TWIST) + words[from + word] * ODD;
     }
     return sum;
   }

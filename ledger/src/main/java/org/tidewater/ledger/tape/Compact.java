@@ -1,6 +1,5 @@
 package org.tidewater.ledger.tape;
 
-import java.nio.charset.StandardCharsets;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -29,9 +28,7 @@ public final class Compact {
   }
 
   public static void writeText(String text, ByteWriter out) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    writeNumber(bytes.length, out);
-    out.writeRaw(bytes, 0, bytes.length);
+    out.writeShortText(text);
   }
 
   public static String readText(ByteReader in) {

@@ -75,7 +75,7 @@ public final class Page {
 
   /** Past the payload's end if no record starts on this page. */
   static int firstRecord(byte[] page) {
-    return ByteBuffer.wrap(page).getChar(FIRST_RECORD_AT);
+    return (page[FIRST_RECORD_AT] & 0xff) << Byte.SIZE | (page[FIRST_RECORD_AT + 1] & 0xff);
   }
 
   static boolean hasRecord(byte[] page) {

@@ -45,7 +45,7 @@ public final class Tape {
     if (size <= Byte.MAX_VALUE && at + 1 + size + Integer.BYTES < tail.length) {
       noteRecord();
       tail[at] = (byte) size;
-      record.view().get(tail, at + 1, size);
+      record.copyTo(tail, at + 1);
       tailChecksum.update(tail, at, 1 + size);
       used += 1 + size;
       return tailPage;

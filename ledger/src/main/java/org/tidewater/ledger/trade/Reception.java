@@ -149,7 +149,8 @@ public final class Reception implements Clerk {
 
   private boolean isSoAlready(Command.Request request) {
     return switch (request) {
-      case Command.Open open -> book.whyUnusable(open.account()) == null;
+      case Command.Open open ->
+          book.has(open.account()) && book.whyUnusable(open.account()) == null;
       case Access.Issue issue -> credentials.findByToken(issue.grant().tokenSha256()) != null;
       case Carding.Add add -> counterparties.trusts(add.card());
       case Command.Publish change -> context.rulebook().has(change.bulletin());

@@ -153,6 +153,29 @@ public final class ByteWriter {
     return bytes;
   }
 
+  public void copyTo(byte[] target, int at) {
+    System.arraycopy(bytes, 0, target, at, size);
+  }
+
+  /** Writes a varint of the length and then UTF-8. Text that is ASCII costs no array. */
+  public ByteWriter writeShortText(String text) {
+    int length = text.length();
+    int all = length;
+    if (length < bytes.length - size) {
+      for (int i = 0; i < length; i++) {
+        all |= text.charAt(i);
+        bytes[size + 1 + i] = (byte) text.charAt(i);
+      }
+      if (all <= Byte.MAX_VALUE) {
+        bytes[size] = (byte) length;
+        size += 1 + length;
+        return this;
+      }
+    }
+    byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+    return writeVarint(encoded.length).writeRaw(encoded, 0, encoded.length);
+  }
+
   public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }

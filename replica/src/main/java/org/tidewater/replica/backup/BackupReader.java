@@ -153,6 +153,7 @@ public final class BackupReader {
     Ledger ledger = Ledger.restore(config, state, shelf, Salt.NONE);
     // The books of an earlier release have just been given their indexes.
     shelf.takeUnsynced().sync(ledger.extents());
+    shelf.closeFiles();
     limit(ledger, firstReleaseMib);
     mark.accept(ledger);
     Store.seed(

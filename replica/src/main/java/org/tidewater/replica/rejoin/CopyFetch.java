@@ -26,6 +26,8 @@ public final class CopyFetch {
   /** On a slow link it asks about this often before it gives up. */
   private static final int TRIES = 4;
 
+  private static final int ROUNDS_AHEAD = 3;
+
   private final PeerSender peers;
   private final PageExchange pages;
   private final int peer;
@@ -46,6 +48,7 @@ public final class CopyFetch {
   private int expectedSlices;
 
   private int askedSlices;
+  private @Nullable Extent askedPages;
   private boolean asking;
   private long retryMillis;
   private long giveUpMillis;
@@ -133,6 +136,7 @@ public final class CopyFetch {
     if (nowMillis >= retryMillis) {
       if (asking) {
         window.timedOut();
+        askedPages = null;
       } else {
         asking = true;
         window.begin(nowMillis);
@@ -143,10 +147,27 @@ public final class CopyFetch {
     return retryMillis;
   }
 
+  /** On a link that has proved fast, the peer reads the next rounds while this one is written. */
+  private void askForPages(Extent missing) {
+    boolean isFast = window.isFast();
+    long roundPages = window.request(missing, pages.pageBytes()).wanted().end() - missing.first();
+    long end = Math.min(missing.end(), missing.first() + (isFast ? ROUNDS_AHEAD : 1) * roundPages);
+    long from =
+        askedPages != null && askedPages.series() == missing.series()
+            ? Math.max(askedPages.end(), missing.first())
+            : missing.first();
+    for (; from < end; from += roundPages) {
+      PeerMessage.PageRequest request =
+          window.request(new Extent(missing.series(), from, missing.end()), pages.pageBytes());
+      askedPages = request.wanted();
+      peers.send(peer, request);
+    }
+  }
+
   private void ask() {
     Extent missing = missingPages();
     if (missing != null) {
-      peers.send(peer, window.request(missing, pages.pageBytes()));
+      askForPages(missing);
       return;
     }
     askedSlices = Math.min(slices + window.slices(), Math.max(expectedSlices, 1));

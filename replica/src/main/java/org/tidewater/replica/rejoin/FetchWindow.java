@@ -37,6 +37,11 @@ final class FetchWindow {
         new Extent(wanted.series(), wanted.first(), Math.min(end, wanted.end())));
   }
 
+  /** Whether several full rounds together would keep a heartbeat waiting no longer than one may. */
+  boolean isFast() {
+    return slices == MOST_SLICES && waitMillis < LEAST_WAIT_MILLIS + ROUND_MILLIS / 2;
+  }
+
   long waitMillis() {
     return waitMillis;
   }

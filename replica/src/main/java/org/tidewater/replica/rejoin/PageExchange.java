@@ -1,6 +1,5 @@
 package org.tidewater.replica.rejoin;
 
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import org.tidewater.replica.wire.PeerSender;
  */
 public final class PageExchange {
   private static final int RUN_BYTES = 1 << 20;
-  private static final byte[] LACKING = {};
 
   private final PeerSender peers;
   private final DiskShelf shelf;
@@ -41,6 +39,9 @@ public final class PageExchange {
 
   /** Pages past the ledger's own, kept track of so that a broken copy need not start again. */
   private final Map<Series, Extent> fetched = new EnumMap<>(Series.class);
+
+  /** What a copy was last found to lack. */
+  private @Nullable Extent awaited;
 
   public PageExchange(
       PeerSender peers,
@@ -88,13 +89,13 @@ public final class PageExchange {
     int most = RUN_BYTES / pageBytes();
     long count =
         Math.min(most, Math.min(wanted.end(), own(wanted.series()).end()) - wanted.first());
-    List<byte[]> pages = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      byte[] page = shelf.find(wanted.series(), wanted.first() + i);
-      if (page == null) {
+    List<byte[]> pages =
+        shelf.findAll(
+            new Extent(wanted.series(), wanted.first(), wanted.first() + Math.max(0, count)));
+    for (int i = 0; i < pages.size(); i++) {
+      if (pages.get(i).length == 0) {
         repair.suspectAsked(wanted.series(), wanted.first() + i);
       }
-      pages.add(page == null ? LACKING : page);
     }
     if (!pages.isEmpty()) {
       peers.send(peer, new PeerMessage.PageRun(wanted.series(), wanted.first(), pages));
@@ -133,12 +134,17 @@ public final class PageExchange {
     if (before != null && number < before.end()) {
       return false;
     }
+    boolean follows = before != null && before.end() == number;
+    // Nor is one that has overtaken an earlier round.
+    if (!follows && (awaited == null || awaited.series() != series || awaited.first() != number)) {
+      return false;
+    }
     if (page != null) {
       shelf.write(series, number, page);
     } else {
       repair.suspectOnceKept(number);
     }
-    long first = before != null && before.end() == number ? before.first() : number;
+    long first = before != null && follows ? before.first() : number;
     fetched.put(series, new Extent(series, first, number + 1));
     return true;
   }
@@ -201,7 +207,8 @@ public final class PageExchange {
         fetched.remove(extent.series()); // This peer's copy reaches further back than the last did.
       }
       if (from < extent.end()) {
-        return new Extent(extent.series(), from, extent.end());
+        awaited = new Extent(extent.series(), from, extent.end());
+        return awaited;
       }
     }
     return null;

@@ -15,13 +15,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.tape.Extent;
@@ -35,7 +35,7 @@ import org.tidewater.replica.port.Disk;
 /**
  * One ledger's pages of history, in files of 1,024 pages. A page is written when it is sealed, and
  * synced only before a snapshot that names it: until then, replaying the log would write it again.
- * A host may have hundreds of ledgers, so only an index that has outgrown memory keeps files open.
+ * The files that the loop uses stay open until the next snapshot.
  */
 public final class DiskShelf implements Shelf {
   /** Small pages make small files, so that rolling and deleting can be made common. */
@@ -59,6 +59,7 @@ public final class DiskShelf implements Shelf {
   private final LedgerName ledger;
   private final int pageBytes;
   private final Map<Series, Integer> pagesPerFile = new EnumMap<>(Series.class);
+  private final Map<Series, Integer> brands = new EnumMap<>(Series.class);
 
   /** No two pages share a page of the disk, or a torn write of one could damage a synced one. */
   private final int slotBytes;
@@ -92,6 +93,7 @@ public final class DiskShelf implements Shelf {
     for (Series series : Series.values()) {
       int times = series.level() < FIRST_LARGE_LEVEL ? 1 : FILES_IN_A_LARGE_ONE;
       pagesPerFile.put(series, times * pageBytes / PAGE_BYTES_PER_PAGE_IN_A_FILE);
+      brands.put(series, LogPage.checksum(US_ASCII.encode(tape(series))));
     }
   }
 
@@ -121,10 +123,12 @@ public final class DiskShelf implements Shelf {
 
   @Override
   public void write(Series series, long page, byte[] bytes) {
-    try (Disk.File file = disk.open(fileName(series, page))) {
-      file.write(offset(series, page), ByteBuffer.wrap(branded(series, bytes)));
+    try {
+      keptOpen(series, page).write(offset(series, page), ByteBuffer.wrap(brand(series, bytes)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      var _ = brand(series, bytes);
     }
     noteUnsynced(series, page);
     long blanks = series == Series.POSTINGS ? blanksIn(bytes) : 0;
@@ -181,7 +185,7 @@ public final class DiskShelf implements Shelf {
   }
 
   /** Any that has been deleted keeps its room on the disk until then. */
-  void closeFiles() {
+  public void closeFiles() {
     try {
       while (!openFiles.isEmpty()) {
         openFiles.pollFirstEntry().getValue().close();
@@ -234,18 +238,34 @@ public final class DiskShelf implements Shelf {
     }
   }
 
+  /** The same for a run of pages. One that is not whole is empty. */
+  public List<byte[]> findAll(Extent run) {
+    Series series = run.series();
+    List<byte[]> pages = new ArrayList<>();
+    for (long page = run.first(); page < run.end(); ) {
+      try (Disk.File file = disk.open(fileName(series, page))) {
+        long fileBytes = file.size();
+        for (long end = Math.min(run.end(), endOfFile(series, page)); page < end; page++) {
+          pages.add(Objects.requireNonNullElse(find(file, fileBytes, series, page), new byte[0]));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return pages;
+  }
+
   private byte @Nullable [] find(Disk.File file, long fileBytes, Series series, long page)
       throws IOException {
     if (fileBytes < offset(series, page) + pageBytes) {
       return null;
     }
     try {
-      byte[] stored = file.read(offset(series, page), pageBytes);
-      byte[] bytes = branded(series, stored);
+      byte[] bytes = brand(series, file.read(offset(series, page), pageBytes));
       if (isSound(page, bytes)) {
         return bytes;
       }
-      return isSound(page, stored) ? stored : null; // As 0.2.0 stored it.
+      return isSound(page, brand(series, bytes)) ? bytes : null; // As 0.2.0 stored it.
     } catch (IOException unreadable) {
       return null; // A drive mends a bad sector when it is written. If that fails, the host halts.
     }
@@ -255,11 +275,10 @@ public final class DiskShelf implements Shelf {
    * A page names neither its ledger nor its tape, so on disk its checksum is mixed with both, and
    * fails in any other file. Doing this twice undoes it.
    */
-  private byte[] branded(Series series, byte[] page) {
-    ByteBuffer copy = ByteBuffer.wrap(page.clone());
+  private byte[] brand(Series series, byte[] page) {
+    ByteBuffer bytes = ByteBuffer.wrap(page);
     int at = page.length - Integer.BYTES;
-    int brand = LogPage.checksum(US_ASCII.encode(tape(series)));
-    return copy.putInt(at, copy.getInt(at) ^ brand).array();
+    return bytes.putInt(at, bytes.getInt(at) ^ requireNonNull(brands.get(series))).array();
   }
 
   /** Makes these pages durable, whoever wrote them. */
@@ -416,9 +435,11 @@ public final class DiskShelf implements Shelf {
 
   private static long blanksIn(byte[] page) {
     int size = BLANK.length;
-    return IntStream.range(0, page.length / size)
-        .filter(at -> Arrays.equals(page, at * size, (at + 1) * size, BLANK, 0, size))
-        .count();
+    long blanks = 0;
+    for (int at = 0; at < page.length; at += size) {
+      blanks += page[at] == 0 && Arrays.equals(page, at, at + size, BLANK, 0, size) ? 1 : 0;
+    }
+    return blanks;
   }
 
   /** Deletes the files that lie wholly before what a durable snapshot names. */

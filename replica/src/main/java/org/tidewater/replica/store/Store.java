@@ -42,6 +42,9 @@ public final class Store implements Closeable {
   /** A longer log takes more disk, and longer to replay. */
   private static final int MOST_STRETCH = 4;
 
+  /** Of about two million accounts. */
+  private static final int LARGE_SNAPSHOT_BYTES = 32 << 20;
+
   /** From a batch this large, a host of one replica has better to do than wait for its sync. */
   private static final int BUSY_BATCH_BYTES = 16 << 10;
 
@@ -369,10 +372,17 @@ public final class Store implements Closeable {
     return true;
   }
 
-  /** Never less than the snapshots, which keeps their share of all writing to about half. */
+  /**
+   * Never less than the snapshots, which keeps their share of all writing to about half. But one
+   * large ledger replays all of it on one thread, so it gets half as much.
+   */
   private long budgetFor(long snapshotBytes) {
     long mostBytes = Math.max(MOST_STRETCH * tuning.logBytes(), snapshotBytes);
-    return Math.clamp(LOG_PER_SNAPSHOT_BYTE * snapshotBytes, tuning.logBytes(), mostBytes);
+    boolean isLarge = replicas.size() == 1 && snapshotBytes > LARGE_SNAPSHOT_BYTES;
+    return Math.clamp(
+        LOG_PER_SNAPSHOT_BYTE * snapshotBytes,
+        tuning.logBytes(),
+        isLarge ? mostBytes / 2 : mostBytes);
   }
 
   /** Whether new work should be refused until compaction has caught up. */

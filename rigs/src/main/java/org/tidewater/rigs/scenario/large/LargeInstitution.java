@@ -95,8 +95,14 @@ final class LargeInstitution implements AutoCloseable {
   }
 
   static String account(int number) {
-    return "fund%d/desk%d/book%d/a%d"
-        .formatted(number / 100_000, number / 10_000 % 10, number / 100 % 100, number);
+    return "fund"
+        + number / 100_000
+        + "/desk"
+        + number / 10_000 % 10
+        + "/book"
+        + number / 100 % 100
+        + "/a"
+        + number;
   }
 
   LedgerClient clientOf(NodeProcess replica) {
@@ -138,22 +144,23 @@ final class LargeInstitution implements AutoCloseable {
             .toList(),
         _ -> {});
     for (Asset asset : ASSETS) {
-      inBatches(accounts, first -> spread(asset, first));
+      inBatches(
+          accounts, first -> spread(asset, first, batchFrom(first, LargeInstitution::account)));
     }
   }
 
-  private CompletableFuture<?> spread(Asset asset, int first) {
+  CompletableFuture<?> spread(Asset asset, int first, List<String> accounts) {
     String name = asset.code() + "-" + first;
     return client
         .instruct(
             InstructionRequest.receive("to-" + name, deadline)
-                .block(asset, shares(batchFrom(first, LargeInstitution::account)))
+                .block(asset, shares(accounts))
                 .internal(0)
                 .build())
         .thenCompose(receipt ->
             client.instruct(
                 InstructionRequest.deliver("from-" + name, deadline)
-                    .leg(asset, BATCH * UNITS, MAIN)
+                    .leg(asset, accounts.size() * UNITS, MAIN)
                     .internal(0)
                     .ticket(receipt.ticket())
                     .build()));

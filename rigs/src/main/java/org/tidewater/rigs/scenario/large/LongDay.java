@@ -60,6 +60,9 @@ public final class LongDay extends Subcommand {
   @Option(names = "--heap", paramLabel = "MIB", description = "Of each replica. Default: 2048.")
   int heapMib = 2_048;
 
+  @Option(names = "--blocks", description = "Funds the accounts by blocks, and not by a move each.")
+  boolean blocks;
+
   private final Checks checks = new Checks(line -> out().println(line));
 
   @Override
@@ -78,7 +81,8 @@ public final class LongDay extends Subcommand {
       checks.say(
           "opened %,d accounts a second".formatted(accounts * 1_000L / millisOf(book::open)));
       checks.say(
-          "funded %,d accounts a second".formatted(accounts * 1_000L / millisOf(book::fund)));
+          "funded %,d accounts a second"
+              .formatted(accounts * 1_000L / millisOf(blocks ? book::fundByBlocks : book::fund)));
       for (long sides : stops) {
         measureAt(sides, large, book);
       }

@@ -68,6 +68,25 @@ final class RetailBook {
                 .thenAccept(LargeInstitution::requireAccepted));
   }
 
+  /** The same by transfers, each of one instrument to up to a thousand accounts. */
+  void fundByBlocks() {
+    int kinds = instruments.size();
+    inBatches(
+        Math.ceilDiv(accounts, kinds * BATCH) * kinds * BATCH,
+        item -> {
+          int block = item / BATCH;
+          int first = block / kinds * kinds * BATCH + block % kinds;
+          List<String> holders =
+              IntStream.iterate(first, number -> number < accounts, number -> number + kinds)
+                  .limit(BATCH)
+                  .mapToObj(LargeInstitution::account)
+                  .toList();
+          return holders.isEmpty()
+              ? CompletableFuture.completedFuture(null)
+              : large.spread(instrumentOf(first), first, holders);
+        });
+  }
+
   private MoveRequest funding(int number) {
     return MoveRequest.of("fund-" + number, MAIN, account(number), instrumentOf(number), UNITS);
   }
