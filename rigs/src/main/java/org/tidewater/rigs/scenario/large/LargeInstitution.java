@@ -198,10 +198,14 @@ final class LargeInstitution implements AutoCloseable {
   }
 
   static void inBatches(int items, IntFunction<CompletableFuture<?>> send) {
+    inBatches(items, IN_FLIGHT, send);
+  }
+
+  static void inBatches(int items, int inFlight, IntFunction<CompletableFuture<?>> send) {
     Queue<CompletableFuture<?>> sent = new ArrayDeque<>();
     for (int first = 0; first < items; first += BATCH) {
       sent.add(send.apply(first));
-      if (sent.size() == IN_FLIGHT) {
+      if (sent.size() == inFlight) {
         sent.remove().join();
       }
     }

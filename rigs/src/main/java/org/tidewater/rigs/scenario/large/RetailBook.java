@@ -27,6 +27,9 @@ import org.tidewater.protocol.value.Asset;
 final class RetailBook {
   private static final int MOST_INSTRUMENTS = 12_000;
 
+  /** Each takes two commits in a row. */
+  private static final int BLOCKS_IN_FLIGHT = 12;
+
   /** A prime, so that trades visit every account, and far from the last. */
   private static final long STRIDE = 1_000_003;
 
@@ -73,6 +76,7 @@ final class RetailBook {
     int kinds = instruments.size();
     inBatches(
         Math.ceilDiv(accounts, kinds * BATCH) * kinds * BATCH,
+        BLOCKS_IN_FLIGHT,
         item -> {
           int block = item / BATCH;
           int first = block / kinds * kinds * BATCH + block % kinds;
