@@ -79,6 +79,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Trails](trails.md) | How does a statement read only its own account's pages? |
 | [Old postings in an object store](object-store.md) | Who moves them, and who knows? |
 | [One budget for memory](one-budget.md) | What bounds a ledger that shares its process? |
+| [Forty million accounts](forty-million.md) | How small can an account be? |
 | [A long day](a-long-day.md) | What grew with history and size, and what still does? |
 | [Index on disk](index-on-disk.md) | How is a new reference known to be new, with 500 million on disk and fixed memory? |
 | [At most once](at-most-once.md) | What stops a late copy of a write, and how is a refused one tried again? |

@@ -33,12 +33,10 @@ Before copies left postings for later, the empty disk took 4.2 and 9.1 s. So tha
 
 | Miss | Why, and what to try |
 |---|---|
-| An empty disk's time grows with a day's outcomes, and with the register for ever | Pages come one mebibyte at a round trip. Check an entry's keys before applying it, and fetch only the pages that they hit |
+| An empty disk's time grows with a day's outcomes, and with the register for ever | Any entry may read one, and applying cannot wait for a peer. Checking an entry's keys first would let most wait, but notes and timers ask too, and one that was missed would halt the host. The index would still have to come |
 | Memory grows until the index's filters have their sixteenth of the limit | It is a cache, and bounded |
-| 40 million accounts need a heap of 29 GiB, and not 12 | They would take about 7.8 GB. The rest is room to grow, for a snapshot that shares nothing, and for a second ledger during a copy |
-| Their restart would take at least 90 s, and not 60 | Names are indexed one at a time, and groups are summed as they grow. Do both in bulk. The 35 s above was not split between snapshot and log |
-| Opening and funding are under 200,000 a second | Not profiled |
 | A custodian with 4,000 absent children idles at 1.7 cores over three replicas, and a trade costs it 7 ms | [Since mended](two-visits.md#a-hub-with-4000-absent-children). By reading: `LinkEnds` visits every link on each turn, `LinkEnd` asks a silent one every 300 ms for ever, and every replica redials every host within 10 s. Keep a list of links that have work, and back off from children that have never spoken |
+| Funding by moves is under 200,000 a second | A third of it is [the index](forty-million.md#measured) |
 | A start syncs and measures every file of history | That is one for each 16 MiB |
 | `upgrade` from 0.3.0 or earlier copies history | The old release's own jar replays its log, in a copy of the folder, and writes a whole backup |
 | A keeper's new run may need all history again, and a base lists every bundle since the run began | Within a run, a base carries only new pages |
