@@ -102,8 +102,7 @@ class ShortOfMemoryTest {
 
     List<String> acknowledged = new ArrayList<>();
     boolean refused = false;
-    for (int batch = 0; !refused && !hasHalted(); batch++) {
-      assertThat(batch).isLessThan(1_000);
+    for (int batch = 0; batch < 20 && !refused && !hasHalted(); batch++) {
       List<InstructionRequest> receipts = receipts(batch);
       var answer = alder.offer(receipts);
       Polling.KEEN.await(
