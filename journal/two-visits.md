@@ -44,7 +44,10 @@ On 32 cores at 50,000 a second, the six loops that led institutions were 90% bus
 | 8; 3 | 10, 40 | 481 | 1,602, 11,500 | |
 | 11; 9 | 10, 40 | 463 | 713, 1,151 | 30 GB of memory, against 56 |
 
-So 32 cores now get 18 loops that lead, with eight in a process.
+So 32 cores now get 18 loops that lead, with eight in a process. **That has shown no clear gain.** With other changes beside it, `full-spikes` at 50,000 a second took 502 µs, with a p50 of 533 ms and a p99 of 1,695. Before this work it had taken 498 µs, 881 and 1,882.
+
+With 18 loops, `full` at 55,000 a second took 473 µs under beats of 8, 16 and 64 ms, with a p50 of 510 and a p99 of 958. Under the usual beats and the parallel collector it took 506 µs, 567 and 967.
+We have no run of the defaults beside those two. Longer beats are the thing to try next, but only under load: `dealer` and `backlog` settle less as the wait grows.
 
 ## What the keeper costs
 
