@@ -103,7 +103,8 @@ class BookTest {
 
   private void change(boolean emptying) {
     AccountPath path = pick(paths);
-    Asset asset = pick(ASSETS);
+    // Half have one asset, so that it passes between their row and a table.
+    Asset asset = path.hashCode() % 2 == 0 ? ASSETS.getFirst() : pick(ASSETS);
     Balances.Holding held = naive.holding(path, asset);
     long locked = held.locked().units();
     long free = held.balance().units() - locked;
@@ -136,7 +137,7 @@ class BookTest {
         count(dues.getLast(), 1);
       }
       default -> {
-        long units = random.nextLong(1L << 40);
+        long units = random.nextLong(1L << pick(List.of(8, 32, 40)));
         book.credit(stake(path, asset, units), CAUSE);
         naive.change(path, asset, units, 0, 0, 0);
       }
