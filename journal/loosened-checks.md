@@ -265,7 +265,9 @@ These are accepted. Any that is not named follows a new signature or format, or 
 | `RunbooksTest`'s current backup | Its trades expired in two runs of CI, after the runbook gained three commands and a restore began to listen for 3 s. Those commands now have their own test, and this one runs alone with the same limits. Its checker found that slightly easier than before, since it has no load beside it |
 | `ShortOfMemoryTest`, with 5 MiB of direct memory | **Looser.** It demanded a halt or a refusal within a million instructions, and the process now serves them all. It stops at 20,000, and looks up each as before. Only `HaltOnErrorTest` now shows the halt. Nobody else has checked this |
 | `PackingTest` and `MachinePlacementTest` | Funds' parents go with the hubs. Leaders are spread over two sites of three, so a machine may have ten and not seven. Nobody else has checked these |
+
 ### Flat accounts and one budget
+
 Their author made these changes, and no checker has read them yet.
 
 | Check | Change |
