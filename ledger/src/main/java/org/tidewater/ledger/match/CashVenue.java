@@ -10,6 +10,7 @@ import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
 import org.tidewater.ledger.match.Decisions.Decision;
+import org.tidewater.ledger.relay.Descent;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.OpenRecord.AtVenue;
@@ -41,6 +42,7 @@ public final class CashVenue implements Venue {
 
   private final Context context;
   private final Relay relay;
+  private final Descent down;
   private final Bridge toSecurities;
   private final LongSupplier lagBelowMillis;
   private final Matcher matcher;
@@ -54,6 +56,7 @@ public final class CashVenue implements Venue {
     this.lagBelowMillis = lagBelowMillis;
     this.context = context;
     this.relay = relay;
+    this.down = relay.descent();
     this.toSecurities = toSecurities;
     this.bids = new Bids(context.salt());
     this.wanted = new Hashes(context.salt());
@@ -130,7 +133,7 @@ public final class CashVenue implements Venue {
     } else if (seller != null && accepts(seller, payment)) {
       matcher.pair(seller, payment, lock.proof());
     } else {
-      relay.refund(payment);
+      down.refund(payment);
     }
   }
 
@@ -146,7 +149,7 @@ public final class CashVenue implements Venue {
         || bids.find(bid.hash()) != null
         || (seller != null && bidTakenBy(seller) != null)
         || !matcher.use(bid.hash(), cutoffMillis)) {
-      relay.refund(payment);
+      down.refund(payment);
       return;
     }
     long refundMillis = Math.min(nowMillis + waitMillis(bid.deadline()), cutoffMillis);
@@ -236,7 +239,7 @@ public final class CashVenue implements Venue {
         admission.opening(offer, attemptsCounted());
         matcher.bind(offer, attempt.cutoff());
         var _ = decisions.begin(offer, Tag.NONE, millis);
-        relay.ready(offer, attempt);
+        down.ready(offer, attempt);
         return;
       }
     }
@@ -301,7 +304,7 @@ public final class CashVenue implements Venue {
 
   /** Timers run before each command, so a match that is still here is before its T. */
   private void decide(OpenRecord match, Secret secret, Memo shares) {
-    Memo cash = relay.memoOf(relay.records().paymentOf(match), match);
+    Memo cash = down.memoOf(relay.records().paymentOf(match), match);
     toSecurities.send(new Message.Decided(match.attempt(), secret, cash));
     matcher.settle(
         match,
@@ -314,7 +317,7 @@ public final class CashVenue implements Venue {
   private void endBids() {
     long nowMillis = context.nowMillis();
     for (Bid bid = bids.pollDue(nowMillis); bid != null; bid = bids.pollDue(nowMillis)) {
-      relay.refund(matcher.payment(bid.attempt()));
+      down.refund(matcher.payment(bid.attempt()));
       bids.remove(bid);
     }
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.relay.Descent;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.OpenRecord.AtVenue;
@@ -42,7 +43,7 @@ final class Matcher {
   }
 
   private final Context context;
-  private final Relay relay;
+  private final Descent down;
   private final Records records;
   private final Listener listener;
 
@@ -66,7 +67,7 @@ final class Matcher {
 
   Matcher(Context context, Relay relay, Listener listener) {
     this.context = context;
-    this.relay = relay;
+    this.down = relay.descent();
     this.records = relay.records();
     this.listener = listener;
     this.used = new UsedAttempts(context.salt());
@@ -101,7 +102,7 @@ final class Matcher {
     if (isOffer(offer)) {
       endOffer(offer);
       listener.attemptEnded(offer);
-      relay.gone(offer);
+      down.gone(offer);
     }
   }
 
@@ -142,7 +143,7 @@ final class Matcher {
   void pair(OpenRecord offer, OpenRecord payment, Proof proof) {
     endOffer(offer);
     addMatch(offer, payment);
-    relay.match(offer, payment, proof);
+    down.match(offer, payment, proof);
   }
 
   /** The outgoing lock of an attempt that is open. */
@@ -153,7 +154,7 @@ final class Matcher {
   /** Leaves the payer's lock with no receiver. */
   void refundReceiver(OpenRecord match) {
     endMatch(match);
-    relay.refund(match);
+    down.refund(match);
   }
 
   private void addMatch(OpenRecord record, OpenRecord payment) {
@@ -175,12 +176,12 @@ final class Matcher {
 
   void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
     endMatch(match);
-    relay.settle(match, secret, decision);
+    down.settle(match, secret, decision);
   }
 
   void refund(@Nullable OpenRecord match) {
     if (match != null && match.isMatched()) {
-      relay.refund(records.paymentOf(match));
+      down.refund(records.paymentOf(match));
       refundReceiver(match);
     }
   }

@@ -7,6 +7,7 @@ import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
+import org.tidewater.ledger.relay.Descent;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Relay;
@@ -29,6 +30,7 @@ import org.tidewater.protocol.wire.ByteReader;
 public final class SecuritiesVenue implements Venue {
   private final Context context;
   private final Relay relay;
+  private final Descent down;
   private final Bridge toCash;
   private final Matcher matcher;
   private final EarlyLocks early = new EarlyLocks();
@@ -38,6 +40,7 @@ public final class SecuritiesVenue implements Venue {
   public SecuritiesVenue(Context context, Relay relay, Bridge toCash) {
     this.context = context;
     this.relay = relay;
+    this.down = relay.descent();
     this.toCash = toCash;
     this.matcher =
         new Matcher(
@@ -70,7 +73,7 @@ public final class SecuritiesVenue implements Venue {
   private void expect(MessageView expect, OpenRecord offer) {
     // WANTED is never dropped, so buyers are turned away before it is due.
     if (offer.kind() == Kind.TRADE && toCash.isFull()) {
-      relay.gone(offer);
+      down.gone(offer);
       return;
     }
     matcher.add(offer);
@@ -81,7 +84,7 @@ public final class SecuritiesVenue implements Venue {
     EarlyLocks.Held waiting = early.take(expect.hash());
     if (waiting != null && !expect.tag().isPresent()) {
       // The bid that this lock answered has ended.
-      relay.refund(matcher.payment(waiting.attempt()));
+      down.refund(matcher.payment(waiting.attempt()));
     } else if (waiting != null) {
       lock(matcher.payment(waiting.attempt()), expect.hash(), waiting.proof());
     }
@@ -95,11 +98,11 @@ public final class SecuritiesVenue implements Venue {
         && matcher.use(hash, payment.cutoffMillis())) {
       if (offer.kind() == Kind.TRADE) {
         toCash.send(
-            new Message.Matched(payment.attempt(), offer.tag(), relay.memoOf(payment, offer)));
+            new Message.Matched(payment.attempt(), offer.tag(), down.memoOf(payment, offer)));
       }
       matcher.pair(offer, payment, proof);
     } else if (offer != null || !waitsForBuyer(payment, proof)) {
-      relay.refund(payment);
+      down.refund(payment);
     }
   }
 
@@ -190,7 +193,7 @@ public final class SecuritiesVenue implements Venue {
     for (Attempt due = early.pollDue(context.nowMillis());
         due != null;
         due = early.pollDue(context.nowMillis())) {
-      relay.refund(matcher.payment(due));
+      down.refund(matcher.payment(due));
     }
     matcher.expireOffers();
     matcher.closeUpTo(decidingMillis());

@@ -30,6 +30,10 @@ final class Gate {
     return atRoot - atRoot / HEADROOM_DIVISOR * (depth - 1);
   }
 
+  @Nullable Link parent() {
+    return parent;
+  }
+
   boolean isRoot() {
     return parent == null;
   }

@@ -1,0 +1,188 @@
+package org.tidewater.ledger.relay;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.RecentPeak;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
+
+/** The way up a relay: it records each EXPECT and LOCK, and passes them on with their answers. */
+final class Ascent {
+  private final Context context;
+  private final Tree tree;
+  private final Book book;
+  private final Gate gate;
+  private final Records records;
+  private final Holders holders;
+  private final Allowances allowances;
+  private final BiConsumer<MessageView, OpenRecord> venue;
+  final TidyingPace withdrawing = new TidyingPace();
+  private final RecentPeak claimLateness = new RecentPeak();
+
+  Ascent(
+      Context context,
+      Tree tree,
+      Book book,
+      Gate gate,
+      Records records,
+      Holders holders,
+      Allowances allowances,
+      BiConsumer<MessageView, OpenRecord> venue) {
+    this.context = context;
+    this.tree = tree;
+    this.book = book;
+    this.gate = gate;
+    this.records = records;
+    this.holders = holders;
+    this.allowances = allowances;
+    this.venue = venue;
+  }
+
+  void fromChild(Link sender, MessageView message) {
+    Child child = holders.childOn(sender);
+    if (child == null) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      return;
+    }
+    OpenRecord record = take(child, message);
+    if (record != null && !sendUp(message, record)) {
+      venue.accept(message, record);
+    }
+  }
+
+  /** From within this ledger, where the venue may be halfway through a change. */
+  void fromBelow(Holder holder, Message.Up sent) {
+    MessageView message = MessageView.of(sent);
+    OpenRecord record = take(holder, message);
+    if (record != null && !sendUp(message, record)) {
+      context.later(() -> {
+        OpenRecord stillOpen = records.namedBy(message);
+        if (stillOpen != null) {
+          venue.accept(message, stillOpen);
+        }
+      });
+    }
+  }
+
+  /** Returns the record of a message that is to go on up. */
+  private @Nullable OpenRecord take(Holder holder, MessageView message) {
+    return switch (message.type()) {
+      case EXPECT -> expect(holder, message);
+      case LOCK -> lock(holder, message);
+      default -> answer(holder, message);
+    };
+  }
+
+  private @Nullable OpenRecord expect(Holder holder, MessageView expect) {
+    OpenRecord first = records.receiver(expect.hash());
+    if (first != null
+        || !gate.admitsExpect(holder, expect)
+        || (holder instanceof Child child && !allowances.admits(child))) {
+      refuse(holder, first, new Message.Gone(tree, expect.hash()));
+      return null;
+    }
+    OpenRecord record = records.add(holder, expect);
+    allowances.changed(holder);
+    return record;
+  }
+
+  private @Nullable OpenRecord lock(Holder holder, MessageView lock) {
+    OpenRecord first = records.namedBy(lock);
+    ResolvedLeg stake = holder.stake(lock.leg());
+    if (first != null || !gate.admitsLock(holder, lock) || !stake.isFunded()) {
+      refuse(holder, first, new Message.Refunded(tree, lock.attempt(), Direction.OUT));
+      return null;
+    }
+    book.lock(stake);
+    OpenRecord record = records.add(holder, lock);
+    stopIfFull(holder);
+    return record;
+  }
+
+  /** A refusal to the holder of the first record would read as the end of that record. */
+  private void refuse(Holder holder, @Nullable OpenRecord first, Message.Down refusal) {
+    if (first != null && first.isHeldBy(holder)) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    } else {
+      holders.tell(holder, refusal);
+    }
+  }
+
+  /** Rule 6: only the record's holder counts. One that crossed the record's end finds nothing. */
+  private @Nullable OpenRecord answer(Holder holder, MessageView message) {
+    OpenRecord record = records.namedBy(message);
+    boolean declines = message.type() == MessageView.Type.DECLINE;
+    if (record == null
+        || !record.isHeldBy(holder)
+        || (declines ? record.isDeclined() : record.isAnswered())) {
+      return null;
+    }
+    records.markAnswered(record);
+    record.setDeclined(declines);
+    if (message.type() == MessageView.Type.CLAIM) {
+      claimLateness.note(context.nowMillis() - record.cutoffMillis(), context.nowMillis());
+    }
+    return record;
+  }
+
+  /**
+   * False where this ledger decides. The outbox is part of this log entry, so a secret and the duty
+   * to pass it on are saved together.
+   */
+  private boolean sendUp(MessageView message, OpenRecord record) {
+    Link parent = gate.parent();
+    if (parent == null || !gate.goesToParent(record.scope())) {
+      return false;
+    }
+    boolean isNew = message.type() == MessageView.Type.EXPECT || record.isPayment();
+    parent.passUp(message, isNew ? viaOf(record) : Via.NONE);
+    return true;
+  }
+
+  /** An institution gives none, since two splits must give the same bytes outside. */
+  Via viaOf(OpenRecord record) {
+    long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
+    return context.config().role().isHub()
+        ? context.seals().via(holders.codeOf(record), record.hash(), cutoffMillis)
+        : Via.NONE;
+  }
+
+  void stopIfFull(Holder holder) {
+    if (holder instanceof Child child && gate.hasJustFilled(child)) {
+      withdrawAll(child);
+    }
+  }
+
+  void withdrawAll(Child child) {
+    records.queueWithdrawals(child);
+    runTimers();
+  }
+
+  void withdraw(OpenRecord expect) {
+    fromBelow(holders.of(expect), new Message.Withdraw(tree, expect.hash()));
+  }
+
+  void runTimers() {
+    while (records.withdrawals().isDue(context.nowMillis())
+        && withdrawing.step(context.nowMillis())) {
+      withdraw(records.at(records.withdrawals().poll()));
+    }
+  }
+
+  long nextTimerMillis() {
+    return withdrawing.nextMillis(records.withdrawals().nextMillis());
+  }
+
+  long claimMarginMillis(long wallMillis) {
+    return -claimLateness.atLeast(-context.ladder().longestAttemptMillis(), wallMillis);
+  }
+}
