@@ -65,6 +65,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Business days, fails and instruments](business-days.md) | How does every ledger learn a calendar, and how is a failed trade tried again? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
 | [A flat ledger](flat-ledger.md) | How are open records and parties laid out, and what does loading ahead gain? |
+| [Relaying bytes](relaying-bytes.md) | What did hubs and roots gain by working on bytes, why is the log no shorter, and what can one root carry? |
+| [Lanes and a book](lanes.md) | How could one ledger use several threads and machines? |
 | [Checksums by runs](checksums-by-runs.md) | Why was an outbox's checksum dear, and how far are hubs and roots from their floor? |
 | [Cheaper applying](cheaper-applying.md) | What work can a trade do without, why did that not halve its cost, and how is a long line woken? |
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |

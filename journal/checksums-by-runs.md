@@ -1,6 +1,6 @@
 # Checksums by runs
 
-**Decision: an outbox is checksummed in runs, when its entry ends. Messages are still records.** Applying is about a tenth cheaper. The aim was to halve it at hubs and roots, on bytes and with no allocation. That is not built.
+**Decision: an outbox is checksummed in runs, when its entry ends. Messages are still records.** Applying is about a tenth cheaper. The aim was to halve it at hubs and roots, on bytes and with no allocation. That was [tried next](relaying-bytes.md).
 
 ## The problem
 
