@@ -83,27 +83,28 @@ final class Ascent {
   }
 
   private @Nullable OpenRecord expect(Holder holder, MessageView expect) {
-    OpenRecord first = records.receiver(expect.hash());
-    if (first != null
-        || !gate.admitsExpect(holder, expect)
-        || (holder instanceof Child child && !allowances.admits(child))) {
-      refuse(holder, first, new Message.Gone(tree, expect.hash()));
+    boolean isAdmitted =
+        gate.admitsExpect(holder, expect)
+            && (!(holder instanceof Child child) || allowances.admits(child));
+    OpenRecord record = isAdmitted ? records.addIfFirst(holder, expect) : null;
+    if (record == null) {
+      refuse(holder, records.receiver(expect.hash()), new Message.Gone(tree, expect.hash()));
       return null;
     }
-    OpenRecord record = records.add(holder, expect);
     allowances.changed(holder);
     return record;
   }
 
   private @Nullable OpenRecord lock(Holder holder, MessageView lock) {
-    OpenRecord first = records.namedBy(lock);
     ResolvedLeg stake = holder.stake(lock.leg());
-    if (first != null || !gate.admitsLock(holder, lock) || !stake.isFunded()) {
-      refuse(holder, first, new Message.Refunded(tree, lock.attempt(), Direction.OUT));
+    boolean isAdmitted = gate.admitsLock(holder, lock) && stake.isFunded();
+    OpenRecord record = isAdmitted ? records.addIfFirst(holder, lock) : null;
+    if (record == null) {
+      refuse(
+          holder, records.namedBy(lock), new Message.Refunded(tree, lock.attempt(), Direction.OUT));
       return null;
     }
     book.lock(stake);
-    OpenRecord record = records.add(holder, lock);
     stopIfFull(holder);
     return record;
   }

@@ -123,11 +123,13 @@ public final class Records {
     return record.isPayment() ? record.cutoffMillis() : RECEIVER;
   }
 
-  /** Records an EXPECT whose hash has no receiver, or a LOCK whose attempt has no payer. */
-  OpenRecord add(Holder holder, MessageView message) {
+  /** Rule 6: null if an EXPECT's hash has a receiver, or a LOCK's attempt a payer. */
+  @Nullable OpenRecord addIfFirst(Holder holder, MessageView message) {
     long qualifier = message.direction() == Direction.OUT ? message.cutoffMillis() : RECEIVER;
     long digest = digestOf(message.hash(), qualifier);
-    Invariant.check(find(message.hash(), qualifier, digest) == null, "the first record wins");
+    if (find(message.hash(), qualifier, digest) != null) {
+      return null;
+    }
     OpenRecord record = at(rows.add());
     record.fill(++lastSerial, holder, message, digest);
     index.add(digest, record.slot());
@@ -263,7 +265,8 @@ public final class Records {
           Direction.read(in) == Direction.IN
               ? new Message.Expect(hash, terms)
               : new Message.Lock(new Attempt(hash, requireNonNull(cutoff)), terms);
-      OpenRecord record = add(holder, MessageView.of(made));
+      OpenRecord record =
+          requireNonNull(addIfFirst(holder, MessageView.of(made)), "a record is stored twice");
       if (cutoff != null && !record.isLock()) {
         lockIn(record, cutoff.epochMillis());
       }

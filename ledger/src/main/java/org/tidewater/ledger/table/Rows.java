@@ -34,11 +34,13 @@ public final class Rows<A> {
   private @Nullable Object[][] objects = {};
   private boolean[] shared = {};
 
-  /** For each page, a bit for each row that is in use. */
+  /**
+   * For each page, a bit for each row that is in use. Each word is followed by its copy, since a
+   * flipped bit would hide a row or bring one back.
+   */
   private long[] used = {};
 
-  /** The same again, since a flipped bit would hide a row or bring one back. */
-  private long[] usedAgain = {};
+  private boolean hasObjects;
 
   private final BitSet fullPages = new BitSet();
 
@@ -68,7 +70,7 @@ public final class Rows<A> {
     }
     int slot = page << PAGE_BITS | Long.numberOfTrailingZeros(~usedIn(page));
     flip(slot);
-    if (used[page] == -1L) {
+    if (used[2 * page] == -1L) {
       fullPages.set(page);
     }
     size++;
@@ -85,41 +87,41 @@ public final class Rows<A> {
       throw new IllegalStateException("a row is removed once");
     }
     int page = slot >>> PAGE_BITS;
-    if (used[page] == -1L) {
+    if (used[2 * page] == -1L) {
       fullPages.clear(page);
     }
     flip(slot);
     firstWithRoom = Math.min(firstWithRoom, page);
     size--;
-    if (used[page] == 0 && page > 2 * (size >>> PAGE_BITS) + 1) {
+    if (used[2 * page] == 0 && page > 2 * (size >>> PAGE_BITS) + 1) {
       pages[page] = NO_WORDS;
       objects[page] = NO_OBJECTS;
-    } else if (objects[page].length > 0) {
+    } else if (hasObjects && objects[page].length > 0) {
       attach(slot, null);
     }
   }
 
   private void flip(int slot) {
-    used[slot >>> PAGE_BITS] ^= 1L << slot;
-    usedAgain[slot >>> PAGE_BITS] ^= 1L << slot;
+    used[2 * (slot >>> PAGE_BITS)] ^= 1L << slot;
+    used[2 * (slot >>> PAGE_BITS) + 1] ^= 1L << slot;
   }
 
   private long usedIn(int page) {
-    Damage.check(used[page] == usedAgain[page], "a list of rows");
-    return used[page];
+    Damage.check(used[2 * page] == used[2 * page + 1], "a list of rows");
+    return used[2 * page];
   }
 
   public boolean has(int slot) {
     int page = slot >>> PAGE_BITS;
-    return page < used.length && (usedIn(page) & (1L << slot)) != 0;
+    return page < pages.length && (usedIn(page) & (1L << slot)) != 0;
   }
 
   /** The first slot in use from this one on, or {@link #NONE}. */
   public int next(int from) {
     long wanted = -1L << from;
-    for (int page = from >>> PAGE_BITS; page < used.length; page++, wanted = -1L) {
+    for (int page = from >>> PAGE_BITS; page < pages.length; page++, wanted = -1L) {
       if ((usedIn(page) & wanted) != 0) {
-        return page << PAGE_BITS | Long.numberOfTrailingZeros(used[page] & wanted);
+        return page << PAGE_BITS | Long.numberOfTrailingZeros(usedIn(page) & wanted);
       }
     }
     return NONE;
@@ -149,6 +151,7 @@ public final class Rows<A> {
     unshare(page);
     if (objects[page].length == 0) {
       objects[page] = new Object[PAGE_ROWS];
+      hasObjects = true;
     }
     objects[page][slot & (PAGE_ROWS - 1)] = object;
   }
@@ -157,7 +160,7 @@ public final class Rows<A> {
   public long touch(int slot) {
     long[] page = pages[slot >>> PAGE_BITS];
     int start = startOf(slot);
-    long sum = page[start + width - 1];
+    long sum = page[start + width - 1] + used[2 * (slot >>> PAGE_BITS)];
     for (int word = 0; word < width; word += WORDS_A_LINE) {
       sum += page[start + word];
     }
@@ -172,7 +175,7 @@ public final class Rows<A> {
       if (page >= pages.length || pages[page].length == 0) {
         break;
       }
-      for (long free = ~used[page]; free != 0 && left > 0; free &= free - 1, left--) {
+      for (long free = ~used[2 * page]; free != 0 && left > 0; free &= free - 1, left--) {
         sum += touch(page << PAGE_BITS | Long.numberOfTrailingZeros(free));
       }
     }
@@ -186,7 +189,6 @@ public final class Rows<A> {
     frozen.objects = objects.clone();
     frozen.shared = new boolean[shared.length];
     frozen.used = used.clone();
-    frozen.usedAgain = usedAgain.clone();
     frozen.size = size;
     Arrays.fill(shared, true);
     return frozen;
@@ -244,8 +246,7 @@ public final class Rows<A> {
     pages = Arrays.copyOf(pages, count);
     objects = Arrays.copyOf(objects, count);
     shared = Arrays.copyOf(shared, count);
-    used = Arrays.copyOf(used, count);
-    usedAgain = Arrays.copyOf(usedAgain, count);
+    used = Arrays.copyOf(used, 2 * count);
     Arrays.fill(pages, before, count, NO_WORDS);
     Arrays.fill(objects, before, count, NO_OBJECTS);
   }

@@ -36,9 +36,14 @@ public final class Envelope {
     return other instanceof Envelope that && Arrays.equals(sealed, that.sealed);
   }
 
+  /** By words, since every hop folds it into its running digest. */
   @Override
   public int hashCode() {
-    return Arrays.hashCode(sealed);
+    long sum = 0;
+    for (int at = 0; at < BYTES; at += Long.BYTES) {
+      sum = 31 * sum + ByteReader.longAt(sealed, at);
+    }
+    return Long.hashCode(sum);
   }
 
   @Override
