@@ -106,8 +106,8 @@ final class Inputs {
     messages[end++ - start] = message;
     if (ahead != null && sender != null && view != null) {
       ahead.note(sender, view);
-    } else if (ahead != null && message != null) {
-      ahead.note(message);
+    } else if (ahead != null && sender != null && message != null) {
+      ahead.note(sender, message);
     }
   }
 

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.mail.BoxLookahead;
 import org.tidewater.ledger.match.VenueLookahead;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.table.Digests;
@@ -46,6 +47,8 @@ final class Lookahead {
   /** The keys of moves. Most entries have none. */
   private @Nullable Digests moves;
 
+  private final @Nullable BoxLookahead boxes;
+
   Lookahead(long timeMillis, Parts parts, int mostInputs) {
     context = parts.context;
     archive = parts.archive;
@@ -56,6 +59,7 @@ final class Lookahead {
     // An input names one record in each tree, and at a root both ends of a lock.
     int most = isRoot ? 2 * mostInputs : mostInputs;
     holdings = parts.book.lookahead(most);
+    boxes = role.isIn(Tree.CASH) ? null : parts.counterparties.mailbox().lookahead(mostInputs);
     venue =
         isRoot
             ? parts.trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(most)
@@ -92,6 +96,7 @@ final class Lookahead {
     sum += holdings.loadTables();
     sum += parties == null ? 0 : parties.loadEndings();
 
+    sum += boxes == null ? 0 : boxes.load();
     return sum + holdings.loadRows();
   }
 
@@ -148,13 +153,15 @@ final class Lookahead {
   }
 
   /** A trade's MATCHED has further to come than its CLAIM, so that is what decides it. */
-  void note(Message message) {
+  void note(Link sender, Message message) {
     if (isRoot && message instanceof Message.Matched shares) {
       decide(Tree.CASH, shares.attempt());
     } else if (isRoot && message instanceof Message.Decided decided) {
       decide(Tree.SECURITIES, decided.attempt());
     } else if (message instanceof Message.Wanted buyer) {
       receiver(Tree.CASH, buyer.hash(), READ);
+    } else if (boxes != null && message instanceof Message.Mail mail) {
+      boxes.note(sender, mail);
     }
   }
 

@@ -2,6 +2,7 @@ package org.tidewater.ledger.mail;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Row;
@@ -21,9 +22,11 @@ final class Boxes {
   private static final Field TENANT = LAYOUT.bits(32);
   private static final Field LABEL = LAYOUT.bits(32);
 
+  private static final int WIDTH = LAYOUT.words();
+
   static final class Box extends Row {
     private Box(Rows<Void> rows, int slot) {
-      super(rows, slot);
+      super(rows, slot, WIDTH);
     }
 
     Address address() {
@@ -58,7 +61,7 @@ final class Boxes {
     }
   }
 
-  private final Rows<Void> rows = new Rows<>(LAYOUT.words());
+  private final Rows<Void> rows = new Rows<>(WIDTH);
   private final Index index = new Index();
   private final Salt salt;
 
@@ -71,7 +74,7 @@ final class Boxes {
   }
 
   @Nullable Box find(Address address) {
-    long digest = salt.of(address.bits(), 0);
+    long digest = digestOf(address);
     for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
       Box box = new Box(rows, index.slot(at));
       if (box.address().equals(address)) {
@@ -81,12 +84,30 @@ final class Boxes {
     return null;
   }
 
-  long touchKey(long address) {
-    return index.touch(salt.of(address, 0));
+  long digestOf(Address address) {
+    return salt.of(address.bits(), 0);
   }
 
-  long touchRow(long address) {
-    int slot = index.guess(salt.of(address, 0));
+  /** Their keys, then their rows, and then those beside them in their lists. */
+  long touchAll(Digests wanted) {
+    long sum = 0;
+    for (int i = 0; i < wanted.size(); i++) {
+      sum += index.touch(wanted.get(i));
+    }
+    for (int i = 0; i < wanted.size(); i++) {
+      sum += touch(index.guess(wanted.get(i)));
+    }
+    for (int i = 0; i < wanted.size(); i++) {
+      int slot = index.guess(wanted.get(i));
+      if (slot != Rows.NONE) {
+        Box box = new Box(rows, slot);
+        sum += touch(box.next(OLDER)) + touch(box.next(NEWER));
+      }
+    }
+    return sum;
+  }
+
+  private long touch(int slot) {
     return slot == Rows.NONE ? 0 : rows.touch(slot);
   }
 
@@ -99,7 +120,7 @@ final class Boxes {
     Box box = new Box(rows, rows.add());
     box.fill(address, tenant);
     box.setLabel(label);
-    index.add(salt.of(address.bits(), 0), box.slot());
+    index.add(digestOf(address), box.slot());
     point(tenant.newest, NEWER, box.slot());
     tenant.newest = box.slot();
     tenant.boxes++;
@@ -112,7 +133,7 @@ final class Boxes {
       tenant.newest = box.next(OLDER);
     }
     tenant.boxes--;
-    index.remove(salt.of(box.address().bits(), 0), box.slot());
+    index.remove(digestOf(box.address()), box.slot());
     rows.remove(box.slot());
   }
 

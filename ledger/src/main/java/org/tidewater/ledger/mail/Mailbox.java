@@ -278,14 +278,16 @@ public final class Mailbox {
     return number < byNumber.length ? byNumber[number] : null;
   }
 
-  /** Only starts a load, so that the cache misses of a batch overlap. */
-  public long touchKey(long address) {
-    return boxes.touchKey(address);
+  public BoxLookahead lookahead(int mostMessages) {
+    return new BoxLookahead(this, mostMessages);
   }
 
-  /** The same, once the key has come. */
-  public long touchRow(long address) {
-    return boxes.touchRow(address);
+  Boxes boxes() {
+    return boxes;
+  }
+
+  boolean deliversFrom(Link sender) {
+    return parent == null || sender.equals(parent);
   }
 
   public int size() {

@@ -94,7 +94,7 @@ final class Listing extends Row {
   static final int WIDTH = LAYOUT.words();
 
   Listing(Rows<?> rows, int slot) {
-    super(rows, slot);
+    super(rows, slot, WIDTH);
   }
 
   void fill(long number, int pair, HashLock offer, long nowMillis) {

@@ -31,7 +31,7 @@ public final class Counterparty extends Row {
   private final Post post;
 
   Counterparty(Post post, int number) {
-    super(post.rows, number - 1);
+    super(post.rows, number - 1, WIDTH);
     this.post = post;
   }
 
