@@ -17,7 +17,7 @@ So a busy machine slows them alike, and each finds its data cold. The table is t
 | Views of bytes, outboxes by runs, and decisions beside their records | 3.33 | 4.05 | 6.70 | 6.03 | 20.1 | 9.2 |
 | Then links, outboxes, timers and decisions loaded ahead in loops of their own, and a hash made once | 3.07 | 3.65 | 6.12 | 5.54 | 18.4 | 7.7 |
 
-The first row's three changes were timed only together. In two later runs the whole gain was 13% and 14%.
+The second row's three changes were timed only together. In two later runs the whole gain was 13% and 14%.
 
 - A `MessageView` checks every field, and is then read in place. What goes up is copied, with its via and scope changed. An institution's own messages are encoded first, so each rule is written once.
 - An outbox no longer notes where each message starts. It finds one by walking its run.
@@ -47,7 +47,8 @@ Decoding and encoding were a seventh of a hub's profile. The rest is spread thin
 The prototype has one array for all of a ledger's holdings, no limits, and postings of a fixed size. To come near it, a hub would need to touch about half as many lines of memory, which no single change here offers.
 What is still allocated is a view and a hash for each message, a handle for each row, and the values that a posting is given. At 0.11 µs a KB that is under 1 µs.
 
-A trade with no common id is matched by notes. That gives hubs and roots 62 inputs in place of 24, and costs them about twice as much.
+A trade with no common id is matched by notes. When we timed that, it gave hubs and roots 62 inputs in place of 24, and took them 45 µs. Loading the boxes ahead made it 41.
+The lookahead that was kept also loads their neighbours in each list, and was not timed.
 
 ## Why the log is no shorter
 
@@ -64,3 +65,11 @@ Thirty messages each carry a hash or a secret. With the tags, proofs and marks, 
 ## A root's ceiling
 
 `experiments/roots/run` loads both roots, as real processes with a keeper, from mock children.
+On an idle 32-core machine they stopped at about **120,000 trades a second**, against the 200,000 that spikes need. Their loops took 5.2 to 6.2 µs a trade, against an aim of 5.
+
+| Limit | Trades a second | How known |
+|---|---|---|
+| A loop | 160,000 to 190,000 | From that cost. So the loops were not full at 120,000, and we do not know whether the roots, their keeper or the mocks held the rate |
+| The cash root's leader sends about 1,040 bytes a trade: its log of 265 to two followers and the keeper, and 240 to its neighbours | 90,000 to 140,000 | From the messages' sizes, and the 740 to 1,150 Mbit/s that were measured between two machines. Not run across machines |
+
+So one root does not carry 200,000 a second, and [lanes](lanes.md) are the way to it.
