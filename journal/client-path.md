@@ -74,3 +74,17 @@ Two limits were found by reading, and each has a test in `BusyClientTest`. Neith
 - **A loop reads about 1 MB of a connection in a turn,** and one lost packet holds up all of it. The client now takes up to four connections for writes, another whenever each has 128 KB unanswered.
 
 The client already moved its writes and streams to the leader on a follower's hint, so that is unchanged.
+
+## Rows
+
+**Decision: batches of instructions, their receipts and the event stream may be tab-separated rows.** They give the same records as JSON does, so validation is written once. A binary form with typed amounts would have needed its own.
+
+A profile of `medium --by-name` at 14,300 a second gave these, in µs a trade. On 667 ledgers, each request also cost the driver about 60 µs, however few instructions it had.
+
+| | In all | JSON | Validation | Secrets | Encoding for the log |
+|---|---|---|---|---|---|
+| The nodes' HTTP, before rows | 17.1 | 5.7 | 2.9 | 1.3 | 2.3 |
+| The driver, but for its compiler | 18.9 | 5.1 | | | |
+
+`DriverCost` on `full-spikes` by name at 100,000 a second took 21.1 µs a trade with JSON and 12,000 requests a second. With rows, 8,000 requests and no leak detector it took 16.4, and 18.3 in a later run with ticks of 3 ms. **The aim of 15 is missed.**
+Those changes were not timed apart, and the nodes have not been profiled with rows. About a third of what is left is sockets and TLS.

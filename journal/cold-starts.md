@@ -19,7 +19,7 @@ A cold network at half of its capacity refused much of its first minute. `bench`
 
 - **The cache holds no compiled code,** and compiling is the cost. It must also be made again for each JDK and each copy of the jar, so we left it.
 - **Practice is not enough by itself.** We think that real traffic takes branches which practice did not, and that each throws away a very large compiled method. Smaller ones are quicker to make again. Replicas on machines of their own already had those two options.
-- We have not measured what the two options cost once a process is warm.
+- **The two options have a price.** Once warm, hubs and roots applied a trade in 26.1 µs with them and 23.6 without, side by side on a busy machine. A long run on an idle machine has yet to weigh that against the compiling.
 
 | Not built | Why |
 |---|---|

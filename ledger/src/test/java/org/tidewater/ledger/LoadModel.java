@@ -110,7 +110,7 @@ final class LoadModel {
   private final int institutions;
   private final Bottleneck bottleneck;
   private long inputsABeat;
-  private final long beatMillis;
+  private long beatMillis;
   private long zeroMillis;
   private final Random random = new Random(3);
   private final Map<String, Queue<Request>> requests = new LinkedHashMap<>();
@@ -209,6 +209,17 @@ final class LoadModel {
     inputsABeat /= parts;
     offer(rate, millis);
     inputsABeat = usual;
+  }
+
+  /** Offers trades while each commit takes so many times as long, and carries as much more. */
+  void slowCommits(int times, int rate, long millis) {
+    beatMillis *= times;
+    inputsABeat *= times;
+    nextBeatMillis = beatMillis;
+    offer(rate, millis);
+    beatMillis /= times;
+    inputsABeat /= times;
+    nextBeatMillis = beatMillis;
   }
 
   long now() {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
@@ -304,6 +305,35 @@ class OverloadTest {
     LoadModel model = new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15).byName(true);
 
     assertThat(count(afterASlowSpell(model, parts), OverloadTest::wasLost)).isZero();
+  }
+
+  /** Slow disks look like a queue, but one that a smaller window does not shorten. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowCommitsLoseNoTradeAndDoNotShutTheWindow(boolean byName) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 15);
+    afterSlowCommits(byName ? model.byName(true) : model, 20);
+
+    assertThat(count(model, OverloadTest::wasLost)).isZero();
+    assertThat(model.settledASecond(13_000, 23_000)).isGreaterThan(byName ? 150 : 300);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-syncs-expire-trades", withExceptions = AssertionError.class)
+  void norDoSlowerOnes() {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 15).byName(true);
+    afterSlowCommits(model, 50);
+
+    assertThat(count(model, OverloadTest::wasLost)).isZero();
+  }
+
+  private static void afterSlowCommits(LoadModel model, int times) {
+    model.restsTogether = true;
+    model.termMillis = 25_000;
+    model.offer(1_700, 3_000);
+    model.slowCommits(times, 1_700, 20_000);
+    model.offer(1_700, 5_000);
+    model.offer(0, 26_000);
   }
 
   private static boolean wasLost(Trade trade) {

@@ -123,7 +123,9 @@ public final class Pacer {
     }
     long dueMillis = dueMillis(nowMillis, order.deadline(), order.holdsSecret());
     long before = ahead.trades() + lane.line().countBefore(dueMillis);
-    long takesMillis = before == 0 ? 0 : lane.window().millisBehind(before);
+    boolean isFirst =
+        before == 0 && (order.byName() == null || !lane.window().isAfterOverload(nowMillis));
+    long takesMillis = isFirst ? 0 : lane.window().millisBehind(before);
     return takesMillis * 1_000 < leftMillis * shareOf(order);
   }
 
@@ -229,6 +231,9 @@ public final class Pacer {
       advancedMillis = context.nowMillis();
       for (Lane lane : lanes) {
         lane.window().advance(advancedMillis, lag.millis(lane.route()), lane.line().size());
+      }
+      if (calmMillis() == 0 && ranks.cutsMany()) {
+        lane(Route.TRADE).window().noteOverload();
       }
     }
   }

@@ -37,6 +37,11 @@ final class Ranks {
     return rank < 2 * (mean + mean / 5);
   }
 
+  /** More than chance would. */
+  boolean cutsMany() {
+    return !maySettle(LIMIT * 7 / 8);
+  }
+
   /** The route has had room to spare for so long. */
   void fade(long millis) {
     mean += (LIMIT / 2 - mean) * Math.min(millis, FADING_MILLIS) / FADING_MILLIS;

@@ -15,6 +15,12 @@ final class Window {
   /** There is a place for each that settles in this long. */
   private static final long OPEN_MILLIS = 1_500;
 
+  // Where slow disks make a trade take longer than that, a window that followed the rate would
+  // shrink for ever. So it keeps this much of the best recent rate, up to that much of the present.
+  private static final long KEPT_OPEN_MILLIS = 1_000;
+  private static final long MOST_OPEN_MILLIS = 6_000;
+  private static final long BEST_FADING_MILLIS = 64_000;
+
   /** A queue that has not been seen for this long has gone. */
   private static final long KEPT_MILLIS = 2_000;
 
@@ -58,6 +64,7 @@ final class Window {
   private long sampledMillis;
   private long doneInSample;
   private long partsASecond;
+  private long bestParts;
 
   /** More places, which grow while the window is full and yet the lag is short. */
   private long spare;
@@ -71,7 +78,8 @@ final class Window {
   }
 
   private long size() {
-    return FEW + earned() + spare;
+    long kept = Math.min(bestParts * KEPT_OPEN_MILLIS, partsASecond * MOST_OPEN_MILLIS);
+    return FEW + Math.max(earned(), kept / (SECOND_MILLIS * PARTS)) + spare;
   }
 
   /** The lag may be that of an outage which is over, so one in each step goes to find out. */
@@ -104,10 +112,14 @@ final class Window {
     return hasQueue(nowMillis) || isAfterOverload(nowMillis);
   }
 
-  /** Whether the line has lately been so long that some were refused, and may come back. */
+  /** Whether some may lately have been refused, and so may come back. */
   boolean isAfterOverload(long nowMillis) {
     return overloadedMillis != 0
         && nowMillis < overloadedMillis + MARGINS_OF_AFTERMATH * marginMillis;
+  }
+
+  void noteOverload() {
+    overloadedMillis = advancedMillis;
   }
 
   /** How long it would be until one that has so many others waiting before it is done. */
@@ -179,6 +191,7 @@ final class Window {
       long gain = doneInSample * SECOND_MILLIS * PARTS / millis - partsASecond;
       long meanMillis = gain > 0 ? Math.max(millis, SECOND_MILLIS / 2) : IDLE_MEAN_MILLIS;
       partsASecond += gain * millis / (wasFull ? MEAN_MILLIS : meanMillis);
+      bestParts = Math.max(partsASecond, bestParts - bestParts * millis / BEST_FADING_MILLIS);
     } else if (wasFull) {
       return;
     }
@@ -190,7 +203,7 @@ final class Window {
     out.writeVarint(advancedMillis).writeVarint(queueUntilMillis).writeVarint(waitedMillis);
     out.writeVarint(overloadedMillis);
     out.writeVarint(peakLagMillis).writeVarint(sampledMillis).writeVarint(doneInSample);
-    out.writeVarint(partsASecond).writeVarint(spare).writeVarint(firstStep);
+    out.writeVarint(partsASecond).writeVarint(bestParts).writeVarint(spare).writeVarint(firstStep);
   }
 
   /** Its places are then to be taken again. */
@@ -203,6 +216,7 @@ final class Window {
     sampledMillis = in.readVarint();
     doneInSample = in.readVarint();
     partsASecond = in.readVarint();
+    bestParts = in.readVarint();
     spare = in.readVarint();
     firstStep = in.readVarint();
   }
