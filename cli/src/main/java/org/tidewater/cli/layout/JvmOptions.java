@@ -29,9 +29,6 @@ public final class JvmOptions {
           // Otherwise an idle JVM wakes four times a second to look for unused monitors.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:AsyncDeflationInterval=0",
-          // A branch that is first taken under load throws its whole compiled method away.
-          "-XX:FreqInlineSize=120",
-          "-XX:InlineSmallCode=1000",
           // Hands back what the compilers borrowed.
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");
@@ -160,7 +157,9 @@ public final class JvmOptions {
             "-XX:MaxGCPauseMillis=50",
             "-XX:GCTimeRatio=49",
             // A paced hub's methods get hot slowly, and it would compile for minutes into a burst.
-            "-XX:CompileThresholdScaling=0.2");
+            "-XX:CompileThresholdScaling=0.2",
+            "-XX:FreqInlineSize=120",
+            "-XX:InlineSmallCode=1000");
     if (steps < STEPS_TO_BE_A_HUB) {
       // The heap starts small, grows early under load, and shrinks again when the load has gone.
       List<String> growing = join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));
