@@ -14,8 +14,11 @@ Each dealer must buy and sell twenty times over in 18 s. Every one of those fort
 | No pause at all, by ticket | 10; 20 | 100%; 96.8% |
 | The gap between credits falls 2, 4 or 8 times as fast, by ticket | 12 | 95.3, 96.5, 97.6% |
 | The quarter is divided by how many times its proceeds the line needs, up to 8; up to 32 | 12 | 100%; 100% |
+| Up to 16; up to 64; with no bound. The worse of seeds 7 and 8 | 15 | 97.9; 98.9; 98.6% |
 
-We took the last, up to 16. It applies only when one in that line has under 30 s left, where a pause is already a [known limit](bugs/pause-hides-little.md). There it hides less than before.
+We took 64. It applies only when one in that line has under 30 s left, where a pause is already a [known limit](bugs/pause-hides-little.md). There it now hides almost nothing.
+On real processes and a busy machine, with 16, single runs by name gave 100% on eight cores and 99.94% on four, and `dealer` gave 99.62%.
+An idle machine gave 93.7% and 98.68% at `7188875b`, which also had a bug in its balances.
 At 20 ms a hop no rule would do: the forty settlements alone take too long.
 
 ## With tight cash, the large trade waited for seconds

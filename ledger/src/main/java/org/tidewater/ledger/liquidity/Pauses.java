@@ -31,7 +31,7 @@ public final class Pauses {
   /** It takes at most this part of the time left, so that a chain of short trades still settles. */
   private static final int MOST_PARTS = 4;
 
-  private static final int MOST_LINKS = 16;
+  private static final int MOST_LINKS = 64;
   private static final long MOST_MILLIS = PausePolicy.FULL.mostMillis();
 
   private final Context context;
