@@ -48,6 +48,7 @@ final class LinkObserver implements BareNetwork.Tap {
   private final Map<HashLock, Long> bidMillis = new HashMap<>();
   private final List<Sighting> refunds = new ArrayList<>();
   private final NavigableSet<Long> noteMillis = new TreeSet<>();
+  private final Map<Terms, HashLock> firstHashes = new HashMap<>();
   private long suspectsSent;
 
   /** The truth, for scoring: each desk's trade, and its funder if it was short. */
@@ -64,8 +65,13 @@ final class LinkObserver implements BareNetwork.Tap {
     suspects.add(credit);
   }
 
-  void follow(List<HashLock> trade, @Nullable HashLock funder) {
-    trade.forEach(hash -> funders.put(hash, funder));
+  void follow(HashLock trade, @Nullable HashLock funder) {
+    funders.put(trade, funder);
+  }
+
+  /** A trade by name takes another hash once it is matched, so its lock is known by its terms. */
+  void know(Terms payment, HashLock first) {
+    firstHashes.put(payment, first);
   }
 
   void whenCredited(HashLock credit, Runnable reaction) {
@@ -95,7 +101,7 @@ final class LinkObserver implements BareNetwork.Tap {
       if (message instanceof Message.Expect expect) {
         expected.put(expect.hash(), expect.terms().leg());
       } else if (message instanceof Message.Lock lock) {
-        HashLock hash = lock.attempt().hash();
+        HashLock hash = firstHashes.getOrDefault(lock.terms(), lock.attempt().hash());
         payments.putIfAbsent(hash, new Payment(hash, lock.terms(), clock.getAsLong()));
       }
     } else if (from.equals(MARKET) && message instanceof Message.Lock lock) {

@@ -30,12 +30,14 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 
@@ -59,12 +61,7 @@ final class Round {
   private static final ClientId CLIENT = new ClientId("desks");
   private static final AccountPath MAIN = new AccountPath("main");
 
-  /** By name, it may settle under its guess or under its seller's own secret. */
-  private record Deal(List<HashLock> hashes, Reference firms) {
-    HashLock hash() {
-      return hashes.getFirst();
-    }
-  }
+  private record Deal(HashLock hash, Reference firms) {}
 
   private final Attack attack;
   private final Asset asset;
@@ -116,7 +113,7 @@ final class Round {
       } else {
         network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), true, Revision.FIRST));
       }
-      linkObserver.follow(deal.hashes(), isShort ? deal.hash() : null);
+      linkObserver.follow(deal.hash(), isShort ? deal.hash() : null);
       network.runUntil(nowMillis() + 2_000);
     }
     return linkObserver.refunds();
@@ -196,7 +193,7 @@ final class Round {
   private void fund(Deal deal, AccountPath desk, long units) {
     HashLock credit = credit(attack == Attack.SWEPT ? MAIN : desk, units);
     linkObserver.suspect(credit);
-    linkObserver.follow(deal.hashes(), credit);
+    linkObserver.follow(deal.hash(), credit);
     linkObserver.whenCredited(credit, () -> network.at(nowMillis(), () -> react(desk, units)));
   }
 
@@ -216,7 +213,7 @@ final class Round {
     move(desk, units);
     network.at(
         goMillis - leadMillis(),
-        () -> linkObserver.follow(deal(desk, true, units, goMillis).hashes(), null));
+        () -> linkObserver.follow(deal(desk, true, units, goMillis).hash(), null));
   }
 
   private void planNoise(long untilMillis) {
@@ -264,13 +261,15 @@ final class Round {
     Order.Settle sold = order(Side.DELIVER, sells ? ours : theirs, price, deadline);
     Order.Settle bought = order(Side.RECEIVE, sells ? theirs : ours, price, deadline);
     if (pays && attack.tradesByName()) {
-      return dealByName(sells, sold, bought, buyerAtMillis);
+      Deal deal = dealByName(sells, sold, bought, buyerAtMillis);
+      linkObserver.know(new Terms(Kind.TRADE, Scope.NETWORK, ours.leg(), deadline), deal.hash());
+      return deal;
     }
     Instruction sale = instruct(sells ? ledgerOf(account) : MARKET, sold);
     Order purchase = bought.withTicket(sale.ticket());
     Reference buyers = nextReference();
     network.at(buyerAtMillis, () -> instruct(sells ? MARKET : ledgerOf(account), buyers, purchase));
-    return new Deal(List.of(requireNonNull(sale.hash())), sells ? sale.reference() : buyers);
+    return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers);
   }
 
   /** Half have a common id. Credits stay by ticket, so that no other notes hide these. */
@@ -286,14 +285,13 @@ final class Round {
     boolean held = !attack.fundedGoAtOnce() && goMillis > nowMillis();
     Order sale = sold.named(naming(buyer, terms)).deferred(0, held && seller.equals(holder));
     Order purchase = bought.named(naming(seller, terms)).deferred(0, held && buyer.equals(holder));
-    Secret secret = drawSecret();
-    HashLock first = requireNonNull(instruct(seller, reference, sale, secret).hash());
+    HashLock first = requireNonNull(instruct(seller, reference, sale).hash());
     network.at(held ? nowMillis() : goMillis, () -> instruct(buyer, reference, purchase));
     if (held) {
       Control release = new Control.Hold(CLIENT, reference, false, Revision.ANY);
       network.at(goMillis, () -> network.apply(holder, release));
     }
-    return new Deal(List.of(first, secret.hash()), reference);
+    return new Deal(first, reference);
   }
 
   private static PartyNames naming(LedgerName counterparty, ByName terms) {
@@ -316,14 +314,7 @@ final class Round {
   }
 
   private Instruction instruct(LedgerName ledger, Reference reference, Order order) {
-    return instruct(ledger, reference, order, drawSecret());
-  }
-
-  private Secret drawSecret() {
-    return new Secret(random.nextLong(), random.nextLong(), 0, 0);
-  }
-
-  private Instruction instruct(LedgerName ledger, Reference reference, Order order, Secret secret) {
+    Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
     Result result =
         network.apply(
             ledger,
