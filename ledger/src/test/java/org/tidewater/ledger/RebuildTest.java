@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
@@ -227,6 +228,54 @@ class RebuildTest {
                   net.apply("beta", new Command.Cancel(CLIENT, purchase.reference())),
                   net.apply("beta", new Control.Hold(CLIENT, purchase.reference(), false))))
           .containsOnly(new Result.Refused(Refusal.HALF_FOUND, Field.REFERENCE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+      "beta bank2, 400",
+      "beta bank2, 390",
+      "beta bank2, 410",
+      "beta bank2 cust2, 390",
+      "beta bank2 C, 390",
+      "beta bank2 C bank1, 410"
+    })
+    void aBuyerThatIsLostWithItsBankClaimsTheSellersAmount(String lost, long cents) {
+      Command.Instruct purchase = order("beta", "one", 40, cents, 0);
+      trade("beta", purchase);
+      rebuildTogether(List.of(lost.split(" ", -1)));
+      net.apply("beta", purchase);
+      net.pass(1_000);
+
+      assertSettled(net.apply("beta", purchase));
+      assertThat(net.balance("beta", EURO)).isEqualTo(600);
+      assertThat(net.ledgers.get("bank2").rebuild().suspense().size()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "payers-word-sets-amount", withExceptions = AssertionError.class)
+    void andSoItDoesIfEveryLedgerThatSawTheCashIsLost() {
+      assertPaidAfterAllForgetTheCash(390);
+    }
+
+    @Test
+    void equalAmountsNeedNobodyToRememberTheCash() {
+      assertPaidAfterAllForgetTheCash(400);
+    }
+
+    private void assertPaidAfterAllForgetTheCash(long buyersCents) {
+      Command.Instruct sale = order("alpha", "sale", 40, 400, 0);
+      Command.Instruct purchase = order("beta", "one", 40, buyersCents, 0);
+      net.apply("alpha", sale);
+      net.apply("beta", purchase);
+      net.pass(10_000);
+      rebuildTogether(List.of("beta", "bank2", "C", "M", "bank1", "alpha"));
+      net.apply("beta", purchase);
+      net.pass(1_000);
+      net.apply("alpha", sale);
+      net.pass(1_000);
+
+      assertThat(List.of(net.balance("beta", EURO), net.balance("alpha", EURO)))
+          .containsExactly(600L, 400L);
     }
 
     private void trade(String ledger, Command.Instruct own) {
@@ -603,6 +652,34 @@ class RebuildTest {
     assertThat(net.ledgers.get(lost).recovery().isServing()).isTrue();
     net.restoreTwin(lost);
     net.run();
+  }
+
+  private void rebuildTogether(List<String> lost) {
+    lost.forEach(this::begin);
+    for (int round = 0; round < 2 * lost.size(); round++) {
+      for (String one : lost) {
+        net.ledgers.get(one).rebuild().absent().forEach(witness -> hearIfReady(one, witness));
+      }
+      net.pass(1_000);
+    }
+    assertThat(lost).allMatch(one -> net.ledgers.get(one).recovery().isServing());
+  }
+
+  private void hearIfReady(String lost, LedgerName witness) {
+    LedgerName asker = new LedgerName(lost);
+    Testimony.Request request = net.ledgers.get(lost).rebuild().requestTo(witness);
+    if (request == null) {
+      return;
+    }
+    Ledger books = net.ledgers.get(witness.value());
+    if (books.rebuild().needsCut(asker, request)) {
+      net.apply(witness.value(), new Rebuilding.Cut(asker, request));
+    }
+    Deposition deposition = books.rebuild().answer(asker, request, books::postings);
+    if (deposition != null) {
+      deposition.read();
+      net.apply(lost, new Rebuilding.Heard(witness, request.id(), deposition.nextPage()));
+    }
   }
 
   private void hear(String lost, String witness) {

@@ -32,6 +32,7 @@ import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
@@ -188,9 +189,7 @@ public final class Searches {
   boolean found(Settlement leg) {
     boolean wasSought = open.containsKey(leg.attempt().hash());
     noteStray(leg, HolderCode.UNKNOWN);
-    heardOf(
-        leg.attempt().hash(),
-        seek -> seek.direction() == leg.direction() && seek.leg().equals(leg.leg()));
+    heardOf(leg.attempt().hash(), seek -> isLike(leg, seek));
     HashLock offer = offers.get(suspense.marks().markIn(leg).version());
     if (offer != null) {
       heardOf(offer, seek -> isLike(leg, seek));
@@ -349,12 +348,15 @@ public final class Searches {
 
   /** The offer of one that was matched by notes has left its mark in the secret. */
   private @Nullable SuspenseEntry entryOf(Message.Seek seek) {
-    if (seek.knowsHash()) {
-      return suspense.find(seek.hash(), seek.direction(), seek.leg());
+    SuspenseEntry exact = suspense.find(seek.hash(), seek.direction(), seek.leg());
+    if (seek.knowsHash() && exact != null) {
+      return exact;
     }
-    return suspense
-        .marks()
-        .withVersionOf(Mark.of(seek.hash(), 0))
+    Stream<HashLock> hashes =
+        seek.knowsHash()
+            ? Stream.of(seek.hash())
+            : suspense.marks().withVersionOf(Mark.of(seek.hash(), 0));
+    return hashes
         .flatMap(hash -> suspense.legsUnder(hash).stream())
         .filter(leg -> isLike(leg, seek))
         .map(leg -> suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()))
@@ -363,9 +365,12 @@ public final class Searches {
         .orElse(null);
   }
 
-  /** A buyer by name may have paid another amount than its own. */
+  /** A buyer by name may have paid another amount than its own, even if it has found its hash. */
   private static boolean isLike(Settlement leg, Message.Seek seek) {
-    return leg.direction() == seek.direction() && leg.leg().asset().equals(seek.leg().asset());
+    boolean isPrice = leg.kind() == Kind.TRADE && leg.isDebit() && leg.leg().tree() == Tree.CASH;
+    return leg.direction() == seek.direction()
+        && leg.leg().asset().equals(seek.leg().asset())
+        && (isPrice || !seek.knowsHash() || leg.leg().equals(seek.leg()));
   }
 
   private static Message.Seek atParent(Message.Seek seek) {
