@@ -51,6 +51,7 @@ class ConsoleControlsTest extends ConsoleFixture {
     browser.click("#detail", "Release");
     browser.sees("#detail", "Release is in doubt");
     browser.click("#instructions", "second");
+    browser.sees("#notices", "first", "Release is in doubt");
     letGo();
     browser.sees("#notices", "first", "Release has taken effect");
 

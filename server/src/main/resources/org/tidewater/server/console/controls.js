@@ -59,6 +59,7 @@ export class Controls {
   #isShown;
   #sent = [];
   #timer;
+  #announced;
   #notice = el('p', { class: 'problem' });
 
   constructor(session, client, reference) {
@@ -106,6 +107,7 @@ export class Controls {
   /** Something else has been opened meanwhile, so it goes at the top of the page until it is dismissed. */
   #announce() {
     const text = words(this.#sent);
+    this.#announced = text;
     if (!text) return this.#notice.remove();
     const show = () => this.#session.showInstruction(this.#client, this.#reference);
     redraw(this.#notice, link('notice', show, quoted(this.#reference)), ` at ${clockTime(Date.now())}: ${text} `,
@@ -117,6 +119,9 @@ export class Controls {
   #followUp() {
     if (this.#timer || this.#sent.every(({ verdict }) => verdict.ended)) return;
     this.#timer = setTimeout(async () => {
+      // A doubt follows the user to the next view, even if nothing can be read.
+      const isOpen = this.#sent.some(({ verdict }) => verdict.inDoubt);
+      if (isOpen && !this.#isShown() && words(this.#sent) !== this.#announced) this.#announce();
       const query = { client: this.#client, consistency: 'as_it_stands' };
       const state = !this.#isShown() && await this.#session.ledger.get(instructionPath(this.#reference), query).catch(() => null);
       this.#timer = undefined;
