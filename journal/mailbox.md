@@ -10,20 +10,20 @@ and 600 institutions that load one directory make 180,000 pairs. [The manual](..
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | First contact | One door for each card: 360,000 boxes at the depository, 23 MB | A door derived from the public key names its owner to anybody with the directory. A broadcast costs 600 deliveries a call. Setting every pair up at once multiplies the boxes by five |
-| Addresses | Eight random bytes, each given out by itself. A grant holds 14 | Blocks from a seed go to one pair, so they must be interleaved. Sixteen bytes would halve a grant, and a collision costs only a resend |
+| Addresses | Eight random bytes, each given out by itself. A grant holds 15 | Blocks from a seed go to one pair, so they must be interleaved. Sixteen bytes would halve a grant, and a collision costs only a resend |
 | Room at a hub | The child with the most loses its newest box, at each level | A quota divided at each level leaves about 24 boxes below 40 custodians and three levels of 16 children. Thresholds with no eviction let a few floods fill the root |
 | Stale boxes | Shut when a link is reopened | Expiry needs renewals, which wake every idle ledger |
-| The seal | HMAC as a synthetic IV, then AES-CTR | The JDK has no AES-GCM-SIV, and a restored ledger would repeat a GCM nonce |
+| The seal | A keyed hash as a synthetic IV, then a key stream. It was [HMAC and AES-CTR at first](cheaper-names.md) | The JDK has no AES-GCM-SIV, and a restored ledger would repeat a GCM nonce |
 | Rotation | One channel with several keys | A channel for each key loses the order of notes across a rotation |
 
 ## What was easy to get wrong
 
 - Doors opened in the directory's order would tell the depository whom each is for. They wait until no card has come for 250 ms, and go in order of address.
-- A hop can keep a call and send it again, since the door stays. So a call gives only boxes, and epochs are believed only from a box that takes one note.
+- A hop can keep a call and send it again, since the door stays. So a call gives only boxes, [unless it is a pair's first](cheaper-names.md#a-call-that-carries-a-body), and epochs are believed only from a box that takes one note.
 - Two calls can cross. If each side then shut the boxes that its own call gave, neither answer would arrive.
 - A door that a call used up could be [lost for good](bugs/swallowed-call-shuts-door.md). Doors now stay open.
 
-`model/mailbox.pml` has seven searches that hold, of up to 2.0 million states, and each of seven rules gives a fault when it is removed. Hops' tables and keys are not modelled.
+`model/mailbox.pml` has eight searches that hold, and each of nine rules gives a fault when it is removed. Hops' tables and keys are not modelled.
 Its first bound on retries counted them across acknowledgements, and failed on a run that was making progress. It now counts from the last acknowledgement.
 That run also showed that one repeated call can cost a pair its whole retry schedule, about 30 s.
 

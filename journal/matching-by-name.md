@@ -1,6 +1,6 @@
 # Matching by name
 
-**Decision: the taker's ledger chooses a ticket, and the issuer's confirms. A due trade with a common id first tries a guessed hash, which no match ever uses.** [The protocol](../docs/internals/protocol.md#matching) has the notes.
+**Decision: the taker's ledger chooses a ticket, the issuer's confirms, and the taker's answers. A due trade with a common id first tries a guessed hash, which no match ever uses.** [The protocol](../docs/internals/protocol.md#matching) has the notes.
 
 ## The problem
 
@@ -36,7 +36,7 @@ By ticket a buyer cannot come before its seller. By name it can, by many seconds
 
 ## Terms
 
-Deadlines need not be equal, since two desks that each say "in ten minutes" never agree. The earlier binds. The tolerance is T2S's, in whole units of any currency, and is a constant: a setting would have to agree at every ledger.
+Deadlines need not be equal, since two desks that each say "in ten minutes" never agree. The earlier binds. The tolerance is T2S's, in whole units of any currency, unless the depository publishes another.
 
 Taking the best ticket at once was wrong. Of two equal trades with different deadlines, a purchase took the other's ticket while its own was still on the way, and the late buyer's was then gone.
 We first blamed the tolerance, and a wait for a closer amount changed nothing. These are mean shares of the ideal count with no ids, from `BareReplay -DbyName=true -DnoIds=true 3 1 4`.
@@ -63,7 +63,7 @@ If 20,000 are never matched, later ones of that pair wait behind them. A search 
 
 ## What a side costs
 
-The aim was a third of an institution's cost, and a guess as cheap as a ticket. **Both were missed.** `ApplyCost full 1 30000 20` gave these for both institutions of a trade, in single runs side by side on a busy machine, where about 2 µs is noise.
+The aim was a third of an institution's cost, and a guess as cheap as a ticket. **Both were missed** at first. [Later work](cheaper-names.md) narrowed the second. `ApplyCost full 1 30000 20` gave these for both institutions of a trade, in single runs side by side on a busy machine, where about 2 µs is noise.
 
 | Change | By name | By ticket |
 |---|---|---|
