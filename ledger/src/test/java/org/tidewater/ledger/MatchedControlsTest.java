@@ -61,15 +61,6 @@ class MatchedControlsTest extends NamedDesks {
   }
 
   @Test
-  void oneThatLeavesNoTimeForItsNotesIsRefused() {
-    Draft hurried = sale().with(draft -> draft.until = net.in(7_000));
-
-    assertThat(net.submit("alpha", hurried.order()))
-        .isEqualTo(new Result.Refused(Refusal.DEADLINE_TOO_NEAR, Field.DEADLINE));
-    assertThat(net.submit("alpha", hurried.id("X").order())).isInstanceOf(Result.Accepted.class);
-  }
-
-  @Test
   void aLoneCancelStopsNoMatchedTrade() {
     Handle sale = sale().send();
     Handle purchase = purchase().held().send();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
-import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
@@ -17,7 +16,6 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Directory;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.HashLock;
 
 /**
@@ -33,7 +31,6 @@ public final class Matching {
   public static final int MOST_ALLEGEMENTS = 20_000;
 
   private static final long MARGINS_TO_A_SECOND_LOOK = 4;
-  private static final long MARGINS_OF_A_MATCH = 4;
 
   /** A wrong ISIN puts a trade's two halves far apart in the index. */
   private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
@@ -57,14 +54,6 @@ public final class Matching {
     fit = new Fit(context.ladder(), context::rulebook);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
-  }
-
-  /** The time that it needs before its first attempt, since with no common id it cannot guess. */
-  public static long leastMillis(Order.Settle order, Ladder ladder) {
-    ByName byName = order.byName();
-    return byName != null && byName.commonId() == null
-        ? MARGINS_OF_A_MATCH * ladder.hopMillis()
-        : 0;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
@@ -106,13 +107,21 @@ public final class Pacer {
   /** Whether a new instruction would be done in good time. */
   boolean admits(Order.Settle order, Ahead ahead, long nowMillis) {
     Lane lane = lane(routeOf(order));
-    if (!isOn(lane, ahead, nowMillis) || !mayRefuse(order, nowMillis)) {
+    ByName byName = order.byName();
+    boolean needsNotes =
+        byName != null
+            && byName.commonId() == null
+            && lane.window().calmMillis() < context.ladder().longestAttemptMillis();
+    if (!(needsNotes || isOn(lane, ahead, nowMillis)) || !mayRefuse(order, nowMillis)) {
       return true;
     }
     long leftMillis = context.headroom().expiryMillis(order.scope(), order.deadline()) - nowMillis;
     if (leftMillis <= 0) {
       // The ledger will say that it is too late, which a client that is in doubt needs to hear.
       return true;
+    } else if (needsNotes && leftMillis < context.ladder().shortestAttemptMillis()) {
+      // It was probably put off until now, and would expire before it was matched.
+      return false;
     } else if (lane.window().isAfterOverload(nowMillis)
         && leftMillis
             < (order.byName() == null ? 2 : 3) * context.ladder().longestAttemptMillis() / 4) {

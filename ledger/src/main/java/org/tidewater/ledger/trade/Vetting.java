@@ -24,7 +24,6 @@ import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.InstrumentList;
@@ -169,7 +168,7 @@ final class Vetting {
   }
 
   private Optional<Refused> checkDeadline(Order.Settle order, long nowMillis) {
-    boolean near = nowMillis + Matching.leastMillis(order, context.ladder()) >= expiryMillis(order);
+    boolean near = nowMillis >= expiryMillis(order);
     return unless(
         !near && context.ladder().admits(nowMillis, order.deadline()),
         near ? Refusal.DEADLINE_TOO_NEAR : Refusal.DEADLINE_TOO_FAR,
