@@ -41,6 +41,8 @@ Now the earlier boxes stay open, and every repeat waits eight lags longer. And a
 
 Of the 31 µs in applying, finding the card takes 5, guessing 8, and the notes of those 4% the rest.
 
+On 32 idle cores at `81cdd9bd`, which has much other work too, `full-spikes` at 50,000 a second settled 100% of the ideal count by name. It cost 569 µs against 542 by ticket, and both had a p99 of about 2.7 s.
+
 ## A call that carries a body
 
 A hop can keep a call and send it again, so a call used to give only boxes. Now its body is believed if neither side has heard from the other.
