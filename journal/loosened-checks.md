@@ -235,7 +235,7 @@ The same checker read the changes to tests, oracles, planted bugs and searches f
 
 | Check | What it let through | Now |
 |---|---|---|
-| `SimulatedMachine.isCaughtUp` | A replica that served but lacked old postings excused a late deal, and spared its group faults | Mended: those use `isServing`. Its disk still counts as suspect until the postings have come, so **no seed reaches** [history-left-at-keeper](bugs/history-left-at-keeper.md) |
+| `SimulatedMachine.isCaughtUp` | A replica that served but lacked old postings excused a late deal, and spared its group faults | Mended: those use `isServing`, and so does the count of suspect disks. No seed is known to reach [history-left-at-keeper](bugs/history-left-at-keeper.md), which is fixed and has its own test |
 | `DurabilityJudge`, levels | Any higher level that a ledger reported | Mended: none above a release that its machines have run |
 | `DurabilityJudge`, hashes | A second matched hash, if an unmatched answer came between | Mended: each is compared with the first |
 | `Trust.explains` | One revoked card excused `note_unreadable` at every ledger | Mended: only at those two |
@@ -248,7 +248,7 @@ These are accepted. Any that is not named follows a new signature or format, or 
 
 | Check | Verdict |
 |---|---|
-| `LostBooks`, `RebuildJudge` | They have a network of their own, so older runs excuse no loss. That network has no transcript, and never draws the losses of [rebuilt-together](bugs/rebuilt-together.md) |
+| `LostBooks`, `RebuildJudge` | They have a network of their own, so older runs excuse no loss. That network has no transcript. It now draws any set of losses, with those of [rebuilt-together](bugs/rebuilt-together.md) |
 | `Disasters`, `SimulatedVault` | Harder: a keeper may now be late. The simulated fence syncs at once, and the real one only before later records |
 | `TicketTest` | As strict. One row is reversed, because a time now falls on the day that it is written with, and three rows pin that rule |
 | `AbridgementTest`, `LateCopyTest` | An instruction expires where it was cancelled, because a cancel now uses up its reference. A new test demands that |
@@ -263,8 +263,6 @@ These are accepted. Any that is not named follows a new signature or format, or 
 | `Introductions` | It plans a change of cards again after `card_revoked`. One that never succeeds still fails the run |
 | Refitted planted bugs | Each plants the same bug |
 | `RunbooksTest`'s current backup | Its trades expired in two runs of CI, after the runbook gained three commands and a restore began to listen for 3 s. Those commands now have their own test, and this one runs alone with the same limits. Its checker found that slightly easier than before, since it has no load beside it |
-| `ShortOfMemoryTest`, with 5 MiB of direct memory | **Looser.** It demanded a halt or a refusal within a million instructions, and the process now serves them all. It stops at 20,000, and looks up each as before. Only `HaltOnErrorTest` now shows the halt. Nobody else has checked this |
-| `PackingTest` and `MachinePlacementTest` | Funds' parents go with the hubs. Leaders are spread over two sites of three, so a machine may have ten and not seven. Nobody else has checked these |
 
 ### Flat accounts and one budget
 
@@ -276,3 +274,52 @@ Their author made these changes, and no checker has read them yet.
 | `AbridgementTest` | It takes the least of four runs, since the second still loaded classes |
 | `MemoryDisk.flipBit` | It changes the file in place, as rot does. It had replaced it, under a shelf that now keeps it open |
 | `MemoryBudgetTest`, `MemoryLimitTest` | The cases of `ProcessMemoryTest`, `HeapClaimsTest` and the squeezes, with the same figures |
+
+### One line, sought legs and one memory budget
+
+A third checker, who wrote none of them, read the changes from `e1188496` to `4588c326`, and ran nothing. **These are weaker, or unproved:**
+
+| Check | What it lets through | What would restore it |
+|---|---|---|
+| `PacingTest`, time | After a queue, an urgent sale may be refused for 16 s, not 0.5. Pacing may wear off in 18 s, not 3. Bids for absent sellers have 5 s, not 1.5. A buyer and an internal trade have 3 s, where they settled at once | The old waits, which need a quicker product. Judge the internal trade before the wait |
+| `PacingTest`, workload | Two cases put 600 absentees ahead of a buyer, not 1,000. Sales whose buyers stay away have no upper bound on their room | Offer 1,000, and let the excess be refused. Add the bound |
+| `OverloadTest` | Eight seconds' work may be open, not three, though the root is still held to three. The new cases by name demand 60 or 75% of capacity at three bottlenecks, where tickets must reach 90% | The first is [the new design](one-line.md). The second needs an expected failure at 90% |
+| `ShortOfMemoryTest`, at 5 MiB | It sends 20,000 instructions, and need not meet a halt or a refusal. So it may never show that such a halt loses nothing | Use up direct memory with connections, and demand the halt |
+| The audit of a link that was cut | Two ends may give one settlement different positions, even long before the cut. Hash, asset, amount and count must still agree, so no value is hidden | Export the position that the old books had reached, and compare positions up to it |
+| The audit of debits in suspense | The export's own list excuses a settlement that it lacks. The verdict says so, but no test shows a false list failing | Forge one with another amount and one with another hash, in `ForgedJournalTest` |
+| `RebuildTest`, by name | No case releases a held look-alike and sees it settle, or shows that the opposite side is not held | Add both to `ByNotes` |
+| `RebuildJudge` | It takes what a party paid from that party's ledger, and not from its order | Use `order.gives()`, since both sides state one amount |
+| `RandomTerms` | It no longer draws a taker that names only the maker | Draw it, and expect `TAKER_UNNAMED` where that applies |
+| `TwoDesksTest` | A row that resembles the desk's own loses its allegement, as the manual says. Nothing demands that any row keeps one | Demand how many do |
+| `UpgradeTest` | Its full ledger must use 512 KiB of 1 MiB, not 800 | A larger sample |
+| `mailbox.pml` | After a rebuild of either side, a repeated call may deliver a body again. Only the receiver's rebuild justifies that | Keep a flag for each side |
+| The searches of rules 3 and 15 | A cut-off that is used twice no longer breaks the model, [for a sound reason](who-decides-a-trade.md). Both now claim to hold, among the large searches that CI leaves out | Record a run of both |
+| `Score.best` | Stricter, since the last note is judged again. But it is still left out for `NOTES`, where sales would pass and purchases score 0.50 | Leave it out only for `PROMPT`, and expect those purchases to fail |
+
+These are accepted. Any that is not named follows a new signature or format, or demands more.
+
+| Check | Verdict |
+|---|---|
+| `MachinePlacementTest`, `PackingTest` | As strict for the new rules. Seven leaders over three sites make 10.5 over two, and the sites are now demanded too |
+| `ForgottenFundTest`, `RestoredTogetherTest` | Stricter. The ledger must name the missing fund, and wait for an operator. The second now has a keeper, so it does not cover an institution that never had one, which [is still exposed](bugs/forgotten-fund.md#cost) and **has lost its expected failure** |
+| `RebuildTest`'s other cases | As strict. A copy must be answered as settled, and must not pay again |
+| `NightShift`, `LostBooks`, `SeedsTest`, `BadPostman` | Harder: any set of losses, an audit, less help from operators, and forged addresses. Nothing may stay held |
+| `LoadModel`, `WriteTest` | The model screens purchases, as a replica now does. The spike is larger, and still exactly one sale is refused |
+| `RandomCsvTest`, `DamagedFileTest` | As strict. They assume that a longer account exists, and a test of the server has both cases |
+| `aRevocationByNameAloneSparesTheNextCredential` | As strict. Only its first credential is issued otherwise, since the same request is now a copy |
+| `ByNameTest`, `AbridgementTest` | The same demands. One waits for the buyer's ledger, and the other takes the least of four runs |
+| `PageIndexTest` | Stricter, by a hundred times |
+| `MatchedControlsTest`, `matching.pml` | The seller now waits where the buyer did, and each rule has a search that must fail |
+| `ProcessMemoryTest`, `HeapClaimsTest` | Every case is in `MemoryBudgetTest`, with the same figures |
+| Sixteen refitted planted bugs | Each plants the same bug |
+| `SimulatedClients`, `LargeLedger`, from `3c918bcc` | The lines moved to `Instructing` and `Checks`, with every demand. A control may be refused in two new cases, which need an amendment or a revoked card |
+| `ContestRules`, `ClientPatienceTest` | Both were cut before `3c918bcc`. The verdicts above stand |
+
+Four bugs are said to have no fix:
+
+| Argument | Verdict |
+|---|---|
+| [cut-quantity-instructed](bugs/cut-quantity-instructed.md) | Sound, since the two files have the same bytes. **"It cannot settle" is too strong:** a counterparty that has not instructed can accept the allegement, cut figure and all |
+| [takers-date-unknown](bugs/takers-date-unknown.md) | The answer is missing, and no longer wrong. **"No fix" is shown only for `tw1.` tickets.** The page's own sealed note would serve new tickets between institutions |
+| [old-directories-unnoticed](bugs/old-directories-unnoticed.md) | Sound if nothing may leave before an answer. **It is a choice of speed,** since waiting for the next tag would close it while the referee is up. `Retractions` also leaves out a revoked card, an amendment, a rejected approval and a suspension, each of which withdraws something |
+| [notes-show-lateness](bugs/notes-show-lateness.md) | Sound for prompt trades, and promise 6 already stated that limit. **It does not cover the 0.50 of purchases that wait for the counterparty,** where both kinds are late and the parent still tells them apart |
