@@ -12,7 +12,7 @@ Tried as a custodian would use it, 0.3.0 settled on Saturdays, refused yesterday
 |---|---|
 | Each operator logs the same file | One that is late or wrong gets other deadlines, and its trades never settle |
 | One message for each fact | A ledger would for a moment follow half a calendar |
-| **Whole bulletins, in pieces of one size** | Chosen. An edition is a time, so a rebuilt depository still gives a later one, and a rebuilt child is simply sent all again |
+| **Whole bulletins, in pieces of one size** | Chosen. An edition is a time, so a rebuilt depository still gives a later one, and a rebuilt ledger is [sent all again](bugs/rules-change-under-work.md) |
 
 A calendar has its zone's offsets spelled out. Replicas whose JDKs had different tables would otherwise diverge.
 

@@ -123,7 +123,7 @@ final class Applier {
 
   private void receive(Link link, @Nullable Message message) {
     if (message instanceof Message.Published piece) {
-      parts.gazette.receive(link, piece);
+      parts.gazette.receive(link, piece, parts.rebuild.lostUntilMillis());
     } else if (!parts.rebuild.receive(link, message)) {
       parts.trees.receive(link, message);
     }

@@ -26,6 +26,7 @@ import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** The network starts on a Friday at 08:00 UTC, and is open on weekdays from 07:00 to 16:00 UTC. */
@@ -251,6 +252,38 @@ class BusinessDaysTest extends NamedDesks {
     goPast(MONDAY + 1, 7);
     assertAll(Status.SETTLED, sale);
     assertThat(fails("alpha")).isEmpty();
+  }
+
+  @Test
+  void whatIsNotCarriedOverDoesNotSettleOnADayThatBecomesAHoliday() {
+    Handle byTicket =
+        net.buy("beta", net.instruct("alpha", on(MONDAY, sale()).order().named(PartyNames.NONE)));
+    Deadline tuesday = new Deadline(at(MONDAY + 1, 12));
+    Handle withDeadline = on(MONDAY, sale()).with(draft -> draft.until = tuesday).send();
+    on(MONDAY, purchase()).send();
+    net.pass(10_000);
+    publish(17, MONDAY);
+    goPast(MONDAY, 7);
+    assertAll(Status.SCHEDULED, withDeadline);
+    goPast(MONDAY, 16);
+    assertAll(Status.EXPIRED, byTicket);
+    goPast(MONDAY + 1, 7);
+    assertAll(Status.SETTLED, withDeadline);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(10);
+  }
+
+  @Test
+  void aDayThatIsOpenedOnceItHasPassedIsNoFail() {
+    publish(17, MONDAY);
+    on(FRIDAY, sale()).held().send();
+    goPast(FRIDAY, 16);
+    goPast(MONDAY + 1, 9);
+    on(FRIDAY, purchase()).send();
+    net.pass(10_000);
+    publish(17);
+    goPast(MONDAY + 1, 16);
+    assertThat(fails("alpha")).containsExactly("0 UNMATCHED", "4 HOLD");
+    assertThat(fails("beta")).containsExactly("0 LATE_INSTRUCTION", "4 OTHER_SIDE");
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -57,6 +58,30 @@ class GazetteTest extends NamedDesks {
     net.pass(7_000);
     assertAll(Status.SETTLED, sale);
     assertNothingIsLeft();
+  }
+
+  @Test
+  void aWiderToleranceMatchesWhatIsAlreadyOpen() {
+    Handle sale = sale().send();
+    purchase().cents(10_500).send();
+    net.pass(7_000);
+    assertThat(isMatched(sale)).isFalse();
+    publish(WIDE);
+    net.pass(7_000);
+    assertAll(Status.SETTLED, sale);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  @ExpectedToFail(value = "instructed-before-listing", withExceptions = AssertionError.class)
+  void anInstructionFromBeforeItsIsinWasGivenDecimalsIsMatched() {
+    Handle early =
+        sale().with(draft -> draft.shares = TestNetwork.split(FUND.withDecimals(0), 5)).send();
+    list(FUND, false);
+    talk();
+    purchase().with(draft -> draft.shares = TestNetwork.split(FUND, 5_000)).send();
+    net.pass(7_000);
+    assertThat(isMatched(early)).isTrue();
   }
 
   @Test

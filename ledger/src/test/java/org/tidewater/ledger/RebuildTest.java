@@ -31,6 +31,7 @@ import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
@@ -39,6 +40,10 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.rebuild.Deposition;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
@@ -55,10 +60,15 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tolerance;
 import org.tidewater.protocol.value.Via;
 
 class RebuildTest {
+  private static final Bulletin EXACT =
+      new Bulletin.Tolerances(List.of(new Tolerance(EURO, 0, 0, 0)));
+
   private final TestNetwork net = TestNetwork.standard();
   private final Map<String, List<byte[]>> backups = new HashMap<>();
 
@@ -213,6 +223,22 @@ class RebuildTest {
     }
 
     @Test
+    void aCopyIsNotJudgedByRulesThatHaveChangedSinceItSettled() {
+      int today = (int) (net.nowMillis / SettlementDate.DAY_MILLIS);
+      Command.Instruct undated = order("beta", "one", 40, 390, 0);
+      Command.Instruct purchase =
+          undated.with(
+              ((Order.Settle) undated.order()).deferred(SettlementDate.ofDay(today), false));
+      trade("beta", purchase);
+      publish(EXACT);
+      publish(closedOn(today));
+      rebuild("beta");
+      goOn("beta");
+      assertSettled(net.apply("beta", purchase));
+      assertItSettledOnce("beta");
+    }
+
+    @Test
     void withOneLegItCanBeNeitherReleasedNorCancelled() {
       Command.Instruct purchase = order("beta", "one", 40, 390, 0);
       trade("beta", purchase);
@@ -334,6 +360,65 @@ class RebuildTest {
                       null, new PartyName(otherThan(ledger)), new ByName(null, 0, amendment, 0)));
       return new Command.Instruct(CLIENT, new Reference(reference), order, net.drawSecret());
     }
+  }
+
+  @Nested
+  class AfterPublishing {
+    private static final Asset FUND = Asset.of("LU0274208692").withDecimals(3);
+
+    @Test
+    void theDepositoryGetsItsRulesBackFromTheCashRoot() {
+      List.of(EXACT, closedOn(1), listing(FUND)).forEach(RebuildTest.this::publish);
+      Rulebook before = net.ledgers.get("M").rulebook();
+      rebuild("M");
+      goOn("M");
+      assertThat(net.ledgers.get("M").rulebook()).usingRecursiveComparison().isEqualTo(before);
+
+      backUp();
+      publish(closedOn(2));
+      rebuild("C");
+      goOn("C");
+      assertThat(net.ledgers.values()).allMatch(one -> one.rulebook().has(closedOn(2)));
+      assertThat(net.ledgers.get("M").health(net.nowMillis).alarms()).isEmpty();
+    }
+
+    @Test
+    void untilThenNoIsinInIssueGetsOtherDecimals() {
+      publish(listing(FUND));
+      Split units = TestNetwork.split(FUND, 1_500);
+      Deadline deadline = net.in(60_000);
+      net.instruct("M", new Order.Issue(MAIN, units.leg()));
+      Order.Settle receipt =
+          new Order.Settle(Side.RECEIVE, units, null, deadline, Scope.NETWORK, 0, null);
+      HashLock hash = net.instruct("alpha", receipt).first.hash();
+      net.instruct(
+          "M",
+          new Order.Settle(
+              Side.DELIVER, units, null, deadline, Scope.NETWORK, 0, receipt.ticketFor(hash)));
+      net.pass(5_000);
+      begin("M");
+      net.hold(hop -> hop.message() instanceof Message.Published);
+      net.ledgers.get("M").rebuild().absent().forEach(witness -> hear("M", witness.value()));
+
+      Asset whole = FUND.withDecimals(0);
+      assertThat(net.submit("M", new Order.Issue(MAIN, new Leg(whole, new Amount(2)))))
+          .isEqualTo(new Result.Refused(Refusal.UNKNOWN_INSTRUMENT, Field.ASSET));
+    }
+
+    private static Bulletin listing(Asset isin) {
+      return new Bulletin.Listed(List.of(new Instrument(isin, false)), true);
+    }
+  }
+
+  private void publish(Bulletin bulletin) {
+    assertThat(net.apply("M", new Command.Publish(bulletin, Revision.ANY))).isEqualTo(Result.DONE);
+    net.pass(1_000);
+  }
+
+  private static Bulletin closedOn(int day) {
+    BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
+    return new BusinessCalendar(
+        usual.zone(), usual.offsets(), usual.weekdays(), List.of(day), usual.hours());
   }
 
   @Test

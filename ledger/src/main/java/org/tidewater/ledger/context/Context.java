@@ -41,6 +41,7 @@ public final class Context {
   private TotalsRule totalsRule = TotalsRule.NEVER_SET;
   private Runnable onRaise = () -> {};
   private Runnable onNewCalendar = () -> {};
+  private Runnable onNewTolerances = () -> {};
 
   /** Requests are read beside the ledger's thread, and need the instruments' decimals. */
   private volatile Rulebook rulebook = Rulebook.UNPUBLISHED;
@@ -80,10 +81,18 @@ public final class Context {
 
   public void follow(Rulebook next) {
     boolean isNewCalendar = next.calendarEdition() != rulebook.calendarEdition();
+    boolean areNewTolerances = next.tolerancesEdition() != rulebook.tolerancesEdition();
     rulebook = next;
     if (isNewCalendar) {
       onNewCalendar.run();
     }
+    if (areNewTolerances) {
+      onNewTolerances.run();
+    }
+  }
+
+  public void whenTheTolerancesChange(Runnable listener) {
+    onNewTolerances = listener;
   }
 
   public void whenTheCalendarChanges(Runnable listener) {

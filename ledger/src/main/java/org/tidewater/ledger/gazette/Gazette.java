@@ -31,7 +31,8 @@ import org.tidewater.protocol.wire.MalformedException;
 /**
  * Keeps the bulletins that are in force, and passes each on to every ledger below. Those in the
  * securities tree hear from their parent there. The cash root hears from the depository, and tells
- * the banks all but the instruments. Hearing one again, or out of order, does no harm.
+ * the banks all but the instruments. It gives them all back to a depository that has been rebuilt.
+ * Hearing one again, or out of order, does no harm.
  */
 public final class Gazette {
   private static final int PIECE_BYTES = Message.Published.WORDS * Long.BYTES;
@@ -84,9 +85,21 @@ public final class Gazette {
         Arrays.copyOf(out.toArray(), Math.ceilDiv(out.size(), PIECE_BYTES) * PIECE_BYTES));
   }
 
-  /** A link that was cut may lack a bulletin's first pieces. All is then sent again. */
-  public void receive(Link sender, Message.Published piece) {
-    if (!sender.neighbour().equals(source)) {
+  /**
+   * A link that was cut may lack a bulletin's first pieces. All is then sent again.
+   *
+   * @param lostUntilMillis when this ledger's last rebuild began, or 0
+   */
+  public void receive(Link sender, Message.Published piece, long lostUntilMillis) {
+    if (source == null && sender.neighbour().equals(context.config().otherRoot())) {
+      if (piece.edition() > lostUntilMillis) {
+        // The cash root gives them back after its own rebuild too.
+        if (bulletins.ceilingKey(piece.edition()) == null) {
+          context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+        }
+        return;
+      }
+    } else if (!sender.neighbour().equals(source)) {
       if (source == null || !context.config().trusts(sender.neighbour())) {
         context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
       }
@@ -152,6 +165,9 @@ public final class Gazette {
   /** That neighbour may have lost what it was told. */
   public void forget(LedgerName neighbour) {
     told.remove(neighbour);
+    if (neighbour.equals(source) && context.config().role().isRoot() && !bulletins.isEmpty()) {
+      told.put(neighbour, 0L);
+    }
     linksTold = 0;
   }
 
@@ -164,7 +180,10 @@ public final class Gazette {
   }
 
   private Map.@Nullable Entry<Long, byte[]> newsFor(Link link) {
-    boolean reads = source == null || !context.config().trusts(link.neighbour());
+    boolean reads =
+        source == null
+            || !context.config().trusts(link.neighbour())
+            || told.containsKey(link.neighbour());
     return reads ? bulletins.higherEntry(told.getOrDefault(link.neighbour(), 0L)) : null;
   }
 
@@ -182,6 +201,9 @@ public final class Gazette {
           return;
         }
         told.put(link.neighbour(), news.getKey());
+        if (link.neighbour().equals(source)) {
+          told.remove(link.neighbour(), bulletins.lastKey());
+        }
         if (concerns(link.neighbour(), news.getKey())) {
           send(link, news.getKey(), news.getValue());
         }
@@ -193,6 +215,7 @@ public final class Gazette {
   private boolean concerns(LedgerName reader, long edition) {
     return edition == context.rulebook().calendarEdition()
         || edition == context.rulebook().tolerancesEdition()
+        || reader.equals(context.config().otherRoot())
         || holdsSecuritiesHere.test(reader);
   }
 

@@ -3,6 +3,7 @@ package org.tidewater.ledger.gazette;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -15,6 +16,7 @@ import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
 
 /** Judges what the depository's operator asks to publish. */
@@ -46,7 +48,9 @@ public record Publisher(Context context, Book book, Gazette gazette) {
     Map<Long, Instrument> news = listed.isWhole() ? new TreeMap<>() : inIssue();
     for (Instrument one : asked) {
       Instrument known = news.getOrDefault(one.asset().stem(), listed.find(one.asset()));
-      if (known != null && !known.asset().equals(one.asset())) {
+      if (known != null
+          ? !known.asset().equals(one.asset())
+          : hasOtherDecimals(book, one.asset())) {
         return new Result.Refused(Refusal.INSTRUMENT_CONFLICT, Field.DECIMALS);
       } else if (known != null && known.isFaceAmount() && !one.isFaceAmount()) {
         // It changes one way only, so no late copy undoes it.
@@ -67,6 +71,14 @@ public record Publisher(Context context, Book book, Gazette gazette) {
       from = to;
     } while (from < all.size());
     return Result.DONE;
+  }
+
+  /** Books that were rebuilt may hold an ISIN whose listing they have lost. */
+  public static boolean hasOtherDecimals(Book book, Asset asset) {
+    return asset.tree() == Tree.SECURITIES
+        && IntStream.rangeClosed(0, Asset.MOST_DECIMALS)
+            .anyMatch(
+                other -> other != asset.decimals() && book.total(asset.withDecimals(other)) != 0);
   }
 
   private Map<Long, Instrument> inIssue() {

@@ -149,6 +149,10 @@ final class Listings {
     return listing.state() == State.OPEN && !listing.isIssuer();
   }
 
+  Stream<Listing> openTakers() {
+    return rows.slots().mapToObj(this::at).filter(Listings::isOpenTaker);
+  }
+
   private long digestOf(Listing listing) {
     return isOpenTaker(listing)
         ? context.salt().of(listing.hash().word0(), listing.pair())

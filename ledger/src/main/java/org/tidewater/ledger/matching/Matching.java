@@ -54,6 +54,7 @@ public final class Matching {
     fit = new Fit(context.ladder(), context::rulebook);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
+    context.whenTheTolerancesChange(this::lookAgainSoon);
   }
 
   /**
@@ -92,6 +93,16 @@ public final class Matching {
 
   private long secondLookMillis() {
     return context.nowMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
+  }
+
+  /** A wider tolerance may let an open taker have a ticket that it had to leave. */
+  private void lookAgainSoon() {
+    listings
+        .openTakers()
+        .forEach(taker -> {
+          taker.setPassedOver(true);
+          listings.setSecondLook(taker, secondLookMillis());
+        });
   }
 
   private void lookAgain(Listing seeker) {

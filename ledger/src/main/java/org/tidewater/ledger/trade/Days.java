@@ -119,7 +119,7 @@ final class Days {
     boolean statesNone =
         agreed.deadline().epochMillis()
             > context.nowMillis() + Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS;
-    row.setDays(day, row.dueDay() != 0 && statesNone ? day : 0);
+    row.setDays(day, day != 0 && statesNone ? row.dueDay() : 0);
   }
 
   /**
@@ -128,22 +128,28 @@ final class Days {
    */
   Window review(PartyRow row) {
     if (row.dueDay() == 0) {
-      return new Window(0, calendar().opensMillis(row.day()), row.deadline());
+      return new Window(0, firstOpeningMillis(row), row.deadline());
     }
     int second = cutOffSecond(row);
     if (!row.isByName()) {
       // A ticket's taker may have no date of its own, or a time.
-      long opensMillis =
-          row.opensWithItsDay() ? calendar().opensMillis(row.day()) : row.notBeforeMillis();
+      long opensMillis = row.opensWithItsDay() ? firstOpeningMillis(row) : row.notBeforeMillis();
       return new Window(row.day(), opensMillis, cutOff(row.day(), second));
     }
     int dueDay = dueDay(row.day(), second, () -> mayBeMatched(row), context.nowMillis());
-    for (int day = calendar().after(Math.max(row.day() - 1, row.failedDay()), 1);
+    // Days that it has left behind were judged by the calendar of their time.
+    int firstDay = context.nowMillis() == row.instructedMillis() ? row.day() : row.dueDay();
+    for (int day = calendar().after(Math.max(firstDay - 1, row.failedDay()), 1);
         day <= dueDay && isOver(day, second, context.nowMillis());
         day = calendar().after(day, 1)) {
       recordFail(row, day, day != row.dueDay() && isOver(day, second, row.instructedMillis()));
     }
     return new Window(dueDay, calendar().opensMillis(dueDay), cutOff(dueDay, second));
+  }
+
+  /** Its date may have been closed since it was instructed. */
+  private long firstOpeningMillis(PartyRow row) {
+    return calendar().opensMillis(calendar().after(row.day() - 1, 1));
   }
 
   /** The first business day from its date on that is not over, or else its last. */

@@ -235,7 +235,12 @@ public final class LostWork {
             settled.isWhole() || searches.areNeeded() ? thenMillis : nowMillis)
         .map(refused ->
             switch (refused.reason()) {
-              case OVERLOADED, UNKNOWN_ALLEGEMENT, ALLEGEMENT_DIFFERS, ALLEGEMENT_DISPUTED -> null;
+              case OVERLOADED,
+                  NOT_A_BUSINESS_DAY,
+                  UNKNOWN_ALLEGEMENT,
+                  ALLEGEMENT_DIFFERS,
+                  ALLEGEMENT_DISPUTED ->
+                  null;
               case DEADLINE_TOO_NEAR -> HALF_FOUND;
               default -> refused;
             });

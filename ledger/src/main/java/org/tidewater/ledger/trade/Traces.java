@@ -65,7 +65,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
     return new Found(hash, legs.getFirst().attempt().cutoff(), cashUnits, isWhole);
   }
 
-  /** A buyer by name paid the seller's amount. */
+  /** A buyer by name paid the seller's amount, within a tolerance that may have changed since. */
   private boolean isLegOf(Order.Settle order, Settlement one) {
     Split own = one.isDebit() ? order.gives() : order.gets();
     if (own == null || !own.asset().equals(one.leg().asset()) || one.kind() != order.kind()) {
@@ -73,11 +73,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
     }
     long units = one.leg().amount().units();
     return units == own.units()
-        || (order.byName() != null
-            && order.mayBid()
-            && one.isDebit()
-            && units >= own.leastTotal()
-            && context.rulebook().toleranceOf(own.asset()).allows(own.units(), units));
+        || (order.byName() != null && order.mayBid() && one.isDebit() && units >= own.leastTotal());
   }
 
   /** Whether one by name has settled with other terms, and its reference is not yet free again. */

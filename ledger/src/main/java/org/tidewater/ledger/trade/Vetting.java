@@ -24,6 +24,7 @@ import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.InstrumentList;
@@ -73,6 +74,11 @@ final class Vetting {
       case Order.Issue issue ->
           checkRoot(issue.account(), issue.leg())
               .or(() -> checkListed(issue.leg().asset(), Field.ASSET))
+              .or(() ->
+                  unless(
+                      !Publisher.hasOtherDecimals(book, issue.leg().asset()),
+                      Refusal.UNKNOWN_INSTRUMENT,
+                      Field.ASSET))
               .or(() -> unless(book.hasRoomFor(issue.leg()), Refusal.TOO_LARGE, Field.AMOUNT));
       case Order.Redeem redeem ->
           checkRoot(redeem.account(), redeem.leg())

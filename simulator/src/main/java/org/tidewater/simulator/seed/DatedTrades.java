@@ -302,7 +302,9 @@ final class DatedTrades {
     Rulebook heard = cluster.books(ledger).rulebook();
     return heard.calendarEdition() == published.calendarEdition()
         && heard.tolerancesEdition() == published.tolerancesEdition()
-        && heard.instruments().isWhole() == (cluster.topology().depth(ledger, Tree.SECURITIES) > 0);
+        && heard.instruments().isWhole()
+            == (cluster.topology().depth(ledger, Tree.SECURITIES) > 0
+                || cluster.books(ledger).config().role().isRoot());
   }
 
   private void awaitAnswers() {
