@@ -48,7 +48,9 @@ public final class InstrumentFile {
         row.parse(
             "kind",
             text ->
-                Request.constant(text.toLowerCase(Locale.ROOT), ListedInstrument.Kind.values()));
+                Request.constant(
+                    text.toLowerCase(Locale.ROOT).replace(' ', '_'),
+                    ListedInstrument.Kind.values()));
     int decimals = Math.clamp(row.wholeNumber("decimals"), 0, Integer.MAX_VALUE);
     var _ =
         row.parse(

@@ -78,7 +78,7 @@ public final class InstrumentsCommand extends LedgerCommand {
 
   private String text(ListedInstrument.Page found) {
     if (!found.enforced()) {
-      return "The depository has listed nothing, so any ISIN passes, in whole units.";
+      return "Nothing is listed here. A bank is sent no list; elsewhere any ISIN passes, in whole units.";
     }
     return found.instruments().isEmpty()
         ? isin + " is not listed."

@@ -44,7 +44,7 @@ class RulebookTest {
     Path list =
         Files.writeString(
             folder.resolve("list.csv"),
-            "isin,kind,decimals\n%s,face_amount,2\n%s,units,3\n".formatted(BOND, FUND));
+            "isin,kind,decimals\n%s,Face amount,2\n%s,units,3\n".formatted(BOND, FUND));
     assertThat(live.fail("instruments --ledger alder --add " + list))
         .contains("only the depository");
     live.succeed("instruments --ledger meridian --add " + list);
@@ -123,6 +123,13 @@ class RulebookTest {
     assertThat(live.client(BIRCH).files().confirmation("bond").join().text())
         .contains("<FaceAmt>100000.25<", "<AcrdIntrstAmt><Amt Ccy=\"USD\">512.33<");
     await("holdings --ledger alder", "<FaceAmt>150000.25<");
+
+    live.succeed(
+        "instruct --ledger birch --reference odd --side buy --counterparty alder --isin %s --quantity 9 --currency USD --amount 9 --accrued-interest 1 --account %s"
+            .formatted(BOND, ACCOUNT));
+    live.succeed("amend odd --ledger birch --accrued-interest 0.25");
+    assertThat(live.succeed("lookup odd --json --ledger birch"))
+        .contains("\"accrued_interest\":\"0.25\"");
   }
 
   @Test

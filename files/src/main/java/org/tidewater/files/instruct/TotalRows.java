@@ -93,7 +93,7 @@ final class TotalRows {
         sums.put(Total.CONTROL_TOTAL, cell);
       } else if (column == Column.QUANTITY) {
         sums.put(Total.QUANTITY_TOTAL, cell);
-      } else if (column != null && column != Column.CURRENCY) {
+      } else if (column != null && column != Column.CURRENCY && column != Column.ACCRUED_INTEREST) {
         return Map.of();
       }
     }

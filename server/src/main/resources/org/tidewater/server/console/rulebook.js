@@ -40,7 +40,7 @@ export function offerCalendar({ ledger, me, changed }) {
 export function offerInstruments({ ledger, me }) {
   const show = async (isin) => {
     const { instruments, enforced, next } = await ledger.get('instruments', { isin, limit: SHOWN });
-    const none = enforced ? 'It is not listed.' : 'Nothing is listed, so any ISIN passes, in whole units.';
+    const none = enforced ? 'It is not listed.' : 'Nothing is listed here. A bank is sent no list; elsewhere any ISIN passes, in whole units.';
     redraw(form.querySelector('tbody'), instruments.length ? instruments.map(row) : emptyRow(3, none), next && emptyRow(3, 'There are more. Find one by its ISIN.'));
   };
   const form = offer('instruments', async () => {

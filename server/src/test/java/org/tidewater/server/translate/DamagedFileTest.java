@@ -75,6 +75,14 @@ class DamagedFileTest {
   }
 
   @Test
+  void aRowOfSumsMayAddUpTheInterestToo() {
+    String file = HEADER + ",accrued_interest\nA" + TERMS + ",12.50\n";
+
+    assertThat(read(file + "Total,,,100,2500.50,,,,12.50\n")).isEqualTo(read(file));
+    refused(file + "Total,,,200,2500.50,,,,12.50\n", "quantity_total: row 3 gives 200");
+  }
+
+  @Test
   void aCutAccountOrReferenceOrTicketIsRefused() {
     refused(TWO.strip(), "row 3, securities_account", "cut off");
     refused(HEADER.substring(10) + ",reference\n" + TERMS.substring(1) + ",T-1", "cut off");
