@@ -277,7 +277,7 @@ Their author made these changes, and no checker has read them yet.
 
 ### One line, sought legs and one memory budget
 
-A third checker, who wrote none of them, read the changes from `e1188496` to `4588c326`, and ran nothing. **These are weaker, or unproved:**
+A third checker, who wrote none of them, read the changes from `e1188496` to `7df6eb84`, and ran nothing. **These are weaker, or unproved:**
 
 | Check | What it lets through | What would restore it |
 |---|---|---|
@@ -311,6 +311,7 @@ These are accepted. Any that is not named follows a new signature or format, or 
 | `PageIndexTest` | Stricter, by a hundred times |
 | `MatchedControlsTest`, `matching.pml` | The seller now waits where the buyer did, and each rule has a search that must fail |
 | `ProcessMemoryTest`, `HeapClaimsTest` | Every case is in `MemoryBudgetTest`, with the same figures |
+| `DatedTrades`, `RulebookTest` | As strict. The cash root must now hold the list of instruments too, and a kind is spelled as a desk would spell it |
 | Sixteen refitted planted bugs | Each plants the same bug |
 | `SimulatedClients`, `LargeLedger`, from `3c918bcc` | The lines moved to `Instructing` and `Checks`, with every demand. A control may be refused in two new cases, which need an amendment or a revoked card |
 | `ContestRules`, `ClientPatienceTest` | Both were cut before `3c918bcc`. The verdicts above stand |
