@@ -369,6 +369,24 @@ class ComebackTest extends KeptNetwork {
   }
 
   @Test
+  void replicasWhoseMarksArePastTheKeepersRunSayWhyTheyStandStill() {
+    open(SELLER, "kept");
+    rig.run(2_000);
+    keeper.kill();
+    open(SELLER, "lost");
+    rig.group(SELLER).forEach(machine -> machine.keepsMark = true);
+    wipe(SELLER);
+    keeper.start();
+    rig.run(10_000);
+
+    for (Machine machine : rig.group(SELLER)) {
+      assertThat(machine.warnings).filteredOn(text -> text.contains("disks are old")).hasSize(1);
+      assertThat(machine.replica().acceptLoss()).isTrue();
+    }
+    assertHas(SELLER, "kept");
+  }
+
+  @Test
   void childrenCanBeProvedAgainSoonAfterTheirRefereeWasRestored() {
     wipe(RESERVE);
     awaitBlocked(RESERVE, Obstacle.NO_REFEREE);

@@ -82,6 +82,7 @@ public final class GroupMember {
   private final FitnessMachine fitness;
 
   private boolean awaitsOwnDisk;
+  private boolean warnedOfOldDisks;
 
   private long standsFromMillis;
   private long nextProbeMillis;
@@ -355,7 +356,19 @@ public final class GroupMember {
     return Math.min(due, Math.min(log.dueMillis(nowMillis), copies.endTurn(nowMillis)));
   }
 
+  /** A peer's answer can show this, and so can the end of the keeper's run. */
+  private void warnIfGroupIsOld() {
+    Position lacked = rejoin.lacked();
+    if (lacked != null && !warnedOfOldDisks) {
+      observer.warn(
+          "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/operate/disaster.md"
+              .formatted(config.name(), lacked.index()));
+    }
+    warnedOfOldDisks = lacked != null;
+  }
+
   private void reviewRejoin() {
+    warnIfGroupIsOld();
     if (comeback != null && comeback.isLoading()) {
       return;
     }
@@ -613,14 +626,7 @@ public final class GroupMember {
 
     @Override
     public void answered(int peer, int round, ReplicaStanding standing) {
-      boolean known = isGroupOld();
       rejoin.report(peer, round, standing, now());
-      Position lacked = rejoin.lacked();
-      if (lacked != null && !known) {
-        observer.warn(
-            "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/operate/disaster.md"
-                .formatted(config.name(), lacked.index()));
-      }
       raft().clock().reportSaved(peer, standing.savedMillis());
       raft().locate(peer);
       crossCheck.reportSoon();
