@@ -65,3 +65,26 @@ We had put `backlog`'s earlier miss down to a busy host. That was wrong: it miss
 | `--roll` | `ac61cb5f` | Every check held. Pauses of **3.3 to 6.4 s**, and p99 9.2 s, with 260 s stolen |
 | `--roll --faults 1` | `ac61cb5f` | Every check held. Pauses of **1.3 to 5.8 s**, and p99 6.5 s, with 103 s stolen |
 | `--wipe largest-custodian --wipe-keeper` | `e71daa04` | It served again in 16.8 s, and 100% of the ideal count settled |
+
+## Every role wiped
+
+`medium` at 5,000 a second for 36 s, at `7188875b`, two runs at a time on 13 cores each. No trade was half done, and no suspense was left.
+**All twelve failed the checks of balances,** in two cases each. So did six runs with no wipe beside them: the flat book could bring back a stale balance, until `942c6ab5`. The simulator had missed it, since its amounts are small.
+
+| Seconds until it served again | Fund | Institution | Custodian | Bank | Depository | Cash root |
+|---|---|---|---|---|---|---|
+| `--wipe`, by ticket; all settled 100% | 10.4 | 13.8 | 9.8 | 9.7 | 10.5 | 12.3 |
+| `--wipe-keeper`, by name; 85 to 99% | 22.9 | 25.3 | 19.9 | 19.2 | 18.0 | 18.1 |
+
+Those six were by name, on 6 cores. `backlog` settled **93.7%** of the ideal count, `dealer` **98.7%**, and `chains`, `thin-market`, `oversold` and `late-buyers` 99.9% or more.
+
+## After one line for pacing
+
+| Run | Build | Result |
+|---|---|---|
+| `full` at 5,000/s by ticket, `--faults 1` | `5ce46644` | 100%, p99 645 ms |
+| `full-spikes` at 50,000/s for 30 s, by name | Just before `25f85ee4` | 96.4%, 704 µs, nobody late, 57 expired |
+| The same at 25,000/s for 20 s, with over 600 s stolen | `5ce46644`; the same | 94.3% with 4,452 expired; 94.8% with 7 |
+
+We expected the rewrites of hubs, books, turns and the clients' path to halve a trade's cost. Each gained 10 to 20% in a test of its own, and together they gained **nothing** that `full` shows: 498 µs by ticket before, and 502 after, in single runs.
+By name it fell from 704 µs to 569. The host's own speed varies by more than any of these gains, so compare only runs that took turns.

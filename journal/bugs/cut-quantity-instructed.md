@@ -12,7 +12,7 @@ Many programs write no line break after the last row, so the cut file has exactl
 
 There is none. A reader is a function of the bytes, and the file for 1000 without its last byte is the file for 100. So any reader that refuses the first refuses the second, and RFC 4180 allows the second. Only something that is declared beside the rows can tell them apart, and `require-totals` makes a ledger demand that.
 
-With no total it is read, because it cannot settle: it is a tenth of the other side's figure or less. A ticket's taker is refused under that field.
+With no total it is read, because it matches nothing: it is a tenth of the other side's figure or less. A ticket's taker is refused under that field. A counterparty can still accept it as an allegement.
 [Cuts that could settle](../declared-totals.md#the-last-cell) are refused. A quantity total or a control total shows this one too.
 
 ## Test

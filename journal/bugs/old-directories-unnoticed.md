@@ -20,6 +20,7 @@ until a right directory is back or an operator gives the work up. Nothing leaves
 If `known/` goes back too, a start gets the lost entries from [the keeper](../keeper.md), or the referee shows that a turn is missing and the ledger halts. An uncovered ledger takes a fresh tag each second, whatever its work, so a snapshot from the same spell lacks a turn too.
 
 A snapshot from that very second lacks no turn. If it lacked a cancel, a hold or a revocation, the ledger would go on to do what a client had been told it would not. So an uncovered ledger answers those three only once the referee has a later tag (`Retractions`), which takes up to a second.
+Amendments, suspensions, rejected approvals and revoked cards also withdraw something, and are not held yet. That was found by reading.
 
 What is left is other local work, such as a move, from an uncovered ledger's last second, or its last four if the referee is out too; and any at a ledger that has no referee or never had a keeper.
 Nothing can bring it back, since it was only on those disks. Nor can it be noticed. Take two runs, one with a move that is answered and then rolled back on every machine before anything else leaves the ledger, and one without.
