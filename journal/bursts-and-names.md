@@ -88,3 +88,13 @@ Those six were by name, on 6 cores. `backlog` settled **93.7%** of the ideal cou
 
 We expected the rewrites of hubs, books, turns and the clients' path to halve a trade's cost. Each gained 10 to 20% in a test of its own, and together they gained **nothing** that `full` shows: 498 µs by ticket before, and 502 after, in single runs.
 By name it fell from 704 µs to 569. The host's own speed varies by more than any of these gains, so compare only runs that took turns.
+
+## Again, at `c52189c4`
+
+All were by name, and every check held.
+
+| Run | Result |
+|---|---|
+| `full` at 5,000/s for 40 s, `--faults 3` | 100% of the ideal count, p99 630 ms |
+| `backlog` and `dealer`, on 16 cores each | 100% |
+| `--wipe-keeper` for the six roles, three runs at a time on 10 or 11 cores each | Each served again in 20 to 40 s. Only **58 to 86%** settled, and up to 34,234 accepted trades expired |
