@@ -49,3 +49,11 @@ The settlement date was in 37 files, and the codec's test for "has options" was 
 | `Lookahead`, for a new message | Its switch has no default |
 
 Generating the request record itself was not tried: the Java client's users want named, typed accessors.
+
+## The rules for names in full
+
+- A name, a BIC or an LEI will do. Both sides use the same one, unless they have each other's cards. Only letters and digits count, without case or accents, so `Alder Capital` is `alder-capital`. A BIC may end in `XXX` or not.
+- A side that gives a `counterparty` by name, and no `party`, goes by its ledger's name. Beside a BIC or an LEI that is on no card, or with `internal` 0, it stays unnamed, so give `party` too. A taker at another ledger that names its counterparty must, if the ticket calls it anything but its ledger's name. `N/A` or a dash names nobody.
+- The refusal names `counterparty` if the ticket is from somebody else. If the ticket is for somebody else it names `party`, or `ticket` if you go by your ledger's name.
+
+This catches mistakes, and proves nothing: whoever holds a ticket can still take it by naming nobody. Only [matching by name](../docs/integrate/matching.md) binds the party. The ticket has only a short digest of each name, against which its holder can test a guess.

@@ -38,3 +38,20 @@ The page now drops the second click of a pair on every control. Keys have no cli
 
 It asked each client within the desk's sub-tree in turn, but a wider client, such as the operator, can instruct on a desk's accounts too.
 A desk may not list those clients, so the replica now says which of them sent an instruction that the desk may see.
+
+## Forms, doubts and how the page is built
+
+**New instruction** sends one side of a trade or a transfer. For a block, write `fund/a=60 fund/b=40` as the account. An amount may have commas only as the page prints them, `1,010.50`, and `1.000` is refused unless its currency has three decimals.
+The form keeps its reference until the ledger accepts it, so sending again cannot trade twice. **Upload a file** takes [CSV or sese.023](../docs/integrate/files.md), and counts new rows, repeats, rows in doubt and refusals apart.
+
+An allegement has **Accept**, and an unmatched instruction **Amend**. An operator exchanges [cards](../docs/integrate/matching.md#cards) under **Counterparties**.
+
+A form is locked while it works. If no answer comes, or only one that says to try again, it names the reference or the file that may still take effect, until the ledger has answered for it. A corrected file ends the doubt of each reference that it has.
+Another replica's form draws a new reference, so type that one in there. A revoked token signs you out only after you have closed the form's result.
+
+A control that fails, is in doubt or loses to an attempt that is under way says so under its buttons, or at the top of the page if you have opened something else. The page follows it until its end is known. A trade that is decided has no controls.
+
+## How it is built
+
+The console is plain ES modules and CSS in the `server` module's resources, with no build step and no cookie. Its content security policy forbids other origins, inline scripts and
+turning strings into markup. It is tested only in headless Chromium. Those tests are skipped without `chromium` and `chromedriver`, unless `-Dbrowser.required` is given.

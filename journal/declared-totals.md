@@ -49,3 +49,16 @@ The cost falls on an export whose quantity and amount come after its last date o
 UTF-8 that was read as Windows-1252 can be turned back, so the error quotes what was meant. The first rule, that the bytes are valid UTF-8, would have refused `CAFÉ–1`, whose two
 characters happen to make one rare letter. Letters that a program has replaced by `?` cannot be told from a reference that has one, so a file may have no such reference. A JSON request may.
 Asking the ledger for a reference that it could stand for would have been exact, but `--check` has no ledger, and `??-1` stands for too many.
+
+## The rules for damaged files in full
+
+A file is refused if it has lost its line breaks, or has an unclosed quote, a second header, a row with more cells than the header, or one of these:
+
+| Damage | Refused when | To mend a whole file |
+|---|---|---|
+| A number runs on into the next cell, as an unquoted `2,500.00` does | Joining the cells gives another valid instruction, and no [total](../docs/integrate/files.md#totals) rules that out. If no row leaves cells out, a row also passes when its price adds up, or when a later column of ids counts up by one | Quote the numbers, or state a total |
+| The last row is cut off | It has no line break, and lacks a cell that is read, or ends in a cell that could be the start of another value. For an account, that is another account on the ledger, which `--check` cannot know | End it with a line break |
+
+The last cells that could be the start of another value are an account, a reference, an empty optional cell other than `ticket`, and a settlement date such as `2030-01-3` or one whose time has no offset.
+In a row with no ticket, so are an amount that lacks its currency's decimals, and a deadline with no zone, unless its time is as long as those before it.
+Only a total shows a cut between two rows, or in the whole digits of a number. Such a number matches nothing, so it cannot settle. A cell in quotes is always whole. A cut between a settlement date and its time is seen only if an earlier row has a time.

@@ -182,3 +182,34 @@ and settled everything. The other trades were offered at about 500 a second.
 | As the backlog cleared | 499 | 693 ms |
 
 Over 200 seeds of `thin-market` on bare ledgers without pauses, the mean share is 100.27% and the deviation 0.62. Seven are under 99%, the worst 98.83%.
+
+## The rules for a stall
+
+A link is stalled when its neighbour has acknowledged nothing for 2 s. The stalled ledger's parent then withdraws every EXPECT from that branch, so that nobody locks for it, and a party that had already locked
+is refunded within 10 s. Its children keep the locks that they have sent up, and start no more. When it returns, the refunded trades retry over up to four seconds.
+
+A child's [limit on locks](../docs/internals/architecture.md#bounds) falls at each level below a root, so a stalled child cannot use up its parent's and stop its siblings.
+
+`./tidewater scenario stalled-custodian` pauses a custodian for 30 s with 20,000 locks open. It demands that every trade settles in the end, and that other trades on the same bank and accounts keep 95% of
+their rate with a p99 within 1 s. That [needs cores to spare](liquidity-lockup.md#the-stall-scenario-on-a-busy-machine).
+
+## Each workload in 0.4.0
+
+This replays seeds 1 to 10 of each [workload](../docs/reference/benchmarks.md) on real ledgers, unreplicated, in virtual time at 3 ms a hop. The wait is the worst seed's. The figures are this release's.
+
+| Workload | Mean share | Worst share | p99 wait |
+|---|---|---|---|
+| `chains` | 100.00% | 100.00% | 709 ms |
+| `dealer` | 100.07% | 99.91% | 433 ms |
+| `resale` | 100.00% | 100.00% | 760 ms |
+| `late-buyers` | 100.00% | 100.00% | 75 ms |
+| `backlog` | 100.00% | 100.00% | 7,911 ms |
+| `mass-expiry` | 100.00% | 100.00% | 76 ms |
+| `starvation` | 100.00% | 100.00% | 303 ms |
+| `trickle` | 99.78% | 99.78% | 1,736 ms |
+| `thin-market` | 100.44% | 99.65% | p95: 2,335 ms |
+| `oversold` | 99.96% | 99.92% | 1,065 ms |
+| `declined` | 100.00% | 100.00% | 389 ms |
+| `gridlock` | 100.00% | 100.00% | 76 ms |
+
+In `backlog` the ideal settler turns each dealer's cash over twenty times in no time. It and `dealer` fall below 99% if an ordinary trade takes over about 330 and 240 ms. In `trickle` the large trade settles in place of ten small ones.

@@ -55,3 +55,19 @@ A reference whose accents are composed otherwise than one in use is [refused](bu
 The ledger keeps a deadline, and not the `10m` that gave it. Storing the term would change the order's encoding for one command's sake,
 so the command compares its term with the time from arrival to deadline. That needs a tolerance, and a client whose clock is out by more gets a
 conflict that names the deadline to give. A late arrival is allowed the whole timeout, since the command itself tries for that long.
+
+## How each spelling is read
+
+| Spelling | Read as |
+|---|---|
+| `1,250.50`, `1.250,50`, `1 250,500`, `1'250.50` | 1250.50. All the gaps of one number are of one kind. |
+| `1,500`, `1.500` | As the file's other numbers show, or else by `--decimal-mark`. In a comma-separated file with no decimal comma, `1,500` is 1500 unless the currency has three decimals, and then `1.500` is 1.5 |
+| `2500,000`, `2500.000` | 2500, but refused if the file also has the other decimal mark, since it may be 2,500,000. In a comma-separated file, `2500,000` also needs another number that shows a decimal comma, or a currency with three decimals |
+| `9.950E+01`; `1.23E+11` | 99.50; refused, because the spreadsheet has dropped digits |
+| `usd`; `GBp`, `ZAr`, `GBX` | `USD`; refused, because these are minor units |
+| `2030-01-31 17:00`, `31.01.2030 17:00`, `31-Jan-2030 5:00 PM` | That time in UTC, or in `--zone`. A stated offset always wins. |
+| `01/02/2030 17:00` | As the file's other dates show. Otherwise give `--date-order dmy` or `mdy`. |
+| `31-03-18`, where the year could be first or last | Refused. Write four digits, or if the year is last give `--date-order`. |
+| `31-Mar-30` | 31 March 2030, but refused as a settlement date if 30 March 2031 would also fit the deadline |
+| `$5`, `-5`, a deadline with no time, or one like a span, `09:00-17:00` | Refused |
+| A reference | Exactly as written, less the space around it. `1.23457E+11`, `="007"`, `Err:502`, and `#` with no digit after it, as in `#N/A` or `#NV`, are a spreadsheet's doing, and are refused. |

@@ -56,3 +56,11 @@ The next run passed, with p99 from 150 to 290 ms in every round, and 429s after 
 
 - TLS handshakes run on the loop and take no turns, so a client that opens a connection for every read is not held to the share.
 - A download rests between the pieces that it sends. One that searches a long journal and finds nothing does not, and only the limit of eight downloads bounds it.
+
+## How reads take turns
+
+One event loop serves both trades and reads, so reads get a quarter of its time, in turns of about 4 ms. The credential that has had least goes next, so a flood delays
+its own reads most. One stream of each client sends new events without waiting for a turn. Whole listings and downloads are written on other threads.
+TLS handshakes take no turns, so keep connections open.
+
+`./tidewater scenario noisy-readers` floods one institution with each kind of read, and demands a p99 wait under 500 ms for its trades.

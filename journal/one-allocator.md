@@ -72,3 +72,20 @@ Showing the end made a new leak possible: an owner could hold and release, or ch
 A new policy does not touch pauses under way, since that would walk every open instruction in one command.
 
 [Matching by name](matching-by-name.md#funds) added one phase, `UNMATCHED`, which has no claim.
+
+## Absent counterparties, case by case
+
+**Where 2 and 3 conflict, 3 wins,** because a ledger cannot tell a late counterparty from an absent one.
+
+| Case | What happens |
+|---|---|
+| A counterparty has not answered 1.75 s after it was first asked | It counts as not ready, whatever the reason on its side. A stall on the instruction's own route does not count, nor do the 5 s after it |
+| Several absentees hold the same account | They share the 2 s, which start again when an instruction that had to wait is paid. But each is still tried once: a transfer in up to 250 ms and a round trip, and trades in rounds of 250 ms, each four times as large |
+| An account has held covered instructions back for 2 s | A newcomer keeps nothing there until its counterparty answers |
+| A transfer's receiver, or a trade's paying counterparty, comes later still | It is found at the next retry, within about 4 s |
+
+An instruction [by name](../docs/integrate/matching.md) has no claim on funds until it is matched, so its priority counts from then. A [guess](../docs/internals/protocol.md#matching) may wait in line, and keeps funds only while it is tried, for about 250 ms.
+
+Bids and transfers lock with no sign of their counterparties. If such locks keep coming back and keep a covered instruction out, it gets the **right of way**: a buyer asks first in place of bidding, and a payer of no higher priority waits for up to 1 s. The parent can see that bids have stopped, and so that the account is contested.
+
+A ledger funds at most 1,000 instructions at once and 50,000 a second, so that no command holds its loop. A block counts once for every ten allocations, and an internal trade as its larger side.

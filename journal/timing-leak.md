@@ -76,3 +76,15 @@ No pause hides that a trade is late, or lets it go before its credit. Only delay
 | **Known limit:** a parent that stops its link for five minutes at a time | 0.76 | 0.76 | 0.82 | 7% |
 | **Known limit:** credits five minutes apart | 0.67 | 0.67 | 0.71 | 83% |
 | **Known limit:** deadlines 30 s away | 0.69 | 0.69 | 0.75 | 86% |
+
+## The window in 0.4.0
+
+The pause is drawn evenly from a window. *Time left* runs until 10.75 s before the deadline.
+
+| The window is | |
+|---|---|
+| Usually | Eight times the recent gap between the ledger's credits in that asset. Credits under a thirty-second of the leg do not count |
+| At least | A sixth of the time left beyond 30 s, up to a minute, because a counterparty sees only its own credits |
+| At most | A quarter of the time left, and what the policy allows. Down to almost nothing, if instructions with under 30 s left wait for many times its proceeds |
+
+With credits ten seconds apart and ten minutes to go, half of all pauses are under 52 s.

@@ -1,7 +1,7 @@
 # Unmatched sales
 
 **Decision: EXPECTs end at a bounded pace, and each hop shares its room among those below it and tells the heavy ones their share.**
-[The manual](../docs/integrate/liquidity.md#unmatched-instructions) has the rules.
+[The rules](#the-rules) are at the end.
 
 ## The problem
 
@@ -40,3 +40,17 @@ A share is never less than an equal part of the room. That lets a parent lower i
 tests of links noticed the missing message. Now only a ledger with more than 1,000 of its own leaves them to the root.
 
 At `09b152e`, on sixteen cores, all 12,000 other trades of the scenario settled: p50 173 ms, p99 222 ms, worst 281 ms.
+
+## The rules
+
+A funded instruction whose counterparty has not come keeps an EXPECT at every ledger up to a root. Each ledger shares its room for them, so that one institution cannot crowd out the others.
+
+The room is the least of half of `expectsPerChild`, what the parent has advised, and a quarter of the [memory](../docs/operate/memory.md) that accounts and holdings leave below 95%. A child's share is four fifths of what the others leave, and never less than an equal part.
+A child that holds half its share is sent an `ALLOWANCE`, which tells it roughly how full its parent is and names no sibling. An institution that has used its allowance answers new instructions with 429.
+A child that ignores the advice has its EXPECTs refused at twice its share.
+
+That goes for dated and held ones too. One that was accepted, and finds no room when its date, its release or its funds come, waits for it. Its counterparty may be waiting too, so both sides go by what they share. Every 2 s a round begins at a new hash,
+and every other round takes the nearest deadline first. While some wait, each round withdraws up to 1,000 unmatched EXPECTs that were not sent on arrival, and those wait again.
+
+A party's own ledger tells it `expired`. The root then ends the EXPECTs at 20,000 a second, so that a mass expiry holds up no other trade.
+`./tidewater scenario unmatched` lets three sellers' 199,000 sales each expire together, and demands a p99 within 1 s for the other trades at their bank.
