@@ -40,3 +40,22 @@ Before copies left postings for later, the empty disk took 4.2 and 9.1 s. So tha
 | A start syncs and measures every file of history | That is one for each 16 MiB |
 | `upgrade` from 0.3.0 or earlier copies history | The old release's own jar replays its log, in a copy of the folder, and writes a whole backup |
 | A keeper's new run may need all history again, and a base lists every bundle since the run began | Within a run, a base carries only new pages |
+
+## What each record takes in 0.4.0
+
+`scenario long-day` lets one ledger's history grow, and times its statements, backups, restarts and copies.
+
+| | One replica needs |
+|---|---|
+| A finished trade instruction | About 110 bytes of disk, of which its hash is 32. Its two keys in the index take 36 more |
+| A posting of a trade | About 45 to 55 bytes of disk, of which its secret is 32. A trade makes one at each ledger on each of its four branches, and an institution writes the secret once for both |
+| An action, as each instruction is | 4 bytes and its reference, and its actor's name if that is not its client's |
+| A move | About 25 bytes and its accounts' names for its event, as much again and a key of 18 bytes for good, and 25 to 60 for each of two postings |
+| A refusal that is remembered | About 60 bytes and its reference, for good |
+
+The index takes at most 1 MiB of heap for its newest keys. Its filters, at 2.8 bytes a key, may take a sixteenth of the memory limit, or 64 MiB if there is none.
+Those that do not fit are read through the operating system's file cache, which needs 4 bytes a key to hold them. With less than that, new instructions wait for the disk.
+Such reads [cost](index-on-disk.md#what-is-left) up to about 20 µs a key, against under 1, so give a busy ledger a memory limit of 90 bytes for each trade that it keeps.
+
+A full disk halts the host with exit status 70, and nothing acknowledged is lost. Give it room and start it again.
+Never make room by deleting files from a host's folder: a running process then halts too.

@@ -76,3 +76,15 @@ The third row is by the time that trades settled, in spans of ten seconds.
 Seven failovers in turn took longer in groups of five than of three on crowded machines, so we asked whether five need more rounds. In 200 simulated failovers for each case, with
 up to 20 ms of mean jitter on every frame, the median for five was 1 to 24 ms longer. Two to four in a hundred split their vote, which never happened with three.
 So they need no more rounds. What they did need was ten handshakes for each new leader in the middle of a route, where three needed six.
+
+## Failovers in turn, by distance
+
+From a leader's pause to the next commit, in the simulator (`FailoversInTurnTest`):
+
+| Round trip between replicas | One failover, ms | Seven in turn, with the hops between them |
+|---|---|---|
+| A few milliseconds | 210 to 330 | 2,000 |
+| 20 ms | 380 to 440 | 2,900 |
+| 60 ms | 490 to 700 | 4,400 |
+
+The [ladder](../docs/internals/protocol.md#the-ladder) has 3,000 ms for failovers. At 60 ms they also use what it keeps for slow hops and clocks.

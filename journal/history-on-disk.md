@@ -98,3 +98,17 @@ Recorded at commit `c7f4df0`, on a busy 32-core machine (load average 20 to 50),
 | `audit export` of a million postings; `audit verify` of 4.8 million | 1.5 s; 2.7 s |
 | A start with 2 million kept outcomes | 9 s |
 | A rejoin with an empty disk and 468 MiB of history | 7.2 s, in a process that peaked at 145 MB |
+
+## Damage, case by case
+
+| Found | Result |
+|---|---|
+| A bad page among the newest 16 MiB of another tape than the postings, or of an index, at a start | A warning. The replica sets its snapshot aside for good, and takes a copy from a peer |
+| Any bad page that an entry needs | The host halts. It notes the page in `missed-*`, and its next start does as above |
+| A bad page met by a read, a peer or the daily check, or among the newest 16 MiB of postings after a start | That read fails, and the client may try another replica. The page is replaced from a peer, with a warning |
+| A missing or short file, or a bad page among those newest postings, at a start | The same, and the replica [doubts](../docs/internals/replication.md#the-disk) its disk until it has caught up |
+| A page that is bad when it is first read back, before a snapshot names it | Postings that have only rotted are replaced from a peer. For outcomes, or a write that the disk has lost, the host halts, and its next start writes the page again |
+| A page that no replica has | It comes from the keeper. `history_incomplete` lasts until then |
+| A page of postings that the keeper lacks too | A warning. Statements that need it fail, and so do exports and backups until it expires. Settlement goes on |
+
+A page that has landed in another ledger's or tape's file is a bad one. Each replica reads all its history in the background, at least once a day.

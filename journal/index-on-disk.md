@@ -61,3 +61,12 @@ Books of an earlier release get their index by reading their kept outcomes once,
 - **A page filled to 88% seldom overflows,** but only at 16 KiB. At 512 bytes one in five did, and such a page rules nothing out. The spare room now follows the square root of the capacity.
 - **Keys collided 4,000 times too often** in the first test. Its salt was 7. With secrets as a ledger draws them, 20 million references had 1 to 4 collisions, against 1.4 expected.
 - **Copies needed no change.** The test of a slow link had never had pages to copy. With the register it had, and the window that had grown on slices asked for eight pages in one message, which outlasted the taker's patience. Pages now start with a new window.
+
+## The sizes of runs, and checkpoints
+
+**The index** maps a reference, a hash or an event to the pages on which it may be, and each hit is confirmed on the page. Each tape but the postings has one, in files such as `outcomes_1-*` to `outcomes_5-*`.
+The newest 32,768 keys are in memory and in snapshots. They then become a sorted **run** of pages, and eight runs of one level are merged into one of the next, a few pages at a time.
+Each page has a filter, so a new reference costs one 64-byte block for each run, and no page. These pages too are the same on every replica, and a start builds nothing.
+
+**A checkpoint** states every balance that is not zero. It is written a few accounts at a time, amid later postings. Retention drops only what lies before one. A busy ledger writes one every 2.3 hours, if its postings since
+take 16 times the space of the last; a quiet one, every 25 days.

@@ -31,3 +31,18 @@ That run also showed that one repeated call can cost a pair its whole retry sche
 
 `scenario timing-leak` gives the parent the times of the firm's notes. They do not point to the credit that funded a desk, because no note depends on funds.
 They do [show lateness](bugs/notes-show-lateness.md), as any match that does not wait for funds must.
+
+## Room for boxes
+
+The depository has room for 4,194,304 boxes and each level below for half as many, within an eighth of a ledger's memory.
+When room is short, the child with the most boxes loses its newest, so each can always have an equal share. One child's boxes may fill a quarter of the link to the parent, and its notes an eighth.
+
+An institution keeps 256 spare boxes, or up to 2,048 when it is busy, with random addresses. It opens them at random moments and gives them out in random order, so their addresses and their order show no pair.
+
+## The channel's numbers
+
+A counterparty that has never written costs one box, its **door**, whose address follows from the pair key. A door stays open, and takes four notes a second at most. The first note **calls** at the door with the first offer, and four boxes for the answer.
+From then on each side keeps the other at four boxes, and up to 255 more while it has a backlog. At most 1,024 notes wait for one counterparty.
+
+Notes are numbered and acknowledged inside the seal. A sender that hears nothing sends them again after about 4 and 12 s, and calls again after about 30 s. Each wait is longer while links queue. A call is repeated at least every 20 s.
+A ledger that is rebuilt, or revokes a card, starts a new **epoch**, and both sides say again all that is open. [`mailbox.pml`](../docs/internals/model.md) searches these rules.

@@ -42,3 +42,17 @@ after the first process logged it.
 
 - In TLS 1.3 a dialler's handshake ends before the other side has judged its certificate, so a revoked process could count itself as connected. It now waits for the first heartbeat.
 - `replace` on a live local process left it running, unknown to `down`. It now stops one that it finds on the same machine.
+
+## How cards spread
+
+A card is an operator's signed list of its authorities, its hosts that have moved, and its revoked certificates. Each change is a new, numbered **edition**.
+Cards need no leader and no log.
+
+A host takes an edition only if it has news, and is signed by an authority that counts there now. It syncs it to disk, and closes each connection that is no longer allowed.
+It shows its own operator's card to all its peers, and a neighbour's card to its own ledger's replicas and to that neighbour, at the start of each connection and at each change.
+Cards cross a connection both ways, and are taken even from a peer whose settings differ.
+Cards are kept in the data directory, in `known/` beside `node.json` and in backups, and are merged. So a restore forgets none.
+
+A card shuts out whatever any of its editions does, in whichever order they came. So one that was signed in an out-of-date folder undoes no revocation, replacement or retirement.
+Each command also asks the running processes for their card first.
+It takes up revocations that its folder has missed, and refuses if it has missed a replacement or a change of authority. The API refuses such an edition too.

@@ -94,3 +94,20 @@ We had guessed at the cost of refusing. A profile put reading and answering the 
 - The heap option is untried on the full network, and was not tried without the meter and the damping.
 - A crowd loses about two seconds in starting, and takes the longer path through READY.
 - After `brief-stall` the last slow trade was due at 1.6 s, 4.0 s and 7.6 s in three runs on successive versions. The damped throttle may recover more slowly, though the model shows no change (1.8 s).
+
+## How lag is measured in 0.4.0
+
+After every 64 messages to its parent, a ledger sends a `PING`, which waits in the same queues. M does the same to C. While there is a queue, or some wait their turn, it pings up to 16 times a second (`link.Lag`).
+It also pings for an unanswered instruction that has a priority.
+
+| | |
+|---|---|
+| One hop's queueing | The round trip less the quickest recent one, or how long the open PING has waited |
+| A ledger's lag | The longest of those on a **route**. A transfer's is the way to its own tree's root, and a trade's is both trees and the link from M to C. The `PONG` carries the parent's lags |
+| The lag below C | The longest that a child's `PING` has lately reported, up to 1.25 s |
+| It is forgotten | After 500 ms without a new PONG. An unanswered PING is given up after 10 s |
+
+Lag follows from the traffic on links, so nothing about an institution's split shows in it.
+
+C keeps a bid that has overtaken its seller's EXPECT for twice the lag below it, on top of a [bid's usual wait](../docs/internals/protocol.md#one-trade).
+Otherwise a queue would fail bids, and their retries would lengthen it.

@@ -48,3 +48,29 @@ So we cut wakings, not copies. A transport of our own might save 12%, and one co
 A group with nothing ahead now beats every 2 s, since a client or neighbour that needs it says so. Connections lost their heartbeat and two timers each, for a receipt that answers traffic only.
 The mean over the 45 replicas of `small` fell from 13.4 to 4.7 ms a second, and the loop's wakings from 30 a second to 8. That includes the roots, which never rest, and a compiler still at work (3.7 and 1.0).
 The median replica takes 2.7 ms a second.
+
+## The beats of 0.4.0
+
+An entry holds all that is waiting, up to about 512 KiB: first neighbours' messages, from each link in turn, then clients' batches.
+A few bytes can name a large block, so its messages, and its batches, each also stop once the blocks that they name have 20,000 allocations. A batch is never split.
+A tick is logged only when a ledger's timer is due, so an idle ledger writes nothing.
+
+A commit costs packets, syncs and wake-ups however little it holds, so a busy leader commits on a **beat**, and holds work until the next one.
+
+| Ledger | Beat, ms | Longest hold, ms |
+|---|---|---|
+| A root | 5 | 5 |
+| A custodian or a bank with children | 16 | 16 |
+| An institution with funds | 50 | 20 |
+| Any other | 125 | 65, less 10 for each level that it is deeper than three |
+| One that shares its host, and with it the beat | 10, or 40 at an institution with no funds | The same |
+
+While the nearest live majority is 8 ms or more away, both are a quarter of that.
+
+A quiet ledger proposes at once, and so does a busy one when hundreds of messages are waiting. Up to eight entries may be in flight.
+
+Three more things save processor time:
+
+- A leader that has a host to itself **naps** until its beat, and then reads all its input at once. It stays awake for fresh reads.
+- A commit needs only a majority, so the other followers are **spare**, and get their entries in batches. An event stream there runs up to 400 ms late. A follower that has just forwarded a write or a read is not spare, and nor is any while commits are slow.
+- A spare that has had no client for 4 s applies its log in batches, so its metrics can be over a second late.

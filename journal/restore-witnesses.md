@@ -28,3 +28,16 @@ Any answer can show a gap. A link with no witness is left to the operator, throu
 ## What is left
 
 If both ends of a link lose everything after a transfer, no program can know of it. The ledger says that it cannot tell, and waits.
+
+## Who is a witness to whom
+
+Any answer can show a gap, but only a **witness** confirms a link, so two neighbours cannot confirm each other's old books. A link with none needs a [rebuild](rebuilding.md).
+
+| A ledger that is | Is a witness to |
+|---|---|
+| Serving | Each neighbour but a child that is ahead of it |
+| Restarted whole, and yet to hear its parents | Those parents, unless its books are empty. After 1 s, also each child that is not restored |
+| On machines that had never run | No restored neighbour, until its parents have confirmed it |
+| A restored custodian or bank | Its children, once its parent has confirmed it |
+| A restored root | The other root, once its children are confirmed |
+| Any other restored or frozen ledger | Nobody |

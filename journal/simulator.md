@@ -106,3 +106,12 @@ piled up and slowed a long run to a third.
 
 400 seeds at `7e4d5c6` missed roots that forget which cut-offs they have used, and 300 missed a cash root that takes a bid under a used cut-off.
 Neither is among the planted bugs. `TradeTest`, `BidTest` and the model cover them.
+
+## The oracle's allowances in 0.4.0
+
+4. **Healing,** sometimes a power cut to every machine, and one more trade, which must settle as soon as the network is at rest. One known issue is allowed for: a ledger may [find its deadline too near](bugs/closing-trade.md) within 3 s of a wrong clock's mending, or within 1.5 s of the end of a cut or leaderless spell that held up that news on its route. Another trade then follows.
+
+A ledger must hear its parents within 3 s of healing, or within 1.5 s of every group being whole if that is later, but no more than 6 s are allowed.
+
+It also checks holds, dates, named parties and credentials, that nothing is left open, that every ledger with a keeper is covered again, and that no log entry makes a ledger look at accounts more often than about fifty of the largest blocks take to start. Seeds have only small blocks, so `BlockCrowdsTest` puts a hundred of the largest through a credit, a date, an expiry, their buyers' messages and controls. With cheaters, promises are judged at ledgers whose ancestors are all honest.
+A party that was told `expired` may gain a cheater's leg only if an honest ledger settled that leg there, and its own ledger raised the alarm.

@@ -217,3 +217,17 @@ beyond a later last instruction, and the hop margin is already tight at the onse
 
 In one `scenario margins` run, the packed processes lost all their leaders about eight seconds into the overload, and one write
 took 17 s. No turn was logged as slow. We did not find the cause, and did not see it in the other runs. At `2110c82` the slowest write under overload took 1.35 s, against 361 ms at `86c549f`. That is one run of each, and we did not look into it.
+
+## The margins as last measured
+
+`./tidewater scenario margins` times single writes while trades flow. A hop is one write's way into a ledger's log. A failover runs from
+killing the cash root's leader to the first write that a survivor commits. These are from four cores of a busy 32-core machine, just before `fa937ba6`.
+
+| Measured | Samples | p50 | Worst | Worst in any run | Margin |
+|---|---|---|---|---|---|
+| A hop at capacity | 735 | 15 ms | 74 ms | 214 ms | 250 ms |
+| A hop at three times capacity | 300 | 37 ms | 275 ms | 1,352 ms | |
+| Failover | 8 | 159 ms | 228 ms | 1,246 ms | 1,500 ms |
+
+With a second of clock skew, which is a demand on operators, they give the [descent](../docs/internals/protocol.md#the-ladder) of 5.75 s.
+The journal compares this ladder with [the textbook's](timeout-squeeze.md#the-textbook-ladder).
