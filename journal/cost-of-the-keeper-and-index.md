@@ -2,7 +2,7 @@
 
 Each pair ran in turn on an idle 32-core machine, with default settings. The three changes were timed together, and only the keeper was also timed before the other two.
 
-## The brief's burst, with faults
+## 5,000 trades a second, with faults
 
 `workload full --seed 1`, then `bench --faults N` for N of 1, 2 and 3. Every run settled 100% of the ideal count, with none half done and nobody told late.
 

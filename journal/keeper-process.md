@@ -56,3 +56,21 @@ That is one run of each, the earlier on a noisier host, and other changes lie be
 - A keeper's certificate lasts ten years, and the only way to change it is `replace --keeper`, with a restart of each replica in turn.
 - A ledger key cannot be changed.
 - The keeper does not hold the release's jar, so a recovery needs the release that the ledger ran.
+
+## Placing and running one
+
+| Command | Places |
+|---|---|
+| `up`, `demo`, `bench` | One keeper for the whole local network, or for each operator of a packed one, and starts it |
+| `provision` | One for each operator, on a machine with none of its replicas, in the [near site](../docs/operate/operations.md#separate-machines) that does not lead unless another has fewer of them. It warns if there is no such machine. `host start` starts it |
+| `join` | One, at `--keeper` |
+| `upgrade --dir` | The same, for a network that had none |
+| `replace --keeper` | A new one for a ledger, or its first |
+
+- Every commit waits for the keeper, so put it no further from the leader than the nearest follower is. It and the replicas dial each other, on the peer ports.
+- It has no ledger key, and its certificate is from an authority of its own, so it cannot read the books or pose as a replica. It does see the sizes and times of entries, so an institution should run its own.
+- Its heap is 128 or 512 MiB, from the fifth of a machine's memory that the nodes leave. Its disk holds a copy of the books and the recent log, and it deletes what a later copy has made needless.
+- It acknowledges from memory and writes within a second. **Stop it with SIGTERM**, after its ledger if both are to stop. After any other end it cannot vouch for what it holds, until its ledger is covered again.
+- It exits with status 70 if its disk fails or any of its files is deleted, moved or replaced.
+
+Run one by hand with `tidewater keeper --config FOLDER/keeper.json`. That file has its `address`, where to `listen`, its `dataDirectory`, and the `operators` and `ledgers` that it serves. Each replica finds it through `kept-by.json`, which is read at a start.
