@@ -7,8 +7,8 @@
  * <ul>
  *   <li><b>Outcome.</b> The client's number, the event, the reference, the order as in the log but
  *       with no ticket that only repeats its terms, {@code 0x80} with the status and {@code 0x10}
- *       if a cancel was asked for (1), and the time. A trade or transfer then has its hash (32)
- *       and milestones. Times are distances from a near one, as {@code Outcome} says.
+ *       if a cancel was asked for (1), and the time. A trade or transfer then has its hash (32) and
+ *       milestones. Times are distances from a near one, as {@code Outcome} says.
  *   <li><b>Outcome of 0.1.</b> The same fields, with an order whose first byte is 1 to 4, and 0 or
  *       1 after it. A tape may have both types.
  *   <li><b>Record of the register.</b> {@code 0} and an outcome. Or a refusal: its subject's kind

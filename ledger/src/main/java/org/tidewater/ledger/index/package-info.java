@@ -6,8 +6,8 @@
  *
  * <ul>
  *   <li><b>Page of an index.</b> A page's header with no link, the number of entries (2), and from
- *       byte 64 the filter: blocks of seven words of bits and a checksum (8 each). Then the
- *       entries in order, each a key (6) and a tape's page (5), and at the end the CRC-32C.
+ *       byte 64 the filter: blocks of seven words of bits and a checksum (8 each). Then the entries
+ *       in order, each a key (6) and a tape's page (5), and at the end the CRC-32C.
  * </ul>
  */
 @NullMarked

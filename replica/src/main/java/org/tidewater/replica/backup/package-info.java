@@ -11,12 +11,12 @@
  *       history that they name.
  *   <li><b>Encrypted backup, as {@code backup} saves it.</b> {@code TWBS}, version (1), then such
  *       blocks. The first is in clear: the ledger's name, position and clock, the founding
- *       authority's SHA-256, and the key's id (8). Each later one is a sealed piece of up to 64
- *       KiB of a backup, and a sealed empty piece ends them. A piece's context is the first block,
- *       or the first 40 bytes of the piece before.
- *   <li><b>Sealed bytes.</b> Salt (16), count (8), then AES-256-GCM's output, whose nonce is the
- *       12 bytes before it. The key is HKDF-SHA256 of the ledger key, that salt, and {@code
- *       backup} or {@code keep}.
+ *       authority's SHA-256, and the key's id (8). Each later one is a sealed piece of up to 64 KiB
+ *       of a backup, and a sealed empty piece ends them. A piece's context is the first block, or
+ *       the first 40 bytes of the piece before.
+ *   <li><b>Sealed bytes.</b> Salt (16), count (8), then AES-256-GCM's output, whose nonce is the 12
+ *       bytes before it. The key is HKDF-SHA256 of the ledger key, that salt, and {@code backup} or
+ *       {@code keep}.
  * </ul>
  */
 @NullMarked

@@ -8,9 +8,9 @@
  *   <li><b>Run.</b> position before the first entry, count (4), then for each entry its term (4)
  *       and body ({@code bytes}).
  *   <li><b>Page of the log.</b> 4,076 bytes of a batch, padded with zeros; mark (8), the batch's
- *       length (4), the page's place in the batch (4), checksum (4). The mark is the segment's
- *       salt plus the page's number, so a reused file's old pages do not count. A blank page has
- *       length 0.
+ *       length (4), the page's place in the batch (4), checksum (4). The mark is the segment's salt
+ *       plus the page's number, so a reused file's old pages do not count. A blank page has length
+ *       0.
  *   <li><b>Segment header.</b> The first page: {@code TWAL}, version (1), salt (8), the length of
  *       the segment before (8), checksum (4), the file's size (8).
  *   <li><b>Batch.</b> Records, over as many pages as they need.
@@ -25,9 +25,9 @@
  *       restored or upgraded onto the disk, its name, its position and whether it is doubted (1);
  *       checksum (4). The file's name ends in the newest segment's number.
  *   <li><b>Snapshot.</b> Blocks of length (4), running checksum (4) and content. The first holds
- *       {@code TWSN}, version (1), the ledger's name, a position, a count (4) and the last
- *       position of each earlier term; then come the ledger's chunks, and an empty block. Version
- *       1, which is still read, counted the chunks in the first block instead.
+ *       {@code TWSN}, version (1), the ledger's name, a position, a count (4) and the last position
+ *       of each earlier term; then come the ledger's chunks, and an empty block. Version 1, which
+ *       is still read, counted the chunks in the first block instead.
  * </ul>
  */
 @NullMarked
