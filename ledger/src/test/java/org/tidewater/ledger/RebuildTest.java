@@ -161,6 +161,22 @@ class RebuildTest {
       backUp();
     }
 
+    @Test
+    void aSaleThatIsAllegedAgainToItsRebuiltBuyerIsWithdrawnWhenItEnds() {
+      net.hold(hop -> hop.from().equals("bank1") && hop.message() instanceof Message.Settled);
+      List.of("alpha", "beta").forEach(one -> net.apply(one, order(one, "first", 40, 400, 0)));
+      net.pass(3_000);
+      rebuildTogether(List.of("beta"));
+      net.pass(10_000);
+      assertThat(net.ledgers.get("beta").allegements(0, 1)).hasSize(1);
+      net.restoreTwin("alpha");
+
+      net.release();
+      net.pass(3_000);
+
+      assertThat(net.ledgers.get("beta").allegements(0, 1)).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({
       "beta, 400, false",

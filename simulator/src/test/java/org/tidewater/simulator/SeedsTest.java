@@ -10,14 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Campaign;
 import org.tidewater.simulator.seed.LostBooks;
 import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
@@ -41,12 +39,6 @@ class SeedsTest {
         .allMatch(count -> count > 0);
     assertThat(tally.faults().keySet())
         .containsAll(EnumSet.complementOf(EnumSet.of(FaultKind.LEG_HANDED_DOWN)));
-  }
-
-  @Test
-  @ExpectedToFail(value = "stale-allegement", withExceptions = Violation.class)
-  void anUnmatchedInstructionStandsBehindEveryAllegement() {
-    assertThat(new SeedRun(70288).run().settlements()).isPositive();
   }
 
   /** Too rare to count on in a hundred seeds. */

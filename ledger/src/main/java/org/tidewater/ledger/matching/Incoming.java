@@ -36,7 +36,7 @@ final class Incoming implements Counterparties.Listener {
     Note note = Note.read(body);
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
-      answerStray(from.number(), confirm.hash(), Owed.RETRACT, confirm.taker());
+      onStrayConfirm(from.number(), known, confirm);
     } else if (known == null) {
       onUnknown(from, note);
     } else {
@@ -64,6 +64,14 @@ final class Incoming implements Counterparties.Listener {
         && (known.state() == State.TAKING || known.state() == State.MATCHED)
         && !known.isIssuer()
         && known.taker() == confirm.taker();
+  }
+
+  private void onStrayConfirm(int pair, @Nullable Listing known, Note.Confirm confirm) {
+    if (known != null && known.state() == State.ALLEGED && principals.hasUsed(confirm.settling())) {
+      // It was offered again, and its trade has ended here since.
+      listings.remove(known);
+    }
+    answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
   }
 
   /** A taker waits for an answer, and the first may have been lost in a restart. */
@@ -235,11 +243,20 @@ final class Incoming implements Counterparties.Listener {
         case OPEN -> outgoing.owe(listing, Owed.OFFER);
         case TAKING -> outgoing.owe(listing, Owed.TAKE);
         case CONFIRMING -> outgoing.owe(listing, Owed.CONFIRM);
-        case MATCHED -> repeat(listing, listing.isIssuer() ? Owed.OFFER : Owed.TAKE);
+        case MATCHED -> remind(listing);
         case CLOSED -> {}
       }
     }
     outgoing.send(with.number());
+  }
+
+  /** By the confirmation, a taker's ledger tells a trade that it has ended from one it has lost. */
+  private void remind(Listing matched) {
+    if (matched.isIssuer()) {
+      matched.noteOfferedAgain();
+      outgoing.owe(matched, Owed.OFFER);
+    }
+    repeat(matched, matched.isIssuer() ? Owed.CONFIRM : Owed.TAKE);
   }
 
   @Override

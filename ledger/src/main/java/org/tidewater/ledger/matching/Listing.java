@@ -85,6 +85,7 @@ final class Listing extends Row {
   private static final Field STATE = LAYOUT.bits(3);
   private static final Field OWED = LAYOUT.bits(8);
   private static final Field OFFERED = LAYOUT.flag();
+  private static final Field OFFERED_AGAIN = LAYOUT.flag();
   private static final Field PASSED_OVER = LAYOUT.flag();
   private static final Field ISSUER = LAYOUT.flag();
   private static final Field CANCELS = LAYOUT.flag();
@@ -266,6 +267,15 @@ final class Listing extends Row {
     set(OFFERED, offered);
   }
 
+  /** The same of a matched ticket, which is offered again in case its taker has forgotten it. */
+  boolean isOfferedAgain() {
+    return is(OFFERED_AGAIN);
+  }
+
+  void noteOfferedAgain() {
+    set(OFFERED_AGAIN, true);
+  }
+
   /** Whether it has seen a fit that was only close. */
   boolean hasPassedOver() {
     return is(PASSED_OVER);
@@ -334,7 +344,7 @@ final class Listing extends Row {
     mark().write(out);
     getHash(SETTLING).write(out);
     out.writeVarint(get(ANSWERS)).writeVarint(get(OWED)).writeVarint(secondLookMillis());
-    out.writeVarint(taker()).writeBoolean(hasPassedOver());
+    out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(isOfferedAgain());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }
 
@@ -353,6 +363,7 @@ final class Listing extends Row {
     setSecondLook(in.readVarint());
     setTaker(in.readVarint());
     setPassedOver(in.readBoolean());
+    set(OFFERED_AGAIN, in.readBoolean());
     set(OFFERED, in.readBoolean());
     set(CANCELS, in.readBoolean());
     set(COUNTERPARTY_CANCELS, in.readBoolean());

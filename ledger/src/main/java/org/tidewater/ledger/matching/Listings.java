@@ -113,14 +113,15 @@ final class Listings {
   }
 
   private void setTimer(Listing listing) {
-    long millis =
-        listing.state() == State.ALLEGED
-            ? context.ladder().expiryMillis(listing.deadline())
-            : Timers.NEVER;
-    timers.set(
-        listing.slot(),
-        listing.secondLookMillis() == 0 ? millis : listing.secondLookMillis(),
-        listing.number());
+    long lookMillis = listing.secondLookMillis() == 0 ? Timers.NEVER : listing.secondLookMillis();
+    timers.set(listing.slot(), Math.min(lookMillis, lapseMillis(listing)), listing.number());
+  }
+
+  /** Only an allegement lapses. */
+  long lapseMillis(Listing listing) {
+    return listing.state() == State.ALLEGED
+        ? context.ladder().expiryMillis(listing.deadline())
+        : Timers.NEVER;
   }
 
   private void unfile(Listing listing) {

@@ -16,6 +16,7 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 
 /**
@@ -187,11 +188,13 @@ public final class Matching {
   public void close(long party) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
-    if (context.nowMillis() >= context.ladder().expiryMillis(own.deadline())) {
-      // Its allegement lapses with no note.
+    if (hasLapsed(own.deadline())) {
       outgoing.setOffered(own, false);
     }
-    boolean withdraws = own.state() == State.OPEN && own.isOffered();
+    boolean withdraws =
+        own.isOfferedAgain()
+            ? !hasLapsed(own.agreed().deadline())
+            : own.state() == State.OPEN && own.isOffered();
     outgoing.drop(own, Owed.OFFER);
     if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());
@@ -202,6 +205,11 @@ public final class Matching {
       outgoing.owe(own, Owed.WITHDRAW);
     }
     outgoing.send(pair);
+  }
+
+  /** An allegement with such a deadline goes with no note. */
+  private boolean hasLapsed(Deadline deadline) {
+    return context.nowMillis() >= context.ladder().expiryMillis(deadline);
   }
 
   /** Whether that counterparty has offered what looks like the other side of these terms. */
@@ -258,7 +266,7 @@ public final class Matching {
   public void runTimers() {
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
-      if (due.secondLookMillis() == 0) {
+      if (due.secondLookMillis() == 0 || context.nowMillis() >= listings.lapseMillis(due)) {
         listings.remove(due);
       } else {
         lookAgain(due);
