@@ -1,10 +1,11 @@
 package org.tidewater.simulator.oracle;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
@@ -80,13 +81,13 @@ final class ConservationJudge implements ClientHistory.Listener {
       Tree tree,
       long position,
       List<Balances.Holding> shown) {
-    Map<Asset, Long> found = sums(shown.stream(), holding -> holding.balance().units());
+    Map<Asset, BigInteger> found = sums(shown.stream(), ConservationJudge::balanceOf);
     found.keySet().removeIf(asset -> asset.tree() != tree);
-    Map<Asset, Long> expected = new TreeMap<>();
+    Map<Asset, BigInteger> expected = new TreeMap<>();
     for (Asset asset : omnibuses.assets()) {
       long balance = omnibuses.balance(child, asset, position);
       if (asset.tree() == tree && balance != 0) {
-        expected.put(asset, balance);
+        expected.put(asset, BigInteger.valueOf(balance));
       }
     }
     if (!found.equals(expected)) {
@@ -106,13 +107,13 @@ final class ConservationJudge implements ClientHistory.Listener {
             .filter(row -> Objects.equals(row.account().parent(), group))
             .flatMap(row -> row.holdings().stream())
             .toList();
-    List<ToLongFunction<Balances.Holding>> figures =
+    List<Function<Balances.Holding, BigInteger>> figures =
         List.of(
-            holding -> holding.balance().units(),
-            holding -> holding.locked().units(),
-            holding -> holding.expected().longValueExact(),
-            holding -> holding.promised().longValueExact());
-    for (ToLongFunction<Balances.Holding> figure : figures) {
+            ConservationJudge::balanceOf,
+            holding -> BigInteger.valueOf(holding.locked().units()),
+            Balances.Holding::expected,
+            Balances.Holding::promised);
+    for (Function<Balances.Holding, BigInteger> figure : figures) {
       if (!sums(shown.stream(), figure).equals(sums(parts.stream(), figure))) {
         throw Promise.CONSERVATION.broken(
             "%s gives %s as %s, but its parts are %s"
@@ -121,11 +122,15 @@ final class ConservationJudge implements ClientHistory.Listener {
     }
   }
 
-  private static Map<Asset, Long> sums(
-      Stream<Balances.Holding> holdings, ToLongFunction<Balances.Holding> figure) {
-    Map<Asset, Long> sums = new TreeMap<>();
-    holdings.forEach(h -> sums.merge(h.asset(), figure.applyAsLong(h), Math::addExact));
-    sums.values().removeIf(sum -> sum == 0);
+  private static BigInteger balanceOf(Balances.Holding holding) {
+    return BigInteger.valueOf(holding.balance().units());
+  }
+
+  private static Map<Asset, BigInteger> sums(
+      Stream<Balances.Holding> holdings, Function<Balances.Holding, BigInteger> figure) {
+    Map<Asset, BigInteger> sums = new TreeMap<>();
+    holdings.forEach(h -> sums.merge(h.asset(), figure.apply(h), BigInteger::add));
+    sums.values().removeIf(sum -> sum.signum() == 0);
     return sums;
   }
 }

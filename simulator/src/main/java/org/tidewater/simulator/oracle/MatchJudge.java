@@ -39,8 +39,11 @@ import org.tidewater.simulator.world.Violation.Promise;
  * since equal trades may match either way round.
  */
 final class MatchJudge {
-  /** For the currencies and the amounts of seeded runs. */
+  /** For the currencies of seeded runs. */
   private static final long TOLERANCE_UNITS = 200;
+
+  private static final long LARGE_TOLERANCE_UNITS = 2_500;
+  private static final long LARGE_ABOVE_UNITS = 10_000_000;
 
   private static final long PACING_MILLIS = 100;
 
@@ -148,10 +151,12 @@ final class MatchJudge {
     Order.Settle theirs = other.order();
     CommonId id = requireNonNull(ours.byName()).commonId();
     CommonId theirId = requireNonNull(theirs.byName()).commonId();
+    boolean isLarge = Math.min(unitsOf(ours.cash()), unitsOf(theirs.cash())) > LARGE_ABOVE_UNITS;
+    long tolerance = isLarge ? LARGE_TOLERANCE_UNITS : TOLERANCE_UNITS;
     return one.faces(other)
         && (id == null || theirId == null || id.equals(theirId))
         && fit(ours.securities(), theirs.securities(), 0)
-        && fit(ours.cash(), theirs.cash(), ours.kind() == Kind.TRADE ? TOLERANCE_UNITS : 0);
+        && fit(ours.cash(), theirs.cash(), ours.kind() == Kind.TRADE ? tolerance : 0);
   }
 
   private static boolean fit(@Nullable Split one, @Nullable Split other, long tolerance) {

@@ -79,6 +79,27 @@ final class ClientTraffic {
     }
     LedgerName issuer = dice.pick(institutions);
     new CredentialUser(simulation, issuer, holders.account(issuer), dice.fork("keys")).schedule();
+    if (holders.hasLargeAmounts()) {
+      institutions.forEach(this::fillAndEmpty);
+    }
+  }
+
+  /** Random amounts seldom take a balance from small to large and then to exactly nothing. */
+  private void fillAndEmpty(LedgerName ledger) {
+    AccountPath rich = holders.richAccount(ledger);
+    AccountPath transit = holders.transit(ledger);
+    Leg first = holders.leg(dice.pick(List.of(Tree.values())));
+    Leg second = new Leg(first.asset(), holders.leg(first.tree()).amount());
+    Leg both = new Leg(first.asset(), first.amount().plus(second.amount()));
+    int millis = 0;
+    for (Order move :
+        List.of(
+            new Order.Move(rich, transit, first),
+            new Order.Move(rich, transit, second),
+            new Order.Move(transit, rich, both))) {
+      millis += dice.nextInt(BUSY_MILLIS / 3);
+      instructAt(millis, clients.prepare(ledger, move));
+    }
   }
 
   /** Entries and reads that need no neighbour, so that one log moves whatever is cut off. */
@@ -140,8 +161,8 @@ final class ClientTraffic {
   }
 
   private Deal agreeTrade(LedgerName seller, LedgerName buyer, boolean funded, Deadline deadline) {
-    Leg securities = holders.leg(Tree.SECURITIES);
-    Leg cash = holders.leg(Tree.CASH);
+    Leg securities = holders.leg(Tree.SECURITIES, funded);
+    Leg cash = holders.leg(Tree.CASH, funded);
     return clients.agree(
         stake(seller, securities, cash, funded), stake(buyer, securities, cash, funded), deadline);
   }
@@ -173,7 +194,7 @@ final class ClientTraffic {
 
   /** A move, an issue or a redemption, some of which are refused. */
   void bookEntry(LedgerName ledger, Tree tree, int millis) {
-    Leg leg = holders.leg(tree);
+    Leg leg = holders.leg(tree, false);
     AccountPath account = holders.account(ledger);
     Order order = new Order.Move(account, holders.account(ledger), leg);
     if (topology.depth(ledger, tree) == 1) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Split;
@@ -31,8 +32,13 @@ final class FundedAccounts {
   private static final int MOST_SHARES = 1_000;
   private static final int MOST_CASH = 100_000;
 
+  /** Of runs. Theirs mix every size, and need all 63 bits for what is in issue. */
+  private static final int LARGE_AMOUNTS_PERCENT = 30;
+
   private final Topology topology;
   private final Dice dice;
+  private final boolean hasLargeAmounts;
+  private final long plenty;
   private final List<Asset> assets = new ArrayList<>(List.of(SHARES, CASH));
   private final Map<LedgerName, List<AccountPath>> rich = new TreeMap<>();
   private final Map<LedgerName, List<AccountPath>> all = new TreeMap<>();
@@ -40,6 +46,8 @@ final class FundedAccounts {
   FundedAccounts(Topology topology, Dice dice) {
     this.topology = topology;
     this.dice = dice;
+    hasLargeAmounts = dice.fork("sizes").percent(LARGE_AMOUNTS_PERCENT);
+    plenty = hasLargeAmounts ? Long.MAX_VALUE / (2 * mostHolders() + 1) : PLENTY;
     assets.addAll(
         dice.pick(List.of(List.of(), List.of(Asset.of("GB0002634946")), List.of(Asset.of("EUR")))));
     for (LedgerName ledger : topology.names()) {
@@ -52,6 +60,11 @@ final class FundedAccounts {
   /** Rich accounts get plenty, and the others about one deal's worth or nothing. */
   void fund(Simulation simulation) {
     simulation.open(all);
+    if (hasLargeAmounts) {
+      Map<LedgerName, List<AccountPath>> empty = new TreeMap<>();
+      topology.names().forEach(ledger -> empty.put(ledger, List.of(transit(ledger))));
+      simulation.open(empty);
+    }
     List<DealSide> stakes = new ArrayList<>();
     for (LedgerName ledger : topology.names()) {
       for (Asset asset : assets) {
@@ -69,7 +82,43 @@ final class FundedAccounts {
 
   Leg leg(Tree tree) {
     int most = tree == Tree.SECURITIES ? MOST_SHARES : MOST_CASH;
-    return new Leg(asset(tree), new Amount(dice.between(4, most)));
+    boolean isLarge = hasLargeAmounts && dice.nextBoolean();
+    return new Leg(asset(tree), new Amount(isLarge ? largeUnits() : dice.between(4, most)));
+  }
+
+  /** A deal that need not be funded may be for more than anybody has, up to the limit. */
+  Leg leg(Tree tree, boolean funded) {
+    return hasLargeAmounts && !funded && dice.percent(15)
+        ? new Leg(asset(tree), new Amount(Long.MAX_VALUE - (dice.anyScale(1, plenty) - 1)))
+        : leg(tree);
+  }
+
+  boolean hasLargeAmounts() {
+    return hasLargeAmounts;
+  }
+
+  /** Often at the edge of a narrower number. */
+  private long largeUnits() {
+    return dice.percent(40)
+        ? (1L << dice.pick(List.of(16, 31, 32, 48))) + dice.between(-1, 1)
+        : dice.anyScale(MOST_CASH, plenty / 200);
+  }
+
+  private long mostHolders() {
+    return Stream.of(Tree.values())
+        .mapToLong(tree ->
+            topology.names().stream().filter(ledger -> topology.depth(ledger, tree) > 1).count())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Only in a run with large amounts. It starts empty, and no deal uses it. */
+  AccountPath transit(LedgerName ledger) {
+    return new AccountPath(ClientHistory.marker(ledger) + "transit");
+  }
+
+  AccountPath richAccount(LedgerName ledger) {
+    return dice.pick(accounts(ledger, true));
   }
 
   AccountPath account(LedgerName ledger) {
@@ -101,7 +150,7 @@ final class FundedAccounts {
     List<Allocation> shares = new ArrayList<>();
     for (AccountPath account : accounts(ledger, false)) {
       if (accounts(ledger, true).contains(account)) {
-        shares.add(new Allocation(account, new Amount(PLENTY)));
+        shares.add(new Allocation(account, new Amount(plenty)));
       } else if (dice.percent(70)) {
         shares.add(new Allocation(account, leg(asset.tree()).amount()));
       }

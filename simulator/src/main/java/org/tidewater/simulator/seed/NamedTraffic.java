@@ -39,6 +39,11 @@ final class NamedTraffic {
 
   private static final int AMOUNT_BAND = 2_000;
   private static final int TOLERANCE = 200;
+
+  /** Large amounts are all past the size at which the wider tolerance begins. */
+  private static final int LEAST_LARGE_SCALE = 10_000;
+
+  private static final int LARGE_TOLERANCE = 2_500;
   private static final int VIEWS_EVERY_MILLIS = 500;
 
   /** A deal as one desk has it. A leg of 0 is absent. */
@@ -55,6 +60,8 @@ final class NamedTraffic {
   private final RandomCards cards;
   private final RandomControls controls;
   private final int deals;
+  private final long scale;
+  private final int tolerance;
   private final List<Runnable> demands = new ArrayList<>();
 
   NamedTraffic(Simulation simulation, FundedAccounts holders, Dice dice) {
@@ -67,6 +74,8 @@ final class NamedTraffic {
     this.controls = new RandomControls(simulation, dice.fork("meddling"));
     boolean tradesByName = dice.percent(60) || !simulation.oracle().trust().isMailSafe();
     this.deals = tradesByName ? dice.between(10, 40) : 0;
+    this.scale = holders.hasLargeAmounts() ? dice.anyScale(LEAST_LARGE_SCALE, 1L << 33) : 1;
+    this.tolerance = holders.hasLargeAmounts() ? LARGE_TOLERANCE : TOLERANCE;
   }
 
   void exchangeCards() {
@@ -96,8 +105,8 @@ final class NamedTraffic {
     LedgerName deliverer = dice.pick(topology.names(LedgerKind.INSTITUTION));
     LedgerName receiver = dice.pick(outsiders(deliverer));
     int legs = dice.nextInt(12);
-    long quantity = legs == 0 ? 0 : (long) number * QUANTITY_BAND;
-    long amount = legs == 1 ? 0 : (long) number * AMOUNT_BAND;
+    long quantity = legs == 0 ? 0 : scale * number * QUANTITY_BAND;
+    long amount = legs == 1 ? 0 : scale * number * AMOUNT_BAND;
     String id = dice.percent(60) ? Introductions.MARKER + number : null;
     int deadlineMillis = ClientTraffic.LAST_DEADLINE_MILLIS - dice.nextInt(4_000);
     Frame frame =
@@ -195,14 +204,14 @@ final class NamedTraffic {
 
   private Copy nearly(Copy right) {
     boolean isTrade = right.quantity > 0 && right.amount > 0;
-    int off = isTrade ? dice.pick(List.of(0, 1, -7, TOLERANCE, -TOLERANCE)) : 0;
+    int off = isTrade ? dice.pick(List.of(0, 1, -7, tolerance, -tolerance)) : 0;
     String id = dice.nextBoolean() ? right.id : null;
     return new Copy(right.quantity, right.amount + off, id, right.counterparty);
   }
 
   private Copy wrongly(Copy right, Desk desk) {
     long quantity = right.quantity + Long.signum(right.quantity);
-    long amount = right.amount + Long.signum(right.amount) * (TOLERANCE + 1L);
+    long amount = right.amount + Long.signum(right.amount) * (tolerance + 1L);
     String id = right.id == null ? null : right.id + "x";
     LedgerName anybody = dice.pick(outsiders(desk.ledger));
     return dice.pick(
