@@ -41,7 +41,7 @@ We first meant to elect a leader on the old disks and let it discover the loss. 
 | A slow starter still had its peers' answers from before their election. It marked their new run as taken from a dead group, and the cash root halted itself | Seed 634 of the first 700 | It asks its peers again, as a new incarnation, after it has seen the run |
 | A crash kept a run's entries and lost the note that it had been opened. The closed run before it could then never be continued, and the leader asked for ever | Seeds 349 and 558 | The keeper says that it needs a base |
 | A ledger remembered 32 tags. Forty starts while its referee was cut off pushed out the one that the referee held, and a sound ledger halted | Seed 487 | Tags that may still be held are kept, up to 4,096 |
-| Wiped disks waited only 5 s for the keeper. With one that was later than that, they elected a leader on empty books and halted, and the operator was offered a loss | A tester, on real processes | They wait however long it takes |
+| Wiped disks waited only 5 s for the keeper. With one that was later than that, they elected a leader on empty books and halted, and the operator was offered a loss | A check, on real processes | They wait however long it takes |
 | After the cash root was recovered, its children said that they were covered, but it had forgotten their tags until their next turn | The same | They ask it every 5 s |
 | [A cash root that was shut out went on uncovered](bugs/old-cash-root-serves.md) | The same | It needs the depository's answer first |
 | With its referee down, a keeper's pause of 0.6 s stopped a ledger until the referee was back: it had logged a turn that nobody could grant | The same | It turns only once the referee has just answered, and meanwhile tries the old run again. A turn cannot be withdrawn, since its swap may yet arrive |

@@ -51,7 +51,7 @@ A grid of 288 such cases guided the steps:
 | A payer that seems absent waits even in its last second | 0, but a contest lost its rank |
 | A higher payer that may be matched never waits | 9, all [behind higher payments](bugs/higher-payments-starve-a-lower-one.md) |
 
-Its tester found three mistakes: [a buyer that lost its priority with its bid](bugs/finished-lull-costs-a-buyer-its-priority.md), [a block that waited for lulls in turn](bugs/futile-lulls-hold-a-block.md),
+A check of it found three mistakes: [a buyer that lost its priority with its bid](bugs/finished-lull-costs-a-buyer-its-priority.md), [a block that waited for lulls in turn](bugs/futile-lulls-hold-a-block.md),
 and [internal payments that ignored them](bugs/internal-payments-ignore-lulls.md). `Din` has one account and no bystander that must settle, so it could show none of them.
 
 **Cost.** On a contested account, payers can wait up to 1 s in every 2, and purchases take the longer way without a bid, which the parent can see. Snapshots of version 3 hold the lulls of the last 5 s.

@@ -1,6 +1,6 @@
 # The log's time
 
-An entry bears the time that a majority of clocks have reached, and that time never goes back, because refunds follow it. Testers broke that in four ways:
+An entry bears the time that a majority of clocks have reached, and that time never goes back, because refunds follow it. Checks broke that in four ways:
 [a pause](bugs/pause-turns-time-back.md), [one slow clock at an election](bugs/slow-clock-backdates.md), [a brief jump of two](bugs/clock-ahead.md), and
 [a statement](bugs/final-statement-changes.md) that trusted a time which no entry held. The options below were weighed by argument, except where a run is named.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers found six ways in which a lower priority took funds or a covered trade starved, and four in which the waiting room exhausted the heap or held the loop.
+Checks found six ways in which a lower priority took funds or a covered trade starved, and four in which the waiting room exhausted the heap or held the loop.
 Most had one cause: each account's line kept its own liens and was reviewed alone, once for every change, so nothing saw a block or a credit as a whole.
 
 ## What we chose

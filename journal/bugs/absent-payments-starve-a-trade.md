@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to liens and memory.
+A check of the fixes to liens and memory.
 
 ## How it showed
 

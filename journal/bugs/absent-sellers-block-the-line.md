@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to deadlines, before they were released.
+A check of the fixes to deadlines, before they were released.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients, for `advices`. The other two came from a look at every read.
+A check of clients, for `advices`. The other two came from a look at every read.
 
 ## How it showed
 

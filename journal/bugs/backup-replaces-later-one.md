@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of restores, by reading.
+A check of restores, by reading.
 
 ## How it showed
 

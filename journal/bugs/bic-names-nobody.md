@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester, with two sese.023 messages that each named a third firm's BIC.
+A check, with two sese.023 messages that each named a third firm's BIC.
 
 ## How it showed
 

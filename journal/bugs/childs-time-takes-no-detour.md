@@ -2,7 +2,7 @@
 
 ## Found by
 
-A lead of the tester of the second fixes to marks and clocks. Shown in a test, and not on real processes.
+A lead of a check of the second fixes to marks and clocks. Shown in a test, and not on real processes.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The second tester of clients.
+A second check of clients.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clocks.
+A check of clocks.
 
 ## How it showed
 

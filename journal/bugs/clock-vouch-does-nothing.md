@@ -2,7 +2,7 @@
 
 ## Found by
 
-A lead of the tester of the second fixes to marks and clocks, which was that `vouch --clocks-are-right` might do nothing.
+A lead of a check of the second fixes to marks and clocks, which was that `vouch --clocks-are-right` might do nothing.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the last fixes of 0.3.0.
+A check of the last fixes of 0.3.0.
 
 ## How it showed
 

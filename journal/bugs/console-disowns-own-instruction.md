@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients and the console.
+A check of clients and the console.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Chromium sends a POST again by itself when a kept connection dies, and the page 
 
 A repeat is of this press if the form drew its reference, or if a look-up just before found it unused.
 
-The tester of that fix had the browser's second copy meet a replica with no leader, and the next press was called a repeat again. So the console now takes a 503 `unavailable` or a 429 for a doubt, on any write.
+A check of that fix had the browser's second copy meet a replica with no leader, and the next press was called a repeat again. So the console now takes a 503 `unavailable` or a 429 for a doubt, on any write.
 
 ## Test
 

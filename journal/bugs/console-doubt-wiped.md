@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to links, copies and the console.
+A check of the fixes to links, copies and the console.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to links, copies and the console, by reading.
+A check of the fixes to links, copies and the console, by reading.
 
 ## How it showed
 

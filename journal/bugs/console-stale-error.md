@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the console, in headless Chromium.
+A check of the console, in headless Chromium.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to liens and memory, and our own reading. Each was then shown by a test, and not on real processes.
+A check of the fixes to liens and memory, and our own reading. Each was then shown by a test, and not on real processes.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester of the fixes, as a lead. A test then showed it.
+A check of the fixes, as a lead. A test then showed it.
 
 ## How it showed
 

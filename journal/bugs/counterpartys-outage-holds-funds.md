@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the core's record.
+A check of the core's record.
 
 ## How it showed
 

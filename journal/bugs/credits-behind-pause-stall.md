@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of bounds.
+A check of bounds.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester, who cut the last 3 KB from the log file of a keeper that had stopped cleanly, and then wiped the ledger.
+A check that cut the last 3 KB from the log file of a keeper that had stopped cleanly, and then wiped the ledger.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients and connectors. 0.2.0 has it too.
+A check of clients and connectors. 0.2.0 has it too.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Fixed for purchases. Open for one-leg payments.
 
 ## Found by
 
-The tester of clients.
+A check of clients.
 
 ## How it showed
 

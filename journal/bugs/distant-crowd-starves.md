@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the core's record.
+A check of the core's record.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ That leaves the starts that are owed whatever the window. With few waiting and a
 
 ## Fix
 
-In part. The share now rounds up, so a crowd that has given way starts at least one party in about 20 s, and no longer overruns half of its time. The tester's sale settled after 65 s, on a busy machine.
+In part. The share now rounds up, so a crowd that has given way starts at least one party in about 20 s, and no longer overruns half of its time. The check's sale settled after 65 s, on a busy machine.
 
 The false lag remains. Without the bound of 250 ms, a queue that stood from a link's first PING would be taken for distance. We did not try another way to tell them apart.
 

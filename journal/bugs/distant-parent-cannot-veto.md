@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to time.
+A check of the fixes to time.
 
 ## How it showed
 

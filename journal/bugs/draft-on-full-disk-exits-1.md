@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of upgrades and disks.
+A check of upgrades and disks.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients, by reading.
+A check of clients, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of what the code assumes of Linux and systemd.
+A check of what the code assumes of Linux and systemd.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A reading of `fsync(2)`, and then the tester of what the code assumes of Linux.
+A reading of `fsync(2)`, and then a check of what the code assumes of Linux.
 
 ## How it showed
 

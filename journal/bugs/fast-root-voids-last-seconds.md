@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to confirmation, deadlines and restores. No release had the widening.
+A check of the fixes to confirmation, deadlines and restores. No release had the widening.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of privacy and access, by reading.
+A check of privacy and access, by reading.
 
 ## How it showed
 

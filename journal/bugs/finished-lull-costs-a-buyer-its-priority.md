@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of [lulls](../../docs/integrate/liquidity.md#who-gets-funds). No release had it.
+A check of [lulls](../../docs/integrate/liquidity.md#who-gets-funds). No release had it.
 
 ## How it showed
 

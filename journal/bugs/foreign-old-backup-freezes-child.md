@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of restores.
+A check of restores.
 
 ## How it showed
 

@@ -16,7 +16,7 @@ Each replica went to the least busy core. Sites with many cores and little memor
 
 A machine is passed over, and is not reserved for a root, if that would leave too few places for the ledgers to come.
 
-The tester of this fix found it short for five replicas, where one choice could use up a place that the same ledger's next replica needed. Those now count too.
+A check of this fix found it short for five replicas, where one choice could use up a place that the same ledger's next replica needed. Those now count too.
 
 ## Test
 

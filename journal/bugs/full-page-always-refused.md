@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the first fixes. No release had it.
+A check of the first fixes. No release had it.
 
 ## How it showed
 

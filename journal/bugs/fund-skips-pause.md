@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of access and privacy.
+A check of access and privacy.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester who used the product as a desk would.
+A check that used the product as a desk would.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients, as a lead from `instruct --check`.
+A check of clients, as a lead from `instruct --check`.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of files.
+A check of files.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of upgrades.
+A check of upgrades.
 
 ## How it showed
 

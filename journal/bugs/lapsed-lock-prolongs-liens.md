@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to time and funds, by reading. 0.2.0 does not have it.
+A check of the fixes to time and funds, by reading. 0.2.0 does not have it.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of files, by reading.
+A check of files, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to clients and limits. 0.2.0 has it too.
+A check of the fixes to clients and limits. 0.2.0 has it too.
 
 ## How it showed
 

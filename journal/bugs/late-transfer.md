@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the clients' record.
+A check of the clients' record.
 
 ## How it showed
 

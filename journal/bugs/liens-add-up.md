@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to liens and memory, in one run with no control.
+A check of the fixes to liens and memory, in one run with no control.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of access.
+A check of access.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the later fixes to memory, in one run.
+A check of the later fixes to memory, in one run.
 
 ## How it showed
 

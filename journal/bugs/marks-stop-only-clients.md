@@ -2,7 +2,7 @@
 
 ## Found by
 
-The testers of the core and of the operator's tools, in the first fix for [old-directories-unnoticed](old-directories-unnoticed.md).
+Checks of the core and of the operator's tools, in the first fix for [old-directories-unnoticed](old-directories-unnoticed.md).
 
 ## How it showed
 

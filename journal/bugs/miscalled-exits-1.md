@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of a desk's day.
+A check of a desk's day.
 
 ## How it showed
 

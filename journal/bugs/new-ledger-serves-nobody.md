@@ -2,7 +2,7 @@
 
 ## Found by
 
-Running the testers' scripts again after the fixes. No release had it.
+Running the bugs' scripts again after the fixes. No release had it.
 
 ## How it showed
 

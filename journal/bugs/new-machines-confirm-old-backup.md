@@ -2,7 +2,7 @@
 
 ## Found by
 
-The testers of restores and of upgrades, each alone. No release had it in this form.
+Checks of restores and of upgrades, each alone. No release had it in this form.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A fund lost its machines and started from unused folders. It confirmed a backup 
 
 A ledger that begins that way logs each parent as unproved, until that parent confirms it. Meanwhile it is no witness to that parent's backup, nor to a child's. Testing for empty books would not do, since it serves, and one new account would make it look old.
 
-The tester of this fix then had the fund confirmed by its institution, which had been started empty too. So a ledger with empty books now asks as a restored one does, and only a parent that has itself been confirmed answers as a witness.
+A check of this fix then had the fund confirmed by its institution, which had been started empty too. So a ledger with empty books now asks as a restored one does, and only a parent that has itself been confirmed answers as a witness.
 
 ## Test
 

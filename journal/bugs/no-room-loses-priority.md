@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the last fixes to liens, who followed up one complaint of the record's checker.
+A check of the last fixes to liens, which followed up one complaint of the record's checker.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of replicas.
+A check of replicas.
 
 ## How it showed
 
@@ -21,4 +21,4 @@ A leader skips the wait for its parents only once a majority say, in their ackno
 `UnheardParentTest.aLeaderThatIsCutOffWhileItWaitsLeavesTheWaitToTheNext`. There the marks go back with the disks, so a leader is elected.
 Where they survive none is, and `OldDirectoriesTest.replicasThatLoseEachOtherWhileTheParentsAreAwayStillServeNobody` gives that group the same blip.
 
-The tester's script waited for an election, so its successor runs real processes both with and without `known/`. In both, 0.2.0 serves 1000 for 1500, and `94b7cd8c` refuses every read. With no blip, both releases refuse.
+The check's script waited for an election, so its successor runs real processes both with and without `known/`. In both, 0.2.0 serves 1000 for 1500, and `94b7cd8c` refuses every read. With no blip, both releases refuse.

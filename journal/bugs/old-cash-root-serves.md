@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester of `recover`, on real processes.
+A check of `recover`, on real processes.
 
 ## How it showed
 

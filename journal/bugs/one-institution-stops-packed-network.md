@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to liens and memory. In 0.2.0 that process would have gone on until its heap ran out.
+A check of the fixes to liens and memory. In 0.2.0 that process would have gone on until its heap ran out.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ One institution opened 711,000 accounts, until it got 429. The other ledgers in 
 
 A ledger is charged its own memory and four fifths of the others'. So the largest reaches each threshold first. A `Squeeze` now says what to refuse: accounts from 85%, instructions from 95%, and children's EXPECTs only from 100%. An index is charged half of the others', since it grows by whole tables.
 
-The next tester then filled a ledger with sales for one date. On that date it grew by 7 MB, as did two parents, and all were refused again. So no ledger now counts against the others as more than 85% of the room.
+The next check then filled a ledger with sales for one date. On that date it grew by 7 MB, as did two parents, and all were refused again. So no ledger now counts against the others as more than 85% of the room.
 
 We first thought of giving each ledger whatever the others leave. A squeeze takes a log entry to act, so a fast filler overshoots, and would then leave the others nothing.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients and connectors. No release had it.
+A check of clients and connectors. No release had it.
 
 ## How it showed
 

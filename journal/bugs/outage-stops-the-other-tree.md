@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to time and funds. 0.2.0 has the case of shares too. That of a fund's payments came with `60cbc6a3`.
+A check of the fixes to time and funds. 0.2.0 has the case of shares too. That of a fund's payments came with `60cbc6a3`.
 
 ## How it showed
 

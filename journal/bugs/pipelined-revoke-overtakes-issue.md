@@ -2,13 +2,13 @@
 
 ## Found by
 
-The tester of clients.
+A check of clients.
 
 ## How it showed
 
 `POST credentials` and then `POST credentials/revoke`, pipelined for a name that had had a token before, both got 200. The new token then moved money, at the leader and at followers.
 
-The tester had two leads from reading, and both were real. A revocation with an issue behind it could be answered with the new credential, not revoked. And a write could overtake a raise of the memory limit.
+The check had two leads from reading, and both were real. A revocation with an issue behind it could be answered with the new credential, not revoked. And a write could overtake a raise of the memory limit.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to liens. No release had it.
+A check of the fixes to liens. No release had it.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A refused payer [skips a retry](absent-payments-starve-a-trade.md) while its fun
 
 ## Fix
 
-A payer that skips a retry keeps a soft lien until its next. That stopped neither higher bids nor lower ones with a pass, as the tester of that fix showed.
+A payer that skips a retry keeps a soft lien until its next. That stopped neither higher bids nor lower ones with a pass, as a check of that fix showed.
 So one that has had no try for 1.75 s also calls a [lull](../../docs/integrate/liquidity.md#who-gets-funds), in which it looks again every 250 ms.
 
 ## Test

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients, by hand.
+A check of clients, by hand.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of [the fix for dead machines](raise-blocked-by-dead-machine.md).
+A check of [the fix for dead machines](raise-blocked-by-dead-machine.md).
 
 ## How it showed
 

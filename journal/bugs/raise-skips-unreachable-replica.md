@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of [the fix for dead machines](raise-blocked-by-dead-machine.md), as `raise-skips-successor` and `raise-skips-long-paused-replica`.
+A check of [the fix for dead machines](raise-blocked-by-dead-machine.md), as `raise-skips-successor` and `raise-skips-long-paused-replica`.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Our own reading, and the tester of the operator's tools.
+Our own reading, and a check of the operator's tools.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients and the console.
+A check of clients and the console.
 
 ## How it showed
 

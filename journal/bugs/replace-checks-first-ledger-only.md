@@ -2,7 +2,7 @@
 
 ## Found by
 
-The second tester of the operator's tools.
+A second check of the operator's tools.
 
 ## How it showed
 

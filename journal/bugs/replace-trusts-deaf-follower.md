@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of replicas.
+A check of replicas.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients.
+A check of clients.
 
 ## How it showed
 
@@ -28,5 +28,5 @@ If a batch repeats an older move, and a new move ahead of it needs those funds, 
 
 ## A repeat within the batch
 
-The first fix counted a move twice if its batch held it twice, so a refused move could still spend what one behind it had brought. Counting it at its first place was wrong too, as the tester of that fix showed: it may have been booked at its second.
+The first fix counted a move twice if its batch held it twice, so a refused move could still spend what one behind it had brought. Counting it at its first place was wrong too, as a check of that fix showed: it may have been booked at its second.
 It now counts as credited at its last place and debited at its first: `RefusedMeansNotDoneTest.aMoveThatIsRepeatedInItsBatchCountsOnce`, and the test after it.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of privacy and access.
+A check of privacy and access.
 
 ## How it showed
 

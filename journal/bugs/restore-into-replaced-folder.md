@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools, by reading.
+A check of the operator's tools, by reading.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ After `replace --replica 0`, the runbook's command named the old folder. `restor
 
 It refuses a folder that the card says has been replaced.
 
-The tester of restores then showed that this missed a backup from before the replacement, because `replace` never gave the old folder the new card. The test had handed it over itself. Now `replace` does, and the test runs the command.
+A check of restores then showed that this missed a backup from before the replacement, because `replace` never gave the old folder the new card. The test had handed it over itself. Now `replace` does, and the test runs the command.
 
 ## Test
 

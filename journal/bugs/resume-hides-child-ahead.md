@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools, by reading.
+A check of the operator's tools, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fix to [quiet restarts](quiet-restart-stops-timers.md).
+A check of the fix to [quiet restarts](quiet-restart-stops-timers.md).
 
 ## How it showed
 

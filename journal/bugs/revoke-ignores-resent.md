@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to files and clients.
+A check of the fixes to files and clients.
 
 ## How it showed
 

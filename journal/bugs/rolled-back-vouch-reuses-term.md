@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the second fixes to marks and clocks, in one run.
+A check of the second fixes to marks and clocks, in one run.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the core, by reading. It was not shown on real processes. No release had it.
+A check of the core, by reading. It was not shown on real processes. No release had it.
 
 ## How it showed
 

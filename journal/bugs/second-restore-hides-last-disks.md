@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools.
+A check of the operator's tools.
 
 ## How it showed
 

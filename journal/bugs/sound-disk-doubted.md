@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of replicas and disks.
+A check of replicas and disks.
 
 ## How it showed
 

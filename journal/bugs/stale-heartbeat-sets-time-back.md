@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to time and funds, in 2 of 2 runs.
+A check of the fixes to time and funds, in 2 of 2 runs.
 
 ## How it showed
 

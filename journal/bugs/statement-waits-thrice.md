@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the core, by reading.
+A check of the core, by reading.
 
 ## How it showed
 

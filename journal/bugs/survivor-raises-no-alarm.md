@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to time and funds, by reading. A test then showed it.
+A check of the fixes to time and funds, by reading. A test then showed it.
 
 ## How it showed
 

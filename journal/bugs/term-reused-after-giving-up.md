@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the [second version of the marks](marks-stop-only-clients.md).
+A check of the [second version of the marks](marks-stop-only-clients.md).
 
 ## How it showed
 

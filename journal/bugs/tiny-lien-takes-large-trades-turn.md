@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to liens. It came with [passes](../liens-and-passes.md), and no release had it.
+A check of the fixes to liens. It came with [passes](../liens-and-passes.md), and no release had it.
 
 ## How it showed
 

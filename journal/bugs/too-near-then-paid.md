@@ -2,7 +2,7 @@
 
 ## Found by
 
-Our own review of the codes that are called final, and at the same time the tester of clients and the console.
+Our own review of the codes that are called final, and at the same time a check of clients and the console.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of upgrades and disks, by reading.
+A check of upgrades and disks, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of upgrades and restores.
+A check of upgrades and restores.
 
 ## How it showed
 

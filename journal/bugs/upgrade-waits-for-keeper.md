@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester, on real processes, in both of two runs at `e71daa04`.
+A check, on real processes, in both of two runs at `e71daa04`.
 
 ## How it showed
 

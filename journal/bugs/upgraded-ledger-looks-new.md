@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of upgrades. No release had it in this form.
+A check of upgrades. No release had it in this form.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the fixes to liens and memory. No release had it.
+A check of the fixes to liens and memory. No release had it.
 
 ## How it showed
 

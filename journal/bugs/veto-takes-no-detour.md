@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the core.
+A check of the core.
 
 ## How it showed
 

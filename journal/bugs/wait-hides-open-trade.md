@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients, by reading the code.
+A check of clients, by reading the code.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients.
+A check of clients.
 
 ## How it showed
 

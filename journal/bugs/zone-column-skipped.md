@@ -16,7 +16,7 @@ Only a misspelling of `site` was refused. Another word passed for a column of th
 
 The usual words for a site are refused too, unless the file also has `site`. Reading them as the site would be a guess, since a file may have both a region and a zone.
 
-The tester of this fix found that the first list missed `Site Name`, and refused `cost_center` and `timezone`. Both are mended.
+A check of this fix found that the first list missed `Site Name`, and refused `cost_center` and `timezone`. Both are mended.
 
 ## Test
 
