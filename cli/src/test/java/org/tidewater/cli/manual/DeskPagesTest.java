@@ -14,6 +14,7 @@ class DeskPagesTest {
     try (Terminal terminal = new Terminal(folder)) {
       terminal.follow(Manual.read("docs/integrate/desk.md"));
       terminal.follow(Manual.read("docs/integrate/matching.md"));
+      terminal.follow(Manual.read("docs/integrate/files.md"));
       assertThat(terminal.follow(Manual.read("docs/integrate/credentials.md")))
           .contains("trader of growth at alder");
     } finally {
