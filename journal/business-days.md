@@ -41,4 +41,4 @@ By name, a late date has the same danger: a file that is sent again after its in
 | Option | Verdict |
 |---|---|
 | Look them up wherever a quantity is read or shown | An instruction for 100 that was taken before the listing would become one for 0.100. Tickets and audit exports could not be read without the list |
-| **Put them in the packed ISIN, in place of its check digit** | Chosen. Only a request's text needs the list. The early instruction is in another asset, which nobody holds, and expires |
+| **Put them in the packed ISIN, in place of its check digit** | Chosen. Only a request's text needs the list. The early instruction is in another asset, which nobody holds, until it is [rescaled](bugs/instructed-before-listing.md) |

@@ -1,5 +1,13 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -14,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -33,6 +40,8 @@ import org.tidewater.protocol.wire.ByteReader;
 
 class GazetteTest extends NamedDesks {
   private static final Asset FUND = Asset.of("LU0274208692").withDecimals(3);
+  private static final Split FIVE = TestNetwork.split(FUND.withDecimals(0), 5);
+  private static final Split FIVE_AS_LISTED = TestNetwork.split(FUND, 5_000);
   private static final Bulletin WIDE =
       new Bulletin.Tolerances(List.of(new Tolerance(EURO, 500, 500, 0)));
 
@@ -73,7 +82,6 @@ class GazetteTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "instructed-before-listing", withExceptions = AssertionError.class)
   void anInstructionFromBeforeItsIsinWasGivenDecimalsIsMatched() {
     Handle early =
         sale().with(draft -> draft.shares = TestNetwork.split(FUND.withDecimals(0), 5)).send();
@@ -82,6 +90,110 @@ class GazetteTest extends NamedDesks {
     purchase().with(draft -> draft.shares = TestNetwork.split(FUND, 5_000)).send();
     net.pass(7_000);
     assertThat(isMatched(early)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alpha,", "beta,", "alpha beta,", "alpha,T1", "beta,T1", "alpha beta,T1"})
+  void itSettlesWhicheverSideCameFirstAndWhicheverHearsLast(String early, String id) {
+    List<Draft> sides = List.of(sale().id(id), purchase().id(id));
+    sides.stream()
+        .filter(side -> early.contains(side.ledger))
+        .forEach(side -> side.with(_ -> side.shares = FIVE).send());
+    net.pass(id == null ? 7_000 : 1);
+
+    net.hold(hop -> early.startsWith(hop.to()) && hop.message() instanceof Message.Published);
+    list(FUND, false);
+    talk();
+    sides.stream()
+        .filter(side -> !early.contains(side.ledger))
+        .forEach(side -> side.with(_ -> side.shares = FIVE_AS_LISTED).send());
+    talk();
+    net.release();
+    Orders.fund(net, "alpha", FIVE_AS_LISTED);
+    net.pass(15_000);
+
+    assertThat(net.balance("beta", FUND)).isEqualTo(5_000);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void anOfferFromALedgerThatHasNotHeardIsReadAsListed() {
+    sale().send();
+    purchase().send();
+    talk();
+    net.hold(hop -> hop.to().equals("alpha") && hop.message() instanceof Message.Published);
+    list(FUND, false);
+    talk();
+
+    sale().with(draft -> draft.shares = FIVE).send();
+    talk();
+
+    assertThat(allegements("beta").getFirst().terms().securities()).isEqualTo(FIVE_AS_LISTED.leg());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsTicketStaysTheSameAndItsCopyIsARepeat(boolean isTakenEarly) {
+    Handle sale = net.instruct("alpha", Orders.sale(FIVE, deadline, 1));
+    Function<Split, Order> purchase =
+        shares ->
+            new Order.Settle(
+                Side.RECEIVE, shares, TestNetwork.split(EURO, 1), deadline, Scope.NETWORK, 0, sale.ticket());
+    if (isTakenEarly) {
+      net.instruct("beta", purchase.apply(FIVE));
+    }
+    talk();
+    List.of("alpha", "beta").forEach(ledger -> net.balance(ledger, FUND)); // Counts the dues.
+
+    list(FUND, false);
+    talk();
+    Result copy = send(sale.first.reference(), Orders.sale(FIVE_AS_LISTED, deadline, 1));
+    if (!isTakenEarly) {
+      net.instruct("beta", purchase.apply(FIVE_AS_LISTED));
+    }
+    Orders.fund(net, "alpha", FIVE_AS_LISTED);
+    net.pass(15_000);
+
+    assertThat(copy).isInstanceOf(Result.Accepted.class);
+    assertThat(sale.now().ticket()).isEqualTo(sale.ticket());
+    assertThat(net.balance("beta", FUND)).isEqualTo(5_000);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void whatEndedOrWasRefusedBeforeTheListingKeepsItsAnswer() {
+    Handle sale = net.instruct("alpha", Orders.sale(FIVE, deadline, 0));
+    sale.cancel();
+    Function<Split, Result> move =
+        shares ->
+            send(new Reference("move"), new Order.Move(TestNetwork.MAIN, new AccountPath("none"), shares.leg()));
+    move.apply(FIVE);
+    Result refusal = move.apply(FIVE);
+
+    list(FUND, false);
+    talk();
+
+    assertThat(send(sale.first.reference(), Orders.sale(FIVE_AS_LISTED, deadline, 0)))
+        .isEqualTo(new Result.Accepted(sale.now(), false));
+    assertThat(send(sale.first.reference(), Orders.sale(TestNetwork.split(FUND, 5), deadline, 0)))
+        .isEqualTo(new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE));
+    assertThat(move.apply(FIVE_AS_LISTED)).isEqualTo(refusal);
+  }
+
+  @Test
+  void aQuantityTooLargeForItsDecimalsOnlyExpires() {
+    Split vast = TestNetwork.split(FIVE.asset(), Long.MAX_VALUE / 2);
+    Handle sale = sale().with(draft -> draft.shares = vast).send();
+    talk();
+
+    list(FUND, false);
+
+    assertNothingIsLeft();
+    assertAll(Status.EXPIRED, sale);
+  }
+
+  private Result send(Reference reference, Order order) {
+    return net.apply("alpha", new Command.Instruct(TestNetwork.CLIENT, reference, order, net.drawSecret()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,12 @@ public record MatchTerms(
   public MatchTerms at(Match.Agreed times) {
     return new MatchTerms(
         side, securities, cash, times.deadline(), times.date(), tradeDay, commonId);
+  }
+
+  /** As {@link Order#rescaled}. */
+  public MatchTerms rescaled(UnaryOperator<Asset> scale) {
+    Leg other = securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
+    return new MatchTerms(side, other, cash, deadline, date, tradeDay, commonId);
   }
 
   /** At most 60 bytes. */

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.Asset;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Dialect;
@@ -27,7 +29,15 @@ public sealed interface Order {
 
   /** Whether a later order under the same reference asks for what this one did. */
   default boolean isRepeatedBy(Order later) {
-    return equals(later);
+    return simplified().equals(later.simplified());
+  }
+
+  /** With its quantities in other decimals, as far as {@link Leg#rescaled} can. */
+  Order rescaled(UnaryOperator<Asset> scale);
+
+  /** The same whether it was read before or after its ISIN was listed. */
+  default Order simplified() {
+    return rescaled(Asset::inWholeUnits);
   }
 
   /**
@@ -241,8 +251,18 @@ public sealed interface Order {
       }
       Settle respelt = again.deferred(date, again.held).named(again.names.between(names.ledgers()));
       return level > 0
-          ? again.level > 0 && equals(respelt.atLevel(level))
-          : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).equals(atLevel(Ticket.LEVEL));
+          ? again.level > 0 && means(respelt.atLevel(level))
+          : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).means(atLevel(Ticket.LEVEL));
+    }
+
+    private boolean means(Settle other) {
+      return simplified().equals(other.simplified());
+    }
+
+    @Override
+    public Settle rescaled(UnaryOperator<Asset> scale) {
+      Split other = securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
+      return new Settle(side, other, cash, deadline, scope, priority, ticket, date, held, names, level, accruedUnits);
     }
 
     /** As a ledger whose route has that level takes it. */
@@ -337,7 +357,7 @@ public sealed interface Order {
           level,
           hash,
           scope.isInternal(),
-          securities == null ? null : securities.leg(),
+          securities == null ? null : securities.leg().simplified(),
           cash == null ? null : cash.leg(),
           deadline,
           level == 0 ? SettlementDate.NONE : date,
@@ -355,11 +375,26 @@ public sealed interface Order {
   }
 
   /** Between two of this ledger's own accounts, at once. */
-  record Move(AccountPath from, AccountPath to, Leg leg) implements Order {}
+  record Move(AccountPath from, AccountPath to, Leg leg) implements Order {
+    @Override
+    public Move rescaled(UnaryOperator<Asset> scale) {
+      return new Move(from, to, leg.rescaled(scale.apply(leg.asset())));
+    }
+  }
 
   /** At a root: creates value in one of its own accounts. */
-  record Issue(AccountPath account, Leg leg) implements Order {}
+  record Issue(AccountPath account, Leg leg) implements Order {
+    @Override
+    public Issue rescaled(UnaryOperator<Asset> scale) {
+      return new Issue(account, leg.rescaled(scale.apply(leg.asset())));
+    }
+  }
 
   /** At a root: destroys value in one of its own accounts. */
-  record Redeem(AccountPath account, Leg leg) implements Order {}
+  record Redeem(AccountPath account, Leg leg) implements Order {
+    @Override
+    public Redeem rescaled(UnaryOperator<Asset> scale) {
+      return new Redeem(account, leg.rescaled(scale.apply(leg.asset())));
+    }
+  }
 }

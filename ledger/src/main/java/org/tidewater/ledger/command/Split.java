@@ -39,6 +39,22 @@ public record Split(Asset asset, List<Allocation> allocations) {
     return new Leg(asset, sum(allocations));
   }
 
+  /** As {@link Leg#rescaled}, for all of its allocations or for none. */
+  Split rescaled(Asset other) {
+    if (other.equals(asset) || !leg().rescaled(other).asset().equals(other)) {
+      return this;
+    }
+    List<Allocation> shares = new ArrayList<>();
+    for (Allocation one : allocations) {
+      Leg share = new Leg(asset, one.amount()).rescaled(other);
+      if (!share.asset().equals(other)) {
+        return this;
+      }
+      shares.add(new Allocation(one.account(), share.amount()));
+    }
+    return new Split(other, shares);
+  }
+
   /** The least sum that {@link #totalling} can reach. */
   public long leastTotal() {
     return units() - largest().amount().units() + 1;

@@ -41,6 +41,7 @@ public final class Context {
   private TotalsRule totalsRule = TotalsRule.NEVER_SET;
   private Runnable onRaise = () -> {};
   private Runnable onNewCalendar = () -> {};
+  private Runnable onNewInstruments = () -> {};
   private Runnable onNewTolerances = () -> {};
 
   /** Requests are read beside the ledger's thread, and need the instruments' decimals. */
@@ -82,6 +83,7 @@ public final class Context {
   public void follow(Rulebook next) {
     boolean isNewCalendar = next.calendarEdition() != rulebook.calendarEdition();
     boolean areNewTolerances = next.tolerancesEdition() != rulebook.tolerancesEdition();
+    boolean listsMore = next.instruments().size() > rulebook.instruments().size();
     rulebook = next;
     if (isNewCalendar) {
       onNewCalendar.run();
@@ -89,6 +91,13 @@ public final class Context {
     if (areNewTolerances) {
       onNewTolerances.run();
     }
+    if (listsMore) {
+      onNewInstruments.run();
+    }
+  }
+
+  public void whenInstrumentsAreListed(Runnable listener) {
+    onNewInstruments = listener;
   }
 
   public void whenTheTolerancesChange(Runnable listener) {

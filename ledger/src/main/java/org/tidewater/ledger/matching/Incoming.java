@@ -104,7 +104,7 @@ final class Incoming implements Counterparties.Listener {
   private void allege(Counterparty from, Note.Offer offer) {
     int pair = from.number();
     Listing theirs = listings.blank(pair, offer.hash());
-    theirs.setTerms(offer.terms());
+    theirs.setTerms(matching.asListed(offer.terms()));
     listings.add(theirs, State.ALLEGED);
     Listing meant = listings.findOpenTaker(pair, offer.answers());
     if (meant != null && matching.mayTake(meant, theirs)) {

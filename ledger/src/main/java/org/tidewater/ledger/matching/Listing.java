@@ -187,6 +187,10 @@ final class Listing extends Row {
     set(COMMON_ID, terms.commonId());
   }
 
+  boolean hasSecurities() {
+    return is(QUANTITY);
+  }
+
   private @Nullable Leg leg(Field asset, Field units) {
     return is(units) ? new Leg(new Asset(get(asset)), new Amount(get(units))) : null;
   }

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.command.MatchTerms;
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -76,6 +78,21 @@ final class Listings {
       byHash.remove(before, listing.slot());
       byHash.add(digestOf(listing), listing.slot());
     }
+  }
+
+  /** Says whether any listing's terms changed. */
+  boolean restate(UnaryOperator<MatchTerms> change) {
+    List<Listing> changed =
+        rows.slots()
+            .mapToObj(this::at)
+            .filter(one -> one.hasSecurities() && !change.apply(one.terms()).equals(one.terms()))
+            .toList();
+    for (Listing listing : changed) {
+      unfileByState(listing);
+      listing.setTerms(change.apply(listing.terms()));
+      fileByState(listing);
+    }
+    return !changed.isEmpty();
   }
 
   void remove(Listing listing) {

@@ -106,6 +106,18 @@ public final class Matching {
         });
   }
 
+  /** The counterparty may not have heard of a listing yet. */
+  MatchTerms asListed(MatchTerms terms) {
+    return terms.rescaled(context.rulebook().instruments()::resolve);
+  }
+
+  /** Instruments have been listed, perhaps with decimals. */
+  public void rescale() {
+    if (listings.restate(this::asListed)) {
+      lookAgainSoon();
+    }
+  }
+
   private void lookAgain(Listing seeker) {
     int pair = seeker.pair();
     boolean hasPassedOver = seeker.hasPassedOver();

@@ -214,7 +214,14 @@ public final class Oversight {
     Grant grant = proposal.maker().grant();
     return grant != null && !credentials.isValid(grant)
         ? new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE)
-        : carryOut(proposal.request(), proposal.maker());
+        : carryOut(asListed(proposal.request()), proposal.maker());
+  }
+
+  /** Its ISIN may have been listed while it waited. */
+  private Command.Request asListed(Command.Request request) {
+    return request instanceof Command.Instruct sent
+        ? sent.with(sent.order().rescaled(context.rulebook().instruments()::resolve))
+        : request;
   }
 
   private Result reject(Proposal proposal) {

@@ -55,7 +55,7 @@ public record Proposal(
       case Command.Instruct instruct -> {
         instruct.client().write(out.writeByte(1));
         instruct.reference().write(out);
-        OrderCodec.write(instruct.order(), out);
+        OrderCodec.write(instruct.order().simplified(), out);
       }
       case Access.Issue issue -> issue.grant().write(out.writeByte(2));
       case Carding.Add add -> add.card().write(out.writeByte(3));

@@ -59,12 +59,14 @@ final class Dues {
     }
   }
 
-  /** Around a change to what it pays. */
+  /** Around a change to its legs. */
   void recount(PartyRow row, Runnable change) {
     booked(row, OUT);
+    booked(row, IN);
     change.run();
     if (row.isCounted()) {
       change(row, OUT, 1);
+      change(row, IN, 1);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Side;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
   private static final Field DEADLINE = LAYOUT.moment();
   private static final Field STEPS_UP = LAYOUT.bits(3);
   private static final Field HOLDS_SECRET = LAYOUT.flag();
+  private static final Field AWAITS_RESCALING = LAYOUT.flag();
   private static final LegFields GIVES = LegFields.next();
   private static final LegFields GETS = LegFields.next();
   private static final Field WEIGHT = LAYOUT.bits(16);
@@ -113,6 +115,29 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
 
   void setGives(Split split, Book book) {
     replace(details().giving(fill(GIVES, split, book)));
+  }
+
+  /** Whether its ISIN is listed with other decimals than it has. A restore works that out anew. */
+  boolean awaitsRescaling() {
+    return is(AWAITS_RESCALING);
+  }
+
+  void setAwaitsRescaling(boolean awaits) {
+    set(AWAITS_RESCALING, awaits);
+  }
+
+  /** Takes an order that differs only in its securities' decimals. */
+  void rescale(Order.Settle order, Book book) {
+    boolean delivers = order.side() == Side.DELIVER;
+    ResolvedLeg block = fill(delivers ? GIVES : GETS, order.securities(), book);
+    PartyDetails old = details();
+    replace(
+        PartyDetails.of(
+                origin(),
+                StoredOrder.encode(reference(), order, new ByteWriter()),
+                delivers ? block : old.gives(),
+                delivers ? old.gets() : block)
+            .with(old.hold()));
   }
 
   /** Returns the stake if it is too large for the row. */

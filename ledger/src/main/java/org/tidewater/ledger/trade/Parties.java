@@ -67,6 +67,7 @@ public final class Parties {
   private final StartGate gate;
   private final Naming naming;
   private final Days days;
+  private final Rescaling rescaling;
 
   private final PartyTimers timers;
 
@@ -96,6 +97,7 @@ public final class Parties {
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
     this.days = new Days(context, this, journal);
+    this.rescaling = new Rescaling(context, this);
     this.dues = new Dues(table, book);
     this.allocator = new Allocator(context, book, new AsClaimants(), hasDesks);
     this.readiness = new Readiness(context, lag, allocator);
@@ -149,6 +151,7 @@ public final class Parties {
 
   private void add(PartyRow row, Reference reference) {
     table.index(row, reference);
+    rescaling.review(row);
     weight += row.weight();
     heapBytes += row.heapBytes() + row.claimBytes(row.priority());
     if (!row.isFinished()) {
@@ -216,6 +219,12 @@ public final class Parties {
     heapBytes += row.claimBytes(priority) - row.claimBytes(row.priority());
     row.setPriority(priority);
     timers.file(row);
+  }
+
+  void rescale(PartyRow row, Order.Settle order) {
+    heapBytes -= row.heapBytes();
+    dues.recount(row, () -> row.rescale(order, book));
+    heapBytes += row.heapBytes();
   }
 
   boolean hasRoomToExpect(Order.Settle order) {
@@ -309,6 +318,10 @@ public final class Parties {
 
   Days days() {
     return days;
+  }
+
+  Rescaling rescaling() {
+    return rescaling;
   }
 
   Dues dues() {

@@ -151,7 +151,7 @@ final class PastRefusals {
 
   static int contentOf(Order order) {
     ByteWriter out = new ByteWriter();
-    OrderCodec.write(order, out);
+    OrderCodec.write(order.simplified(), out);
     return Damage.checksum(out.toArray(), 0, out.size());
   }
 }

@@ -14,6 +14,9 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   void advance() {
     parties.lostWork().takeLegs(row);
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING || row.phase() == Phase.SHADOWED);
+    if (row.awaitsRescaling() && row.isOpen() && !row.hasLock()) {
+      parties.rescaling().advance(row);
+    }
     if (row.isGuessing() && row.isOpen() && !row.hasLock()) {
       parties.naming().reviewGuess(row);
     }

@@ -304,7 +304,7 @@ final class Vetting {
 
   private static Optional<Refused> compare(
       @Nullable Leg ours, @Nullable Leg theirs, Field assetField, Field amountField) {
-    boolean sameAsset = ours != null && theirs != null && ours.asset().equals(theirs.asset());
+    boolean sameAsset = ours != null && theirs != null && ours.asset().inWholeUnits().equals(theirs.asset().inWholeUnits());
     return unless(
         Objects.equals(ours, theirs),
         Refusal.TICKET_MISMATCH,

@@ -79,6 +79,10 @@ public record Asset(long packed) implements Comparable<Asset> {
         : new Asset(stem() * RADIX + (decimals == 0 ? checkDigit() : 9 + decimals));
   }
 
+  public Asset inWholeUnits() {
+    return decimals() == 0 ? this : withDecimals(0);
+  }
+
   /** The same for one ISIN, whatever its decimals. */
   public long stem() {
     return packed / RADIX;

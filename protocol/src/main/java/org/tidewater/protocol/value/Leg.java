@@ -1,5 +1,6 @@
 package org.tidewater.protocol.value;
 
+import java.math.BigDecimal;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -17,6 +18,24 @@ public record Leg(Asset asset, Amount amount) {
 
   public Tree tree() {
     return asset.tree();
+  }
+
+  /** The same quantity of its ISIN with other decimals, or itself if 63 bits cannot say that. */
+  public Leg rescaled(Asset other) {
+    if (other.packed() == asset.packed()) {
+      return this;
+    }
+    try {
+      BigDecimal units = BigDecimal.valueOf(amount.units(), asset.decimals() - other.decimals());
+      return new Leg(other, new Amount(units.longValueExact()));
+    } catch (ArithmeticException _) {
+      return this;
+    }
+  }
+
+  /** One quantity has one such form, before and after its ISIN is listed. */
+  public Leg simplified() {
+    return rescaled(asset.inWholeUnits());
   }
 
   public void write(ByteWriter out) {

@@ -36,7 +36,7 @@ public final class Secrets {
     fields.clear();
     client.write(fields.writeByte(OF_AN_INSTRUCTION));
     fields.writeString(reference.composed()).writeEnum(order.side());
-    fields.writeNullable(order.securities(), (split, out) -> split.leg().write(out));
+    fields.writeNullable(order.securities(), (split, out) -> split.leg().simplified().write(out));
     fields.writeNullable(order.cash(), (split, out) -> split.leg().write(out));
     order.deadline().write(fields);
     fields.writeInt(byName == null ? 0 : byName.amendment());

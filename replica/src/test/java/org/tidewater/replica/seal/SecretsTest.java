@@ -30,6 +30,12 @@ class SecretsTest {
   }
 
   @Test
+  void orWhateverDecimalsItsIsinHasBeenListedWithSince() {
+    assertThat(secret(KEY, "c", "r", SALE.rescaled(isin -> isin.withDecimals(2))))
+        .isEqualTo(secret(KEY, "c", "r", SALE));
+  }
+
+  @Test
   void anotherKeyClientReferenceTermOrAmendmentGivesAnother() {
     Order.Settle amended =
         SALE.named(new PartyNames(null, new PartyName("x"), new ByName(null, 0, 1, 0)));
