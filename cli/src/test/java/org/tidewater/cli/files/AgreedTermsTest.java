@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionField;
@@ -127,27 +126,26 @@ class AgreedTermsTest {
 
   @Test
   void anIssuerThatCannotKnowTheDateGivesNoOther() {
-    assertThat(sellersAdviceWhenOnlyTheBuyerStatesADate("unknown"))
-        .contains("<SttlmDt><DtCd><Cd>UKWN<");
+    letOnlyTheBuyerStateADate("unknown --hold");
+
+    assertThat(sellersAdvice("unknown")).contains("<SttlmDt><DtCd><Cd>UKWN<");
   }
 
   @Test
-  @ExpectedToFail(value = "takers-date-unknown", withExceptions = AssertionError.class)
-  void anIssuerLearnsADateThatOnlyTheTakerStates() {
-    assertThat(sellersAdviceWhenOnlyTheBuyerStatesADate("learnt"))
-        .contains("<SttlmDt><Dt><Dt>" + date + "<");
+  void anIssuerLearnsADateThatOnlyTheTakerStates() throws InterruptedException {
+    letOnlyTheBuyerStateADate("learnt");
+
+    LiveNetwork.await("the seller hears", () -> !sellersAdvice("learnt").contains("UKWN"));
+    assertThat(sellersAdvice("learnt")).contains("<SttlmDt><Dt><Dt>" + date + "<", "<Cd>FUTU<");
+    assertThat(live.client(ALDER).lookUp("learnt").join().waiting().text()).contains("the other side, whose settlement date is " + date);
   }
 
-  private static String sellersAdviceWhenOnlyTheBuyerStatesADate(String reference) {
-    String ticket =
-        ticketOf(
-            "instruct --ledger alder --side sell --deadline 20d --reference " + reference + TERMS);
-    live.succeed(
-        "instruct --ledger birch --side buy --ticket "
-            + ticket
-            + TERMS
-            + " --settlement-date "
-            + date);
+  private static void letOnlyTheBuyerStateADate(String sale) {
+    String ticket = ticketOf("instruct --ledger alder --side sell --deadline 20d --reference " + sale + TERMS);
+    live.succeed("instruct --ledger birch --side buy --ticket " + ticket + TERMS + " --settlement-date " + date);
+  }
+
+  private static String sellersAdvice(String reference) {
     return live.client(ALDER).files().advice(reference).join().text();
   }
 

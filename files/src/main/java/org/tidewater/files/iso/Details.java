@@ -78,7 +78,7 @@ record Details(
 
   /**
    * With no date on either side, it is due from the day on which it was instructed. But a ticket's
-   * issuer never learns the other side's date, which may be any day up to the deadline's.
+   * issuer may not have heard the other side's date, which may be any day up to the deadline's.
    */
   private static @Nullable String settlementDate(InstructionState state) {
     if (state.settlesFrom() != null) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.protocol.value.SettlementDate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
@@ -28,12 +29,13 @@ public record Ending(
     Status status,
     boolean cancelRequested,
     @Nullable Milestones timeline,
-    @Nullable Match match) {
+    @Nullable Match match,
+ SettlementDate takersDate) {
 
   /** Of a move, an issue or a redemption, which is done at once. */
   public static Ending local(Reference reference, Order order, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
-    return new Ending(reference, stored, 1, null, false, 0, Status.SETTLED, false, null, null);
+    return new Ending(reference, stored, 1, null, false, 0, Status.SETTLED, false, null, null, SettlementDate.NONE);
   }
 
   @Nullable HashLock usedHash() {

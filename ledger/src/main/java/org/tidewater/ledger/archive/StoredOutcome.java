@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.protocol.value.SettlementDate;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ record StoredOutcome(int client, Instruction instruction) {
   // The byte after the order. Release 0.1 had a boolean there.
   private static final int STATUS = 0x0f;
   private static final int CANCEL_REQUESTED = 0x10;
+  private static final int TAKERS_DATE = 0x20;
   private static final int VERSION_TWO = 0x80;
 
   /** What follows the order. */
@@ -70,12 +72,16 @@ record StoredOutcome(int client, Instruction instruction) {
     if (ending.match() != null) {
       ending.match().write(ending.deadlineMillis(), out);
     }
+    if (ending.takersDate().isStated()) {
+      ending.takersDate().write(out);
+    }
   }
 
   @SuppressWarnings("EnumOrdinal") // Statuses are only ever appended.
   private static int flags(Ending ending) {
     return VERSION_TWO
         | (ending.cancelRequested() ? CANCEL_REQUESTED : 0)
+        | (ending.takersDate().isStated() ? TAKERS_DATE : 0)
         | ending.status().ordinal();
   }
 
@@ -98,6 +104,7 @@ record StoredOutcome(int client, Instruction instruction) {
     }
     String reference = Compact.readText(in);
     Order order = OrderCodec.read(in, abridgement);
+    boolean hasTakersDate = (in.peekByte(0) & TAKERS_DATE) != 0;
     End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
     Match match =
         order instanceof Order.Settle named && named.byName() != null
@@ -119,7 +126,7 @@ record StoredOutcome(int client, Instruction instruction) {
             end.finishedMillis(),
             end.timeline(),
             null,
-            match));
+            match, hasTakersDate ? SettlementDate.read(in) : SettlementDate.NONE));
   }
 
   private static End readEnd(Order order, ByteReader in) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.SettlementDate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumSet;
@@ -19,6 +20,7 @@ import org.tidewater.protocol.value.Tree;
  * @param timeline absent where the hash is
  * @param standing absent once it has its outcome
  * @param match absent unless it goes by name
+ * @param takersDate as far as a ticket's issuer has heard of one that only its taker states
  */
 public record Instruction(
     Reference reference,
@@ -31,7 +33,8 @@ public record Instruction(
     long finishedMillis,
     @Nullable Milestones timeline,
     @Nullable Standing standing,
-    @Nullable Match match) {
+    @Nullable Match match,
+ SettlementDate takersDate) {
   /** The two legs leave the cash root together, so the second is due this long after the first. */
   public static final long OTHER_LEG_MILLIS = 1_000;
 
@@ -58,7 +61,7 @@ public record Instruction(
         finishedMillis,
         timeline,
         standing,
-        null);
+        null, SettlementDate.NONE);
   }
 
   /** The ticket that it was given or that it sent, if this is a trade or a transfer by ticket. */
@@ -104,7 +107,7 @@ public record Instruction(
         finishedMillis,
         timeline,
         stands,
-        matches);
+        matches, takersDate);
   }
 
   public boolean isUnmatched() {

@@ -249,7 +249,7 @@ public sealed interface Order {
       if (!(later instanceof Settle again) || again.notBeforeMillis() != notBeforeMillis()) {
         return false;
       }
-      Settle respelt = again.deferred(date, again.held).named(again.names.between(names.ledgers()));
+      Settle respelt = again.deferred(date, again.held).named(again.names.between(names.ledgers()).reachedBy(names.replyKey()));
       return level > 0
           ? again.level > 0 && means(respelt.atLevel(level))
           : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).means(atLevel(Ticket.LEVEL));
@@ -362,7 +362,8 @@ public sealed interface Order {
           deadline,
           level == 0 ? SettlementDate.NONE : date,
           holdsSecret() ? own : other,
-          holdsSecret() ? other : own);
+          holdsSecret() ? other : own,
+ names.replyKey());
     }
 
     private @Nullable Split mainLeg() {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.ReplyKey;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.HashLock;
@@ -13,12 +14,14 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * @param byName null if it goes by ticket
  * @param ledgers set by the ledger, if it has a card that gives the counterparty another name
+ * @param replyKey set by the ledger, for the {@link Ticket} that it issues
  */
 public record PartyNames(
     @Nullable PartyName party,
     @Nullable PartyName counterparty,
     @Nullable ByName byName,
-    @Nullable Ledgers ledgers) {
+    @Nullable Ledgers ledgers,
+    @Nullable ReplyKey replyKey) {
   /** A ledger does not know its own BIC, so a ticket calls both sides by their ledgers' names. */
   public record Ledgers(PartyName own, PartyName other) {}
 
@@ -36,11 +39,15 @@ public record PartyNames(
 
   public PartyNames(
       @Nullable PartyName party, @Nullable PartyName counterparty, @Nullable ByName byName) {
-    this(party, counterparty, byName, null);
+    this(party, counterparty, byName, null, null);
   }
 
   public PartyNames between(@Nullable Ledgers found) {
-    return new PartyNames(party, counterparty, byName, found);
+    return new PartyNames(party, counterparty, byName, found, replyKey);
+  }
+
+  public PartyNames reachedBy(@Nullable ReplyKey key) {
+    return new PartyNames(party, counterparty, byName, ledgers, key);
   }
 
   int partyDigest(HashLock salt) {
@@ -61,6 +68,7 @@ public record PartyNames(
       ledgers.own().write(out);
       ledgers.other().write(out);
     }
+    out.writeNullable(replyKey, ReplyKey::write);
   }
 
   static PartyNames read(ByteReader in) {
@@ -68,7 +76,8 @@ public record PartyNames(
         readName(in),
         readName(in),
         in.readNullable(ByName::read),
-        in.readNullable(from -> new Ledgers(PartyName.read(from), PartyName.read(from))));
+        in.readNullable(from -> new Ledgers(PartyName.read(from), PartyName.read(from))),
+ in.readNullable(ReplyKey::read));
   }
 
   private static @Nullable PartyName readName(ByteReader in) {

@@ -70,6 +70,7 @@ public final class Counterparties {
 
   private final Context context;
   private final Post post;
+  private final Replies replies;
   private final Noise noise = new Noise();
   private final List<Contact> all;
 
@@ -89,12 +90,17 @@ public final class Counterparties {
   public Counterparties(Context context, Links links, LongSupplier lagMillis) {
     this.context = context;
     this.post = new Post(context, new Mailbox(context, links, new Sorter()), lagMillis);
+    this.replies = new Replies(post);
     this.all = post.contacts;
     this.names = new Names(context.hasher());
   }
 
   public Mailbox mailbox() {
     return post.mailbox;
+  }
+
+  public Replies replies() {
+    return replies;
   }
 
   public void listen(Listener listener) {
@@ -308,7 +314,10 @@ public final class Counterparties {
   private final class Sorter implements Mailbox.Owner {
     @Override
     public void received(int label, Message.Note note) {
-      if (label == SpareBoxes.LABEL) {
+      if (label == Replies.LABEL && replies.owner != null) {
+        replies.owner.received(label, note);
+        return;
+      } else if (label == SpareBoxes.LABEL) {
         context.raise(Alarm.NOTE_UNREADABLE);
         post.spare.lose(note.address(), context.nowMillis());
         return;
@@ -335,7 +344,9 @@ public final class Counterparties {
     @Override
     public void refused(int label, Address address) {
       long untilMillis = context.nowMillis() + AFTER_REFUSAL_MILLIS;
-      if (label == SpareBoxes.LABEL) {
+      if (label == Replies.LABEL && replies.owner != null) {
+        replies.owner.refused(label, address);
+      } else if (label == SpareBoxes.LABEL) {
         post.spare.lose(address, untilMillis);
       } else if (post.contact(label).keys.loseDoor(address)) {
         doorsMillis = Math.min(doorsMillis, untilMillis);
@@ -344,6 +355,9 @@ public final class Counterparties {
 
     @Override
     public void lostAll() {
+      if (replies.owner != null) {
+        replies.owner.lostAll();
+      }
       post.spare.forgetAll();
       for (Contact each : all) {
         doorsMillis = context.nowMillis() + 1;

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.seal;
 
+import org.tidewater.protocol.value.ReplyKey;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -45,6 +46,8 @@ public final class Seals {
   private static final int VIA = 0;
   private static final int MEMO = 1;
   private static final int MARK = 3;
+
+  private static final byte OF_A_REPLY_KEY = 4;
 
   /** What a memo says. */
   public record Match(Leg leg, int payer, int receiver) {}
@@ -116,6 +119,14 @@ public final class Seals {
     ByteWriter name =
         new ByteWriter(64).writeString(client.value()).writeString(reference.composed());
     return key == null ? 0 : hasher.mac(key, (byte) MARK, name.toArray()).word0();
+  }
+
+  /** A CLAIM shows the secret to every hop, so that is the key only while there is no other. */
+  public ReplyKey replyKey(Secret secret, Hasher hasher) {
+    ByteWriter over = new ByteWriter(32);
+    secret.write(over);
+    Secret mac = hasher.mac(key == null ? secret : key, OF_A_REPLY_KEY, over.toArray());
+    return new ReplyKey(mac.word0(), mac.word1());
   }
 
   /** So that two uses of one reference look unrelated. Doing it again undoes it. */

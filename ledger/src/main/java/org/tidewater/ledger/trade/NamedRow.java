@@ -18,7 +18,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** The part of a {@link PartyRow} that only an instruction by name uses. */
+/** The part of a {@link PartyRow} that only an instruction by name uses, but for a taker's date. */
 abstract sealed class NamedRow extends DatedRow permits PartyRow {
   /** How it finds its counterparty. Snapshots store one by its place here. */
   enum Pairing {
@@ -49,6 +49,10 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
   private static final Field HAS_BID = LAYOUT.flag();
   private static final RowLayout.Wide OWN_SECRET = LAYOUT.wide();
+
+
+  /** One that goes by ticket makes no guess, so its taker's date takes that place. */
+  private static final Field TAKERS_DATE = GUESS_END;
 
   static final int NAMED_WORDS = LAYOUT.words();
 
@@ -131,6 +135,16 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
 
   void agreeOn(Deadline deadline, SettlementDate date) {
     setTimes(date.notBeforeMillis(), deadline);
+    set(OFFSET, date.offsetMinutes());
+  }
+
+  SettlementDate takersDate() {
+    return isByName() || !is(TAKERS_DATE) ? SettlementDate.NONE : new SettlementDate(get(TAKERS_DATE), (short) get(OFFSET));
+  }
+
+  /** Only {@link DateDoors} calls it, which stores it too. */
+  void setTakersDate(SettlementDate date) {
+    set(TAKERS_DATE, date.notBeforeMillis());
     set(OFFSET, date.offsetMinutes());
   }
 

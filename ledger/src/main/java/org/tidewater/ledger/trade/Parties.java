@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Abridgement;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -67,6 +68,8 @@ public final class Parties {
   private final StartGate gate;
   private final Naming naming;
   private final Days days;
+  private final DateDoors dateDoors;
+  private final DateNotes dateNotes;
   private final Rescaling rescaling;
 
   private final PartyTimers timers;
@@ -97,6 +100,8 @@ public final class Parties {
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
     this.days = new Days(context, this, journal);
+    this.dateDoors = new DateDoors(context, table, counterparties.replies());
+    this.dateNotes = new DateNotes(context, table, counterparties.replies(), dateDoors, () -> relay(Tree.SECURITIES).isParentCongested());
     this.rescaling = new Rescaling(context, this);
     this.dues = new Dues(table, book);
     this.allocator = new Allocator(context, book, new AsClaimants(), hasDesks);
@@ -112,6 +117,9 @@ public final class Parties {
     PartyRow row = make(++lastNumber, request, hash);
     row.noteInstructed(context.nowMillis());
     row.setShadowed(shadowed);
+    if (!shadowed) {
+      dateNotes.begin((Order.Settle) request.order());
+    }
     return start(row, request.reference(), hold);
   }
 
@@ -168,6 +176,9 @@ public final class Parties {
 
   void finish(PartyRow row, Ending ending) {
     retire(row, ending.status() == Status.SETTLED);
+    if (!row.holdsSecret() && !row.isShadowed()) {
+      dateNotes.end(row, ending.status());
+    }
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
@@ -198,6 +209,7 @@ public final class Parties {
     PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);
     if (next != null) {
       next.setShadowed(false);
+      dateNotes.begin(next.order(Abridgement.BRIEF));
       long number = table.enrol(next);
       context.later(() -> advance(number));
     }
@@ -324,6 +336,10 @@ public final class Parties {
     return rescaling;
   }
 
+  DateDoors dateDoors() {
+    return dateDoors;
+  }
+
   Dues dues() {
     return dues;
   }
@@ -406,7 +422,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return heapBytes + naming.matching().heapBytes();
+    return heapBytes + naming.matching().heapBytes() + dateDoors.heapBytes() + dateNotes.heapBytes();
   }
 
   long lastNumber() {
@@ -433,6 +449,8 @@ public final class Parties {
     allocator.runTimers();
     gate.runTimers();
     naming.matching().runTimers();
+    dateDoors.runTimers();
+    dateNotes.runTimers();
   }
 
   public long nextTimerMillis() {
@@ -440,7 +458,7 @@ public final class Parties {
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
             gate.nextTimerMillis()),
-        Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
+        Math.min(Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()), Math.min(dateDoors.nextTimerMillis(), dateNotes.nextTimerMillis())));
   }
 
   public List<Section> sections() {
@@ -453,6 +471,8 @@ public final class Parties {
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.add(naming.matching().section());
     sections.add(naming.guesses().section());
+    sections.add(dateDoors.section());
+    sections.add(dateNotes.section());
     return sections;
   }
 

@@ -75,6 +75,7 @@ final class Party implements Holder.Owner {
     row.become(Getting.EXPECTING);
     row.setAnswered(false);
     gate().asks(row);
+    parties.dateDoors().asks(row);
     send(new Message.Expect(row.hash(), row.terms(IN), tag));
     if (tag.isPresent()) {
       row.noteBid();
@@ -303,6 +304,7 @@ final class Party implements Holder.Owner {
       if (!parties.lostWork().mayEnd(row)) {
         return;
       }
+      parties.dateDoors().close(row, row.isBooked(IN));
       Ending ending = row.ending(expiryMillis());
       if (ending.status() == Status.IRREGULAR) {
         context.raise(Alarm.LEGS_DIFFER);

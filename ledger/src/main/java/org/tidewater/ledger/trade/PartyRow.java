@@ -425,6 +425,7 @@ final class PartyRow extends NamedRow {
         status,
         isCancelRequested(),
         timeline(expiryMillis),
-        match());
+        match(),
+ takersDate());
   }
 }

@@ -133,7 +133,8 @@ final class PartyViews {
         0,
         row.timeline(context.headroom().expiryMillis(row.scope(), row.deadline())),
         standing,
-        row.match());
+        row.match(),
+ row.takersDate());
   }
 
   /** With its whole order, and the allegement that it nearly matches. */

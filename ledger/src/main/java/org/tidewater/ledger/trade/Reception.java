@@ -464,7 +464,7 @@ public final class Reception implements Clerk {
   private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
     switch (request.order()) {
       case Order.Settle settle -> {
-        Order.Settle taken = vetting.asTaken(settle);
+        Order.Settle taken = vetting.asTaken(settle, request.secret());
         return start(request.with(taken), taken, drawn);
       }
       case Order.Move move -> {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Secret;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -41,6 +43,9 @@ import org.tidewater.protocol.value.Tree;
 final class Vetting {
   private static final Optional<Refused> PASSED = Optional.empty();
 
+  /** A ticket that ends so soon is for one business day, even if midnight UTC falls within it. */
+  private static final long INTRADAY_MILLIS = 2 * 3_600_000;
+
   private final Context context;
   private final Book book;
   private final Parties parties;
@@ -58,8 +63,26 @@ final class Vetting {
   }
 
   /** An order that has passed, as the ledger keeps it. */
-  Order.Settle asTaken(Order.Settle order) {
-    return names.resolve(order.onRoute(context.levels().route()));
+  Order.Settle asTaken(Order.Settle order, @Nullable Secret secret) {
+    Order.Settle taken = names.resolve(order.onRoute(context.levels().route()));
+    return secret != null && mayHearOfADate(order)
+        ? taken.named(taken.names().reachedBy(context.seals().replyKey(secret, context.hasher())))
+        : taken;
+  }
+
+  /** Notes come down from the depository, so only a ledger below it can be told. */
+  private boolean mayHearOfADate(Order.Settle order) {
+    Branch branch = context.config().securities();
+    long deadlineMillis = order.deadline().epochMillis();
+    return deadlineMillis > context.nowMillis() + INTRADAY_MILLIS
+        && deadlineMillis / SettlementDate.DAY_MILLIS > context.nowMillis() / SettlementDate.DAY_MILLIS
+        && order.holdsSecret()
+        && order.byName() == null
+        && order.level() > 0
+        && !order.date().isStated()
+        && !order.scope().isInternal()
+        && branch != null
+        && branch.parent() != null;
   }
 
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */

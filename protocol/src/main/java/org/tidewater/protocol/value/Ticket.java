@@ -17,6 +17,7 @@ import org.tidewater.protocol.wire.MalformedException;
  * @param cash absent in a free-of-payment transfer
  * @param date its issuer's
  * @param issuer the {@link PartyName#digest} of its issuer's name; likewise {@code taker}
+ * @param replyKey present if its taker could state a later day than its issuer knows of
  */
 public record Ticket(
     int level,
@@ -27,7 +28,8 @@ public record Ticket(
     Deadline deadline,
     SettlementDate date,
     int issuer,
-    int taker) {
+    int taker,
+    @Nullable ReplyKey replyKey) {
   /** The least level of a new ticket. */
   public static final int LEVEL = Dialect.FIRST_LEVEL;
 
@@ -43,10 +45,15 @@ public record Ticket(
         || (cash != null && cash.tree() != Tree.CASH)) {
       throw new IllegalArgumentException("a ticket has a securities leg, a cash leg or both");
     }
-    boolean isBare = !date.isStated() && issuer == UNNAMED && taker == UNNAMED;
+    boolean isBare = !date.isStated() && issuer == UNNAMED && taker == UNNAMED && replyKey == null;
     if (level < 0 || level > Dialect.LAST_LEVEL || (level == 0 && !isBare)) {
       throw new IllegalArgumentException("no ticket of level " + level + " has these terms");
     }
+  }
+
+  /** One that asks for no reply. */
+  public Ticket(int level, HashLock hash, boolean internal, @Nullable Leg securities, @Nullable Leg cash, Deadline deadline, SettlementDate date, int issuer, int taker) {
+    this(level, hash, internal, securities, cash, deadline, date, issuer, taker, null);
   }
 
   /** One with no settlement date that names nobody. */
@@ -110,7 +117,7 @@ public record Ticket(
   public void write(ByteWriter out) {
     writeLevelZero(out.writeByte(level));
     date.write(out);
-    out.writeInt(issuer).writeInt(taker);
+    out.writeInt(issuer).writeInt(taker).writeNullable(replyKey, ReplyKey::write);
   }
 
   public static Ticket read(ByteReader in) {
@@ -125,7 +132,8 @@ public record Ticket(
         terms.deadline,
         SettlementDate.read(in),
         in.readInt(),
-        in.readInt());
+        in.readInt(),
+        in.readNullable(ReplyKey::read));
   }
 
   /** Writes only what a ticket of level 0 has. */

@@ -19,7 +19,8 @@ class TicketTest {
           new Deadline(1_800_000_000_000L),
           new SettlementDate(1_799_000_000_000L, 840),
           -1,
-          -3);
+          -3,
+ new ReplyKey(-1, -2));
 
   @ParameterizedTest
   @CsvSource({

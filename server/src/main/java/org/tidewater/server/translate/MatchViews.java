@@ -80,7 +80,7 @@ public final class MatchViews {
       return agreed.date();
     }
     return instruction.order() instanceof Order.Settle order
-        ? order.settlesFrom()
+        ? order.settlesFrom().orLater(instruction.takersDate())
         : SettlementDate.NONE;
   }
 
