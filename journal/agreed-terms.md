@@ -28,7 +28,7 @@ One moment agrees with itself in any two zones, and repeats its instruction, so 
 
 The taker is not made `scheduled` by the ticket's date. That status has always meant its own date, and programs rely on that. Its advice says `FUTU`.
 
-**What is left.** An issuer that states no date [cannot learn the taker's](bugs/takers-date-unknown.md).
+An issuer that states no date [hears the taker's in a note](bugs/takers-date-unknown.md).
 
 ## Old tickets
 

@@ -1,4 +1,4 @@
-# A ticket's issuer does not learn a date that only the taker states
+# A ticket's issuer did not learn a date that only the taker states
 
 ## How it showed
 
@@ -10,20 +10,32 @@ A ticket travels one way. Only locks come back, and a dated instruction sends no
 
 ## Fix
 
-The advice no longer states what is not known. If the deadline is on a later day than the instruction, `SttlmDt` is the standard's `UKWN`, and the trade is pending and not failing.
-
-The date itself still does not arrive.
+An undated ticket whose deadline is on a later day bears a key of 16 bytes, and its taker [sends the date in a sealed note](../../docs/internals/notes.md#a-takers-date). Within one ledger no note is needed.
+Until the issuer hears, `SttlmDt` is the standard's `UKWN`, and the trade is pending and not failing. `model/dates.pml` holds, and gives a fault without each of its four rules. The options were argued, and not measured.
 
 | Option | Why not |
 |---|---|
 | Refuse a taker's date unless the ticket has one | Programs rely on either side being able to defer a trade |
 | Give the deadline's day | It is wrong whenever the taker states an earlier one, or none |
-| Send the date along the hash's route | Every hop would learn why the trade waits |
-| Put a box's address and a key in the ticket, and send a sealed note | It would work between institutions, and is not built. Payments, internal trades and `tw1.` tickets have no way through the depository's boxes |
+| Send the date along the hash's route | Every hop would learn it |
+| Open a box as the ticket is issued | Every such trade would pay two messages, and a box long before its EXPECT shows a sale that was short |
+| One door for each ledger, or a few | The taker's custodian could link trades with one issuer |
+| Acknowledge the note | It needs a second box, and a rebuilt issuer would not hear again. A note every 15 minutes is cheap |
 
-No fix covers every ticket. The date could reach the issuer only through the ledgers between the two, which may carry it only sealed. Two parties with no cards share nothing but the ticket, and those ledgers see every field of a `tw1.` ticket, so there is no key to seal it with.
-What is left is a missing answer, and not a wrong one. State the date on the issuer's side, or trade by name, where both sides learn it.
+So the door opens a second after the first EXPECT, which the parents have seen already. A trade that settles at once sends nothing more. One with a key whose taker is later than that pays a BOX and a SHUT.
+
+## What is left
+
+Each is a missing answer, and not a wrong one. State the date on the issuer's side, or trade by name.
+
+| Case | Why |
+|---|---|
+| A `tw1.` ticket | The ledgers between see all its fields, so there is no key to seal with |
+| An issuer that has been short or held from the start, until it is not | Any note that reached it would show its custodian a sale that has sent nothing |
+| An internal trade between two ledgers | Notes go by the depository, which must not hear of it |
+| A bank's payment, or a root's ticket | Only the securities tree carries notes, and only down from the depository. Boxes in the cash tree are not built |
+| A ticket of two hours or less that spans midnight UTC | By choice: otherwise every trade would be dearer in the last minutes of a day |
 
 ## Test
 
-`AgreedTermsTest.anIssuerThatCannotKnowTheDateGivesNoOther` passes. `anIssuerLearnsADateThatOnlyTheTakerStates` is expected to fail.
+`TakersDateTest`, and on real processes `AgreedTermsTest`. The simulator's tickets are too short to bear a key.

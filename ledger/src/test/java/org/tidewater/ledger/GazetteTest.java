@@ -1,13 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.command.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -23,11 +15,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.Instrument;
@@ -35,6 +32,7 @@ import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tolerance;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -138,7 +136,13 @@ class GazetteTest extends NamedDesks {
     Function<Split, Order> purchase =
         shares ->
             new Order.Settle(
-                Side.RECEIVE, shares, TestNetwork.split(EURO, 1), deadline, Scope.NETWORK, 0, sale.ticket());
+                Side.RECEIVE,
+                shares,
+                TestNetwork.split(EURO, 1),
+                deadline,
+                Scope.NETWORK,
+                0,
+                sale.ticket());
     if (isTakenEarly) {
       net.instruct("beta", purchase.apply(FIVE));
     }
@@ -166,8 +170,10 @@ class GazetteTest extends NamedDesks {
     sale.cancel();
     Function<Split, Result> move =
         shares ->
-            send(new Reference("move"), new Order.Move(TestNetwork.MAIN, new AccountPath("none"), shares.leg()));
-    move.apply(FIVE);
+            send(
+                new Reference("move"),
+                new Order.Move(TestNetwork.MAIN, new AccountPath("none"), shares.leg()));
+    assertThat(move.apply(FIVE)).isInstanceOf(Result.Refused.class);
     Result refusal = move.apply(FIVE);
 
     list(FUND, false);
@@ -193,7 +199,8 @@ class GazetteTest extends NamedDesks {
   }
 
   private Result send(Reference reference, Order order) {
-    return net.apply("alpha", new Command.Instruct(TestNetwork.CLIENT, reference, order, net.drawSecret()));
+    return net.apply(
+        "alpha", new Command.Instruct(TestNetwork.CLIENT, reference, order, net.drawSecret()));
   }
 
   @Test

@@ -18,10 +18,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.link.Link;
@@ -29,6 +33,7 @@ import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 
 /** What a ledger does about lag. {@link OverloadTest} has what that comes to under load. */
@@ -144,6 +149,22 @@ class PacingTest {
     net.run();
 
     assertThat(buyer.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void oneThatHasNoSecondForItsNotesIsPutOffOnlyAfterAQueue() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, "BETAGB2L"));
+    PartyNames byNotes = new PartyNames(null, new PartyName("beta"), ByName.PLAIN);
+    assertThat(net.submit("alpha", sale(7_749).named(byNotes))).isInstanceOf(Result.Accepted.class);
+    lagAlpha(600);
+    net.release();
+    net.pass(6_000);
+
+    Reference hurried = new Reference("hurried");
+    assertThat(net.apply("alpha", request(hurried, sale(7_749).named(byNotes))))
+        .isEqualTo(new Result.Refused(Refusal.OVERLOADED, Field.NONE));
+    assertThat(net.apply("alpha", request(hurried, sale(7_750).named(byNotes))))
+        .isInstanceOf(Result.Accepted.class);
   }
 
   @Test

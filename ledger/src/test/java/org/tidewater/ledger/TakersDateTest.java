@@ -1,32 +1,34 @@
 package org.tidewater.ledger;
 
-import java.util.List;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Envelope;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Ticket;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.SettlementDate;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Envelope;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Ticket;
 
 /** A ticket's issuer learns a settlement date that only its taker states. */
 class TakersDateTest {
   private final TestNetwork net = TestNetwork.standard();
-  private final SettlementDate tomorrow = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS + 1);
+  private final SettlementDate tomorrow =
+      SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS + 1);
   private final Deadline deadline = new Deadline(tomorrow.notBeforeMillis() + 10_000_000);
 
   TakersDateTest() {
@@ -48,8 +50,10 @@ class TakersDateTest {
     assertThat(heardBy(sale)).isEqualTo(tomorrow);
     net.assertEverythingEnds();
     assertThat(mail()).isEmpty();
-    Command copy = new Command.Instruct(CLIENT, sale.first.reference(), saleOf(10), net.drawSecret());
-    assertThat(((Result.Accepted) net.apply("alpha", copy)).instruction().ticket()).isEqualTo(Ticket.parse(sale.ticket().text()));
+    Command copy =
+        new Command.Instruct(CLIENT, sale.first.reference(), saleOf(10), net.drawSecret());
+    assertThat(((Result.Accepted) net.apply("alpha", copy)).instruction().ticket())
+        .isEqualTo(Ticket.parse(sale.ticket().text()));
   }
 
   @Test
@@ -63,7 +67,11 @@ class TakersDateTest {
   @Test
   void withinOneLedgerNoNoteLeaves() {
     Scope inside = Scope.internal(0);
-    Handle sale = net.instruct("alpha", new Order.Settle(Side.DELIVER, split(SHARE, 1), split(EURO, 1), deadline, inside, 0, null));
+    Handle sale =
+        net.instruct(
+            "alpha",
+            new Order.Settle(
+                Side.DELIVER, split(SHARE, 1), split(EURO, 1), deadline, inside, 0, null));
     net.instruct("alpha", TestNetwork.answer(sale.ticket(), inside, 0).deferred(tomorrow, false));
 
     assertThat(heardBy(sale)).isEqualTo(tomorrow);
@@ -129,7 +137,8 @@ class TakersDateTest {
     Handle sale = sell(10);
     net.pass(2_000);
     Message.Box door = (Message.Box) mail().findFirst().orElseThrow();
-    net.forge("cust1", "alpha", new Message.Note(door.address(), new Envelope(new byte[Envelope.BYTES])));
+    net.forge(
+        "cust1", "alpha", new Message.Note(door.address(), new Envelope(new byte[Envelope.BYTES])));
 
     assertThat(heardBy(sale)).isEqualTo(SettlementDate.NONE);
     assertThat(net.health("alpha").alarms()).containsOnlyKeys(Alarm.NOTE_UNREADABLE);
@@ -151,12 +160,14 @@ class TakersDateTest {
     Handle sale = sell(10);
     take("beta", sale, tomorrow);
     net.pass(1);
-    List.of("alpha", "beta").forEach(ledger -> net.apply(ledger, new Command.Restrict(null, true)));
+    List.of("alpha", "beta")
+        .forEach(ledger -> net.apply(ledger, new Command.Restrict(null, true, Revision.ANY)));
     net.hops.clear();
     net.pass(5_000);
     assertThat(mail()).isEmpty();
 
-    List.of("alpha", "beta").forEach(ledger -> net.apply(ledger, new Command.Restrict(null, false)));
+    List.of("alpha", "beta")
+        .forEach(ledger -> net.apply(ledger, new Command.Restrict(null, false, Revision.ANY)));
     net.pass(70_000);
     assertThat(heardBy(sale)).isEqualTo(tomorrow);
   }
@@ -170,7 +181,8 @@ class TakersDateTest {
   }
 
   private Handle take(String ledger, Handle issuer, SettlementDate date) {
-    return net.instruct(ledger, TestNetwork.answer(issuer.ticket(), Scope.NETWORK, 0).deferred(date, false));
+    return net.instruct(
+        ledger, TestNetwork.answer(issuer.ticket(), Scope.NETWORK, 0).deferred(date, false));
   }
 
   /** Also checks that snapshots hold all that has happened. */
@@ -178,7 +190,10 @@ class TakersDateTest {
     net.ledgers.keySet().forEach(net::restoreTwin);
     net.pass(3_000);
     net.ledgers.keySet().forEach(net::restoreTwin);
-    return net.withTwin(issuer.ledger).getLast().lookUp(CLIENT, issuer.first.reference()).takersDate();
+    return net.withTwin(issuer.ledger)
+        .getLast()
+        .lookUp(CLIENT, issuer.first.reference())
+        .takersDate();
   }
 
   private Stream<Message> mail() {

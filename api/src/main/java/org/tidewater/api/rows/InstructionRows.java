@@ -15,6 +15,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Wire;
+import org.tidewater.api.text.Decimals;
 
 /**
  * A batch of instructions under a row of their fields' titles. It checks only what JSON's types
@@ -163,8 +164,8 @@ public final class InstructionRows {
       }
       case PRIORITY, STEPS, NUMBER -> {
         try {
-          yield Integer.valueOf(cell);
-        } catch (NumberFormatException _) {
+          yield Math.toIntExact(Decimals.wholeNumber(cell));
+        } catch (NumberFormatException | ArithmeticException _) {
           throw invalid(column, row, "a whole number");
         }
       }

@@ -51,6 +51,15 @@ public final class Decimals {
     }
   }
 
+  /** As JSON spells one. The JDK's parser also takes a plus sign, and any script's digits. */
+  public static long wholeNumber(String text) {
+    long number = Long.parseLong(text);
+    if (!Long.toString(number).equals(text)) {
+      throw new NumberFormatException("a whole number is plain digits, with no leading zero");
+    }
+    return number;
+  }
+
   private static boolean isPlain(String text) {
     int point = text.indexOf('.');
     boolean plain = text.length() <= MAX_LENGTH && point != 0 && point != text.length() - 1;

@@ -68,6 +68,17 @@ class RowsTest {
     assertThat(error.field()).isEqualTo(field);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"+1", "٣", "３", "1٣", "01", "1 ", "1e0", "-", "4294967297"})
+  void aNumberIsSpeltAsInJson(String cell) {
+    for (String title : List.of("priority", "internal", "amendment")) {
+      assertThatThrownBy(() -> InstructionRows.read(UTF_8.encode(title + "\n" + cell + "\n")))
+          .isInstanceOfSatisfying(
+              ApiException.class,
+              e -> assertThat(e.error().field()).isEqualTo("items[0]." + title));
+    }
+  }
+
   @Test
   void soDoTooManyRows() {
     assertThat(refusalOf("reference\n" + "r\n".repeat(1_001)).code())

@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.text.Decimals;
 import org.tidewater.files.instruct.Words;
 import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
 
 /** A command's options for an instruction's fields, which follow from {@link InstructionField}. */
 final class TermOptions {
@@ -38,8 +40,8 @@ final class TermOptions {
             .paramLabel(field.form().name())
             .type(String.class);
     return switch (field.form()) {
-      case PRIORITY -> option.type(Integer.class).paramLabel("0-9");
-      case STEPS, NUMBER -> option.type(Integer.class);
+      case PRIORITY -> option.type(Integer.class).converters(TermOptions::number).paramLabel("0-9");
+      case STEPS, NUMBER -> option.type(Integer.class).converters(TermOptions::number);
       case FLAG -> option.type(Boolean.class);
       case ALLOCATIONS ->
           option.type(List.class).auxiliaryTypes(String.class).paramLabel("ACCOUNT=AMOUNT");
@@ -119,5 +121,13 @@ final class TermOptions {
           "an allocation is ACCOUNT=AMOUNT, not " + pair);
     }
     return new Share(pair.substring(0, equals), pair.substring(equals + 1));
+  }
+
+  private static int number(String text) {
+    try {
+      return Math.toIntExact(Decimals.wholeNumber(text));
+    } catch (NumberFormatException | ArithmeticException _) {
+      throw new TypeConversionException("'" + text + "' is not a whole number in plain digits");
+    }
   }
 }

@@ -91,6 +91,12 @@ class AgreedTermsTest {
   }
 
   @Test
+  void aCommandsNumbersArePlainDigitsToo() {
+    assertThat(live.fail("instruct --ledger alder --side sell --deadline 1h --priority ٣" + TERMS))
+        .contains("plain digits");
+  }
+
+  @Test
   void theOnlyDateThatIsStatedIsInBothAdvices() {
     String ticket =
         ticketOf(
@@ -137,12 +143,19 @@ class AgreedTermsTest {
 
     LiveNetwork.await("the seller hears", () -> !sellersAdvice("learnt").contains("UKWN"));
     assertThat(sellersAdvice("learnt")).contains("<SttlmDt><Dt><Dt>" + date + "<", "<Cd>FUTU<");
-    assertThat(live.client(ALDER).lookUp("learnt").join().waiting().text()).contains("the other side, whose settlement date is " + date);
+    assertThat(live.client(ALDER).lookUp("learnt").join().waiting().text())
+        .contains("the other side, whose settlement date is " + date);
   }
 
   private static void letOnlyTheBuyerStateADate(String sale) {
-    String ticket = ticketOf("instruct --ledger alder --side sell --deadline 20d --reference " + sale + TERMS);
-    live.succeed("instruct --ledger birch --side buy --ticket " + ticket + TERMS + " --settlement-date " + date);
+    String ticket =
+        ticketOf("instruct --ledger alder --side sell --deadline 20d --reference " + sale + TERMS);
+    live.succeed(
+        "instruct --ledger birch --side buy --ticket "
+            + ticket
+            + TERMS
+            + " --settlement-date "
+            + date);
   }
 
   private static String sellersAdvice(String reference) {

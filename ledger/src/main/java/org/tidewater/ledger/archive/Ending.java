@@ -1,6 +1,5 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.protocol.value.SettlementDate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
@@ -8,6 +7,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
@@ -30,12 +30,23 @@ public record Ending(
     boolean cancelRequested,
     @Nullable Milestones timeline,
     @Nullable Match match,
- SettlementDate takersDate) {
+    SettlementDate takersDate) {
 
   /** Of a move, an issue or a redemption, which is done at once. */
   public static Ending local(Reference reference, Order order, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
-    return new Ending(reference, stored, 1, null, false, 0, Status.SETTLED, false, null, null, SettlementDate.NONE);
+    return new Ending(
+        reference,
+        stored,
+        1,
+        null,
+        false,
+        0,
+        Status.SETTLED,
+        false,
+        null,
+        null,
+        SettlementDate.NONE);
   }
 
   @Nullable HashLock usedHash() {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.protocol.value.SettlementDate;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -126,7 +126,8 @@ record StoredOutcome(int client, Instruction instruction) {
             end.finishedMillis(),
             end.timeline(),
             null,
-            match, hasTakersDate ? SettlementDate.read(in) : SettlementDate.NONE));
+            match,
+            hasTakersDate ? SettlementDate.read(in) : SettlementDate.NONE));
   }
 
   private static End readEnd(Order order, ByteReader in) {

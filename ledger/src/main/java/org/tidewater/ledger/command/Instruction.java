@@ -1,12 +1,12 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.SettlementDate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 
@@ -34,7 +34,7 @@ public record Instruction(
     @Nullable Milestones timeline,
     @Nullable Standing standing,
     @Nullable Match match,
- SettlementDate takersDate) {
+    SettlementDate takersDate) {
   /** The two legs leave the cash root together, so the second is due this long after the first. */
   public static final long OTHER_LEG_MILLIS = 1_000;
 
@@ -61,7 +61,8 @@ public record Instruction(
         finishedMillis,
         timeline,
         standing,
-        null, SettlementDate.NONE);
+        null,
+        SettlementDate.NONE);
   }
 
   /** The ticket that it was given or that it sent, if this is a trade or a transfer by ticket. */
@@ -107,7 +108,8 @@ public record Instruction(
         finishedMillis,
         timeline,
         stands,
-        matches, takersDate);
+        matches,
+        takersDate);
   }
 
   public boolean isUnmatched() {

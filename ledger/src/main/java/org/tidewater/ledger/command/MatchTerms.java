@@ -1,8 +1,8 @@
 package org.tidewater.ledger.command;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;

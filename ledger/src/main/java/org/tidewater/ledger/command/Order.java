@@ -1,8 +1,8 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.Asset;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
@@ -249,7 +249,10 @@ public sealed interface Order {
       if (!(later instanceof Settle again) || again.notBeforeMillis() != notBeforeMillis()) {
         return false;
       }
-      Settle respelt = again.deferred(date, again.held).named(again.names.between(names.ledgers()).reachedBy(names.replyKey()));
+      Settle respelt =
+          again
+              .deferred(date, again.held)
+              .named(again.names.between(names.ledgers()).reachedBy(names.replyKey()));
       return level > 0
           ? again.level > 0 && means(respelt.atLevel(level))
           : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).means(atLevel(Ticket.LEVEL));
@@ -261,8 +264,21 @@ public sealed interface Order {
 
     @Override
     public Settle rescaled(UnaryOperator<Asset> scale) {
-      Split other = securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
-      return new Settle(side, other, cash, deadline, scope, priority, ticket, date, held, names, level, accruedUnits);
+      Split other =
+          securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
+      return new Settle(
+          side,
+          other,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          date,
+          held,
+          names,
+          level,
+          accruedUnits);
     }
 
     /** As a ledger whose route has that level takes it. */
@@ -363,7 +379,7 @@ public sealed interface Order {
           level == 0 ? SettlementDate.NONE : date,
           holdsSecret() ? own : other,
           holdsSecret() ? other : own,
- names.replyKey());
+          names.replyKey());
     }
 
     private @Nullable Split mainLeg() {

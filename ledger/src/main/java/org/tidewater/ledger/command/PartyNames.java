@@ -1,10 +1,10 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.ReplyKey;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -77,7 +77,7 @@ public record PartyNames(
         readName(in),
         in.readNullable(ByName::read),
         in.readNullable(from -> new Ledgers(PartyName.read(from), PartyName.read(from))),
- in.readNullable(ReplyKey::read));
+        in.readNullable(ReplyKey::read));
   }
 
   private static @Nullable PartyName readName(ByteReader in) {

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.command.MatchTerms;
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -13,9 +11,11 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.table.Frozen;

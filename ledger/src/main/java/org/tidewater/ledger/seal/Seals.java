@@ -1,6 +1,5 @@
 package org.tidewater.ledger.seal;
 
-import org.tidewater.protocol.value.ReplyKey;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -23,6 +22,7 @@ import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Via;

@@ -1,21 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Abridgement;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.wire.MalformedException;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Address;
-import org.tidewater.ledger.mail.Mailbox;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.protocol.value.ReplyKey;
-import org.tidewater.ledger.table.Timers;
-import org.tidewater.ledger.table.Frozen;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.pair.Replies;
-import org.tidewater.ledger.context.TidyingPace;
-import org.tidewater.ledger.context.Context;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -25,6 +9,22 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.mail.Mailbox;
+import org.tidewater.ledger.pair.Replies;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.ReplyKey;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
 
 /**
  * Where tickets' issuers hear the dates that only their takers state. A door opens a moment after
@@ -48,11 +48,13 @@ final class DateDoors implements Mailbox.Owner {
     }
 
     void write(ByteWriter out) {
-      heard.write(out.writeVarint(party).writeLong(opensMillis).writeNullable(address, Address::write));
+      heard.write(
+          out.writeVarint(party).writeLong(opensMillis).writeNullable(address, Address::write));
     }
 
     static Door read(ByteReader in) {
-      return new Door(in.readVarint(), in.readLong(), in.readNullable(Address::read), TakersDate.read(in));
+      return new Door(
+          in.readVarint(), in.readLong(), in.readNullable(Address::read), TakersDate.read(in));
     }
   }
 
@@ -75,15 +77,21 @@ final class DateDoors implements Mailbox.Owner {
   /** A party sends its EXPECT. */
   void asks(PartyRow row) {
     if (row.hasReplyKey() && !byParty.containsKey(row.number())) {
-      put(new Door(table.enrol(row), context.nowMillis() + UNANSWERED_MILLIS, null, TakersDate.UNHEARD));
+      put(
+          new Door(
+              table.enrol(row), context.nowMillis() + UNANSWERED_MILLIS, null, TakersDate.UNHEARD));
     }
   }
 
   /** Whoever holds the ticket can write, so a date that no ledger would take is passed over. */
   void hear(PartyRow row, TakersDate word) {
-    Door door = byParty.getOrDefault(row.number(), new Door(table.enrol(row), Timers.NEVER, null, TakersDate.UNHEARD));
+    Door door =
+        byParty.getOrDefault(
+            row.number(), new Door(table.enrol(row), Timers.NEVER, null, TakersDate.UNHEARD));
     long fromMillis = word.date().notBeforeMillis();
-    if (word.saidMillis() > door.heard.saidMillis() && fromMillis >= 0 && fromMillis < row.deadline().epochMillis() + SettlementDate.DAY_MILLIS) {
+    if (word.saidMillis() > door.heard.saidMillis()
+        && fromMillis >= 0
+        && fromMillis < row.deadline().epochMillis() + SettlementDate.DAY_MILLIS) {
       put(new Door(door.party, door.opensMillis, door.address, word));
       row.setTakersDate(word.date());
     }
@@ -106,7 +114,9 @@ final class DateDoors implements Mailbox.Owner {
   }
 
   private long opensMillis(SettlementDate date) {
-    return date.isDay() ? context.rulebook().calendar().opensMillis((int) date.epochDay()) : date.notBeforeMillis();
+    return date.isDay()
+        ? context.rulebook().calendar().opensMillis((int) date.epochDay())
+        : date.notBeforeMillis();
   }
 
   @Override

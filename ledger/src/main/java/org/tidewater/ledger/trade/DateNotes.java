@@ -1,27 +1,27 @@
 package org.tidewater.ledger.trade;
 
-import java.util.function.BooleanSupplier;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.protocol.value.Ticket;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.protocol.value.ReplyKey;
-import org.tidewater.ledger.table.Timers;
-import org.tidewater.ledger.table.Frozen;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.pair.Replies;
-import org.tidewater.ledger.context.TidyingPace;
-import org.tidewater.ledger.context.Context;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.pair.Replies;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.ReplyKey;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Tells a ticket's issuer the date that only its taker states, and that the taker has cancelled.
@@ -39,7 +39,8 @@ final class DateNotes {
   private static final int WORD_BYTES = 320;
 
   /** {@code key} is null if the issuer is at this ledger. */
-  private record Word(HashLock hash, @Nullable ReplyKey key, TakersDate says, long dueMillis, long untilMillis) {
+  private record Word(
+      HashLock hash, @Nullable ReplyKey key, TakersDate says, long dueMillis, long untilMillis) {
     void write(ByteWriter out) {
       hash.write(out);
       says.write(out.writeNullable(key, ReplyKey::write));
@@ -47,7 +48,12 @@ final class DateNotes {
     }
 
     static Word read(ByteReader in) {
-      return new Word(HashLock.read(in), in.readNullable(ReplyKey::read), TakersDate.read(in), in.readVarint(), in.readVarint());
+      return new Word(
+          HashLock.read(in),
+          in.readNullable(ReplyKey::read),
+          TakersDate.read(in),
+          in.readVarint(),
+          in.readVarint());
     }
   }
 
@@ -61,7 +67,12 @@ final class DateNotes {
   private final NavigableSet<Word> byTime =
       new TreeSet<>(Comparator.comparingLong(Word::dueMillis).thenComparing(Word::hash));
 
-  DateNotes(Context context, PartyTable table, Replies replies, DateDoors doors, BooleanSupplier isParentCongested) {
+  DateNotes(
+      Context context,
+      PartyTable table,
+      Replies replies,
+      DateDoors doors,
+      BooleanSupplier isParentCongested) {
     this.context = context;
     this.table = table;
     this.replies = replies;
@@ -77,7 +88,9 @@ final class DateNotes {
     }
     if (order.scope().stepsUp() == 0) {
       say(ticket.hash(), null, order.date(), order.deadline().epochMillis());
-    } else if (ticket.replyKey() != null && !order.scope().isInternal() && context.config().securities() != null) {
+    } else if (ticket.replyKey() != null
+        && !order.scope().isInternal()
+        && context.config().securities() != null) {
       say(ticket.hash(), ticket.replyKey(), order.date(), order.deadline().epochMillis());
     }
   }
@@ -122,7 +135,8 @@ final class DateNotes {
       Word word = byTime.first();
       remove(word);
       if (word.key == null) {
-        PartyRow issuer = table.firstPlayer(word.hash, true, row -> !row.isByName() && !row.isFinished());
+        PartyRow issuer =
+            table.firstPlayer(word.hash, true, row -> !row.isByName() && !row.isFinished());
         if (issuer != null) {
           doors.hear(issuer, word.says);
         }
@@ -131,7 +145,10 @@ final class DateNotes {
         word.says.write(text);
         replies.send(word.key, text);
       }
-      long nextMillis = nowMillis + Math.clamp(nowMillis - word.says.saidMillis(), SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS);
+      long nextMillis =
+          nowMillis
+              + Math.clamp(
+                  nowMillis - word.says.saidMillis(), SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS);
       if (nextMillis < word.untilMillis) {
         put(new Word(word.hash, word.key, word.says, nextMillis, word.untilMillis));
       }

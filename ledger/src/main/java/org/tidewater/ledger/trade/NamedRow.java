@@ -50,7 +50,6 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   private static final Field HAS_BID = LAYOUT.flag();
   private static final RowLayout.Wide OWN_SECRET = LAYOUT.wide();
 
-
   /** One that goes by ticket makes no guess, so its taker's date takes that place. */
   private static final Field TAKERS_DATE = GUESS_END;
 
@@ -139,7 +138,9 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   }
 
   SettlementDate takersDate() {
-    return isByName() || !is(TAKERS_DATE) ? SettlementDate.NONE : new SettlementDate(get(TAKERS_DATE), (short) get(OFFSET));
+    return isByName() || !is(TAKERS_DATE)
+        ? SettlementDate.NONE
+        : new SettlementDate(get(TAKERS_DATE), (short) get(OFFSET));
   }
 
   /** Only {@link DateDoors} calls it, which stores it too. */

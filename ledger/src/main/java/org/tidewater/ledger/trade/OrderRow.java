@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Side;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.Allocator;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Abridgement;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -101,7 +101,13 @@ public final class Parties {
     this.timers = new PartyTimers(context, table);
     this.days = new Days(context, this, journal);
     this.dateDoors = new DateDoors(context, table, counterparties.replies());
-    this.dateNotes = new DateNotes(context, table, counterparties.replies(), dateDoors, () -> relay(Tree.SECURITIES).isParentCongested());
+    this.dateNotes =
+        new DateNotes(
+            context,
+            table,
+            counterparties.replies(),
+            dateDoors,
+            () -> relay(Tree.SECURITIES).isParentCongested());
     this.rescaling = new Rescaling(context, this);
     this.dues = new Dues(table, book);
     this.allocator = new Allocator(context, book, new AsClaimants(), hasDesks);
@@ -422,7 +428,10 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return heapBytes + naming.matching().heapBytes() + dateDoors.heapBytes() + dateNotes.heapBytes();
+    return heapBytes
+        + naming.matching().heapBytes()
+        + dateDoors.heapBytes()
+        + dateNotes.heapBytes();
   }
 
   long lastNumber() {
@@ -458,7 +467,9 @@ public final class Parties {
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
             gate.nextTimerMillis()),
-        Math.min(Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()), Math.min(dateDoors.nextTimerMillis(), dateNotes.nextTimerMillis())));
+        Math.min(
+            Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()),
+            Math.min(dateDoors.nextTimerMillis(), dateNotes.nextTimerMillis())));
   }
 
   public List<Section> sections() {

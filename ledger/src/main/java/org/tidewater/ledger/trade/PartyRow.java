@@ -426,6 +426,6 @@ final class PartyRow extends NamedRow {
         isCancelRequested(),
         timeline(expiryMillis),
         match(),
- takersDate());
+        takersDate());
   }
 }

@@ -134,7 +134,7 @@ final class PartyViews {
         row.timeline(context.headroom().expiryMillis(row.scope(), row.deadline())),
         standing,
         row.match(),
- row.takersDate());
+        row.takersDate());
   }
 
   /** With its whole order, and the allegement that it nearly matches. */

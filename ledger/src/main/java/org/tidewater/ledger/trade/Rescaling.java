@@ -6,9 +6,8 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 
 /**
- * Counts an open instruction in the decimals that its ISIN has been listed with since it came.
- * Each ledger does so when it hears. Until both sides have, their legs differ, and no root matches
- * them.
+ * Counts an open instruction in the decimals that its ISIN has been listed with since it came. Each
+ * ledger does so when it hears. Until both sides have, their legs differ, and no root matches them.
  */
 final class Rescaling {
   private final Context context;

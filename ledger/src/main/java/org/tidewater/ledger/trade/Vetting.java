@@ -1,7 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.protocol.value.Secret;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -36,6 +34,8 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 
@@ -75,7 +75,8 @@ final class Vetting {
     Branch branch = context.config().securities();
     long deadlineMillis = order.deadline().epochMillis();
     return deadlineMillis > context.nowMillis() + INTRADAY_MILLIS
-        && deadlineMillis / SettlementDate.DAY_MILLIS > context.nowMillis() / SettlementDate.DAY_MILLIS
+        && deadlineMillis / SettlementDate.DAY_MILLIS
+            > context.nowMillis() / SettlementDate.DAY_MILLIS
         && order.holdsSecret()
         && order.byName() == null
         && order.level() > 0
@@ -327,7 +328,10 @@ final class Vetting {
 
   private static Optional<Refused> compare(
       @Nullable Leg ours, @Nullable Leg theirs, Field assetField, Field amountField) {
-    boolean sameAsset = ours != null && theirs != null && ours.asset().inWholeUnits().equals(theirs.asset().inWholeUnits());
+    boolean sameAsset =
+        ours != null
+            && theirs != null
+            && ours.asset().inWholeUnits().equals(theirs.asset().inWholeUnits());
     return unless(
         Objects.equals(ours, theirs),
         Refusal.TICKET_MISMATCH,

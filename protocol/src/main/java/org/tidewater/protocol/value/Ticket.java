@@ -52,7 +52,16 @@ public record Ticket(
   }
 
   /** One that asks for no reply. */
-  public Ticket(int level, HashLock hash, boolean internal, @Nullable Leg securities, @Nullable Leg cash, Deadline deadline, SettlementDate date, int issuer, int taker) {
+  public Ticket(
+      int level,
+      HashLock hash,
+      boolean internal,
+      @Nullable Leg securities,
+      @Nullable Leg cash,
+      Deadline deadline,
+      SettlementDate date,
+      int issuer,
+      int taker) {
     this(level, hash, internal, securities, cash, deadline, date, issuer, taker, null);
   }
 

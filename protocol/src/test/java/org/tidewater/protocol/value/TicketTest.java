@@ -20,7 +20,7 @@ class TicketTest {
           new SettlementDate(1_799_000_000_000L, 840),
           -1,
           -3,
- new ReplyKey(-1, -2));
+          new ReplyKey(-1, -2));
 
   @ParameterizedTest
   @CsvSource({

@@ -110,7 +110,9 @@ final class WaitingViews {
               + pausedUntil(standing)
               + ": it is funded, and must not show by which credit";
       case OTHER_SIDE ->
-          order.byName() == null && MatchViews.settlesFrom(instruction).notBeforeMillis() > Math.max(nowMillis, order.notBeforeMillis())
+          order.byName() == null
+                  && MatchViews.settlesFrom(instruction).notBeforeMillis()
+                      > Math.max(nowMillis, order.notBeforeMillis())
               ? "the other side, whose settlement date is "
                   + SettlementDay.format(MatchViews.settlesFrom(instruction))
               : MatchViews.matching(instruction.match()) == Matching.UNMATCHED

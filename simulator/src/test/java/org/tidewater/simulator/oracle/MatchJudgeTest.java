@@ -56,7 +56,18 @@ class MatchJudgeTest {
             null);
     Instruction shown =
         new Instruction(
-            new Reference(ledger + cash), order, HASH, status, false, 0, 0, 0, null, null, match, SettlementDate.NONE);
+            new Reference(ledger + cash),
+            order,
+            HASH,
+            status,
+            false,
+            0,
+            0,
+            0,
+            null,
+            null,
+            match,
+            SettlementDate.NONE);
     return new View(new LedgerName(ledger), shown, status == Status.CANCELLED);
   }
 
