@@ -61,7 +61,7 @@ typedef Note { mtype kind; byte address, from, to, received, backlog, first, end
 
 chan path[2] = [12] of { Note };
 chan stock[2] = [32] of { byte };
-bool ready[2], calling[2], mustReach[2], owes[2], written[2];
+bool ready[2], calling[2], mustReach[2], owes[2], written[2], rebuilt[2];
 mtype errand[2];
 byte oldest[2] = 1, fresh[2] = 1;    /* the boxes that it has granted and are open */
 byte epoch[2] = 1, theirs[2];
@@ -142,7 +142,7 @@ inline takeBody() {
   if
   :: got.kind == BODY && (got.number == received[me] || !with(NUMBERS)) ->
      /* Only a side that has forgotten the other hears an old call's body again. */
-     require(isReplay && rebuilds ||
+     require(isReplay && rebuilt[me] ||
              got.body > heard[me] && (got.body == heard[me] + 1 || got.body <= dropped[you] + 1), out_of_order);
      heard[me] = (got.body > heard[me] -> got.body : heard[me]); received[me]++
   :: else
@@ -216,7 +216,7 @@ active [2] proctype Side() {
        got.kind = lastCall.kind; got.body = lastCall.body; got.number = 0; got.to = 0;
        isReplay = 1; receive(); isReplay = 0 }
   :: d_step { ready[me] && rebuilds < REBUILDS ->
-       printf("> is rebuilt\n"); rebuilds++; waits = 0;
+       printf("> is rebuilt\n"); rebuilds++; rebuilt[me] = 1; waits = 0;
        mustReach[me] = mustReach[me] || theirs[me]; errand[me] = CALL; failures[me] = 0;
        epoch[me] = epoch[me] + with(NEW_EPOCH); theirs[me] = 0; written[me] = 0; heard[me] = 0;
        keepNewest(0);
