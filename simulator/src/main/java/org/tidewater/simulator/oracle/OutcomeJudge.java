@@ -2,6 +2,7 @@ package org.tidewater.simulator.oracle;
 
 import java.util.Optional;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
@@ -54,7 +55,10 @@ final class OutcomeJudge implements ClientHistory.Listener {
   }
 
   void demandSettled(Deal deal) {
-    if (trust.isBeyondCheaters(deal.maker()) && !deal.isSettled()) {
+    boolean isRightlyRefused =
+        TermsJudge.hasUnnamedTaker(deal)
+            && deal.taker().refusal().equals(Optional.of(Refusal.TAKER_UNNAMED));
+    if (trust.isBeyondCheaters(deal.maker()) && !deal.isSettled() && !isRightlyRefused) {
       throw Promise.PROGRESS.broken(
           "%s was funded and in good time, and did not settle: %s and %s"
               .formatted(deal, fate(deal.deliverer()), fate(deal.receiver())));

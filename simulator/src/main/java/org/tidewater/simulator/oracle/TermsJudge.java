@@ -3,12 +3,17 @@ package org.tidewater.simulator.oracle;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Violation.Promise;
 
-/** No ticket is taken by a side whose names or day differ from those of the ticket's issuer. */
+/**
+ * No ticket is taken by a side whose names or day differ from those of the ticket's issuer, or that
+ * cannot be told from a stranger.
+ */
 final class TermsJudge implements ClientHistory.Listener {
   private static final long DAY_MILLIS = 86_400_000;
 
@@ -21,9 +26,26 @@ final class TermsJudge implements ClientHistory.Listener {
             instanceof Order.Settle maker
         && (differ(maker.names().party(), taker.names().counterparty())
             || differ(maker.names().counterparty(), taker.names().party())
+            || isUnnamed(maker, taker, party.ledger())
             || differ(maker.notBeforeMillis(), taker.notBeforeMillis()))) {
       throw Promise.CONTROL.broken(party + " was accepted as " + taker + " against " + maker);
     }
+  }
+
+  /** Whether the taker must be refused until it says who it is. */
+  static boolean hasUnnamedTaker(Deal deal) {
+    SimulatedParty taker = deal.taker();
+    return !taker.isByName()
+        && isUnnamed(
+            (Order.Settle) deal.maker().order(), (Order.Settle) taker.order(), taker.ledger());
+  }
+
+  /** Two ledgers name each other, and the taker has no name to compare with the ticket's. */
+  private static boolean isUnnamed(Order.Settle maker, Order.Settle taker, LedgerName takers) {
+    return taker.names().party() == null
+        && taker.names().counterparty() != null
+        && taker.scope().stepsUp() != 0
+        && differ(maker.names().counterparty(), new PartyName(takers.value()));
   }
 
   private static boolean differ(@Nullable PartyName one, @Nullable PartyName other) {

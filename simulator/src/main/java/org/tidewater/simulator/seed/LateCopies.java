@@ -90,21 +90,23 @@ final class LateCopies {
         new FaultSchedule(simulation, dice.fork("nemesis"))
             .strikeAnything(
                 BUSY_MILLIS, 2 * BUSY_MILLIS, Optional.of(root).filter(_ -> dice.nextBoolean())));
+    simulation.faults().healAll();
     awaitAnswers();
+    simulation.oracle().awaitRecovery(0);
+    simulation.heal();
     simulation.runFor(3L * KEEP_MILLIS);
     sendLists(); // Only new work makes a ledger forget.
     awaitAnswers();
+    simulation.heal();
     List.copyOf(writes).forEach(write -> deliver(write, () -> {}));
     awaitAnswers();
+    simulation.heal();
     simulation.oracle().compareReplicas();
     checkBalances(judge.judgeOrder());
   }
 
   private void awaitAnswers() {
-    simulation.faults().healAll();
     simulation.runUntil("every copy has its answer", () -> pending == 0);
-    simulation.oracle().awaitRecovery(0);
-    simulation.heal();
   }
 
   /** One list in two batches, of which the second does not wait for the first's answer. */

@@ -27,11 +27,7 @@ record RandomTerms(SimulatedClients clients, Dice dice) {
     if (!dice.percent(33)) {
       return Optional.empty();
     }
-    PartyName own = sometimes(TAKER);
-    PartyName other = sometimes(MAKER);
-    // One that names the maker must say who it is itself.
-    deal.taker()
-        .name(new PartyNames(own == null && other != null ? new PartyName(TAKER) : own, other));
+    deal.taker().name(new PartyNames(sometimes(TAKER), sometimes(MAKER)));
     if (!dice.percent(20)) {
       deal.maker().name(new PartyNames(sometimes(MAKER), sometimes(TAKER)));
       return Optional.empty();
