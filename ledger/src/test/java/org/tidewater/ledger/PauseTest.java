@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -112,8 +113,25 @@ class PauseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30000, true", "60000, false"})
-  void itIsShortOnlyIfALongLineNeedsItsProceedsSoon(long leftMillis, boolean isShort) {
+  @CsvSource({
+    "30000, 30000, true",
+    "30000, 60000, false",
+    "60000, 30000, false",
+    "60000, 60000, false"
+  })
+  void itIsShortOnlyIfItIsUrgentAndALongLineNeedsItsProceedsSoon(
+      long ownMillis, long linesMillis, boolean isShort) {
+    assertThat(allFollowTheirCredit(ownMillis, linesMillis)).isEqualTo(isShort);
+  }
+
+  @Test
+  @ExpectedToFail(value = "pause-hides-little", withExceptions = AssertionError.class)
+  void anUrgentOneStillPausesWhileALongLineNeedsItsProceeds() {
+    assertThat(allFollowTheirCredit(30_000, 30_000)).isFalse();
+  }
+
+  /** Eight sales are funded together, and sixteen short purchases wait for their cash. */
+  private boolean allFollowTheirCredit(long ownMillis, long leftMillis) {
     for (int i = 0; i < 16; i++) {
       net.buy(
           "alpha",
@@ -128,13 +146,14 @@ class PauseTest {
                   0,
                   null)));
     }
-    List<Handle> sales = Stream.generate(() -> sale(100)).limit(8).toList();
+    List<Handle> sales =
+        Stream.generate(() -> sale(split(SHARE, 100), ownMillis)).limit(8).toList();
     net.pass(3_000);
 
     net.fund("alpha", SHARE, 800);
     net.pass(leftMillis / 64);
 
-    assertThat(sales.stream().allMatch(sale -> sale.status() == SETTLED)).isEqualTo(isShort);
+    return sales.stream().allMatch(sale -> sale.status() == SETTLED);
   }
 
   @Test

@@ -68,6 +68,7 @@ class RightOfWayTest {
     payTinySums(accounts, 1_500);
 
     Handle block = pay(Orders.spread(EURO, accounts, 100), 0, false);
+    assertThat(block.status()).as("as it gives way").isEqualTo(PENDING);
     payTinySums(accounts, 500);
     net.restoreTwin("alpha");
     payTinySums(accounts, 500);

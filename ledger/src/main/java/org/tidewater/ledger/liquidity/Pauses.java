@@ -109,11 +109,11 @@ public final class Pauses {
   /**
    * The same where it waits for their proceeds, in a line that needs so many times those. An
    * account that must turn its balance over again and again would otherwise pause until all had
-   * expired.
+   * expired. One that has time itself keeps its whole pause, whoever waits.
    */
-  long mostMillisInChainTo(Claimant waiter, long times) {
+  long mostMillisInChain(Claimant one, Claimant waiter, long times) {
     long spareMillis = spareMillis(waiter);
-    return spareMillis < URGENT_MILLIS && times > MOST_PARTS
+    return Math.max(spareMillis, spareMillis(one)) < URGENT_MILLIS && times > MOST_PARTS
         ? spareMillis / (MOST_PARTS * Math.min(times, MOST_LINKS))
         : Timers.NEVER;
   }

@@ -168,8 +168,8 @@ final class Review {
     Entry urgent = line == null ? null : line.mostUrgent();
     return proceeds == null || line == null || urgent == null
         ? Timers.NEVER
-        : pauses.mostMillisInChainTo(
-            claimants.at(urgent.slot), line.needOfWaiters() / proceeds.units(0));
+        : pauses.mostMillisInChain(
+            one, claimants.at(urgent.slot), line.needOfWaiters() / proceeds.units(0));
   }
 
   void endPause(Claimant one, ResolvedLeg stake) {
