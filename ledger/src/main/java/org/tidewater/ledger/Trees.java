@@ -210,7 +210,9 @@ final class Trees implements Recovery.Children {
     relays.forEach((tree, relay) -> {
       Link parent = relay.parent();
       if (parent != null) {
-        parents.add(new Heading.Parent(tree, parent.neighbour(), parent.received()));
+        parents.add(
+            new Heading.Parent(
+                tree, parent.neighbour(), parent.received(), parent.sharedThrough()));
       }
     });
     return parents;

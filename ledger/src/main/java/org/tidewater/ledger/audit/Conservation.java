@@ -59,9 +59,17 @@ final class Conservation {
     requireBalanced();
     Map<Asset, Long> totals = new TreeMap<>();
     books.forEach(line -> totals.merge(line.asset(), line.balance(), Conservation::add));
+    unbooked.forEach(one -> requireDebit(one, totals.getOrDefault(one.asset(), 0L)));
     inside.forEach(one -> totals.merge(one.asset(), one.amount(), Conservation::add));
     fromParents.forEach((asset, sum) -> totals.merge(asset, -sum, Conservation::add));
     return totals;
+  }
+
+  /** A credit that nobody claims is booked to an account at once, unless it would not fit. */
+  private void requireDebit(Settlement unbooked, long total) {
+    if (unbooked.amount() > 0 && total <= Long.MAX_VALUE - unbooked.amount()) {
+      findings.fault(Findings.Check.CONSERVATION, "no account has the credit of " + unbooked);
+    }
   }
 
   private boolean hasParentFor(Asset asset) {

@@ -31,8 +31,14 @@ public record Heading(
   private static final int VERSION = 3;
   private static final Tree[] TREES = Tree.values();
 
-  /** The parent in one tree, and how many of its messages had been applied. */
-  public record Parent(Tree tree, LedgerName name, long received) {}
+  /**
+   * The parent in one tree, and how many of its messages had been applied.
+   *
+   * @param sharedThrough the earliest position from which either end was rebuilt, or {@link #UNCUT}
+   */
+  public record Parent(Tree tree, LedgerName name, long received, long sharedThrough) {
+    static final long UNCUT = Long.MAX_VALUE;
+  }
 
   /** Whether the export goes back to the ledger's first posting. */
   public boolean isWhole() {
@@ -40,8 +46,9 @@ public record Heading(
   }
 
   byte[] toBytes() {
-    // An auditor's earlier release can read any export that has nothing in suspense.
-    int version = suspenseBlocks > 0 ? VERSION : isSealed ? 2 : 1;
+    // An auditor's earlier release can read any export that no rebuild has touched.
+    boolean wasCut = parents.stream().anyMatch(parent -> parent.sharedThrough() != Parent.UNCUT);
+    int version = suspenseBlocks > 0 || wasCut ? VERSION : isSealed ? 2 : 1;
     ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(version);
     ledger.write(out);
     out.writeLong(takenMillis)
@@ -50,6 +57,9 @@ public record Heading(
             (parent, to) -> {
               parent.name().write(to.writeEnum(parent.tree()));
               to.writeLong(parent.received());
+              if (version == VERSION) {
+                to.writeLong(parent.sharedThrough());
+              }
             });
     out.writeInt(balanceBlocks);
     if (version == VERSION) {
@@ -69,8 +79,12 @@ public record Heading(
             version > 1,
             LedgerName.read(in),
             in.readLong(),
-            in.readList(
-                from -> new Parent(from.readEnum(TREES), LedgerName.read(from), from.readLong())),
+            in.readList(from ->
+                new Parent(
+                    from.readEnum(TREES),
+                    LedgerName.read(from),
+                    from.readLong(),
+                    version > 2 ? from.readLong() : Parent.UNCUT)),
             in.readInt(),
             version > 2 ? in.readInt() : 0,
             in.readInt(),

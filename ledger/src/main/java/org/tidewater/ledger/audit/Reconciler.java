@@ -1,11 +1,11 @@
 package org.tidewater.ledger.audit;
 
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.audit.ParentStatement.Settlement;
@@ -19,7 +19,10 @@ final class Reconciler {
   private final Iterator<JournalLine> lines;
   private final ParentStatement statement;
   private final Findings findings;
-  private final Set<Settlement> unbooked;
+
+  /** The export's debits in suspense that the statement has yet to show, by their content. */
+  private final Map<Settlement, List<Settlement>> unbooked = new LinkedHashMap<>();
+
   private final List<Heading.Parent> links;
   private final Map<Asset, Long> ourOmnibus = new TreeMap<>();
   private final Map<Asset, Long> theirOmnibus;
@@ -31,7 +34,7 @@ final class Reconciler {
   private long theirReach;
 
   private long compared;
-  private final Stragglers stragglers = new Stragglers();
+  private final Stragglers stragglers;
   private long uncovered;
 
   Reconciler(
@@ -43,10 +46,12 @@ final class Reconciler {
     this.lines = export.lines();
     this.statement = statement;
     this.findings = findings;
-    this.unbooked =
-        new LinkedHashSet<>(export.unbooked().stream().map(Settlement::anywhere).toList());
+    for (Settlement debit : export.unbooked()) {
+      unbooked.computeIfAbsent(debit.anywhere(), _ -> new ArrayList<>(1)).add(debit);
+    }
     links =
         heading.parents().stream().filter(link -> link.name().equals(statement.parent())).toList();
+    stragglers = new Stragglers(links.isEmpty() ? 0 : links.getFirst().sharedThrough());
     ourOmnibus.putAll(openingTotals);
     ourOmnibus.keySet().removeIf(asset -> !isCovered(asset));
     theirOmnibus = new TreeMap<>(statement.opening());
@@ -67,14 +72,8 @@ final class Reconciler {
     passOurs();
     passTheirs();
     boolean meet = skipToCommonStart(received);
-    boolean agree = nonZero(ourOmnibus).equals(nonZero(theirOmnibus));
-    if (meet && !agree) {
-      fault(
-          "where the two begin to overlap, its units are "
-              + nonZero(theirOmnibus)
-              + " and ours "
-              + nonZero(ourOmnibus));
-    }
+    Map<Asset, Long> theirStart = nonZero(theirOmnibus);
+    Map<Asset, Long> ourStart = nonZero(ourOmnibus);
     compareThrough(received);
     stragglers.forEachLeft(this::differ);
     for (; ours != null; passOurs()) {
@@ -83,6 +82,15 @@ final class Reconciler {
     while (theirs != null) {
       passTheirs();
     }
+    bookEarlierDebits(ourStart, received);
+    boolean agree = nonZero(ourStart).equals(theirStart);
+    if (meet && !agree) {
+      fault(
+          "where the two begin to overlap, its units are "
+              + theirStart
+              + " and ours "
+              + nonZero(ourStart));
+    }
     if (!nonZero(theirOmnibus).equals(nonZero(statement.closing().get()))) {
       fault("its opening balances and movements do not add up to its closing balances");
     }
@@ -90,6 +98,18 @@ final class Reconciler {
         compared,
         uncovered,
         agree && statement.asset() == null && uncovered == 0 && theirReach >= received);
+  }
+
+  /**
+   * A debit in suspense that the statement reaches, and does not show, must be in its opening
+   * balance. So a false one makes the two differ there.
+   */
+  private void bookEarlierDebits(Map<Asset, Long> omnibus, long received) {
+    unbooked.values().stream()
+        .flatMap(List::stream)
+        .filter(debit -> debit.position() > 0 && isCovered(debit.asset()))
+        .filter(debit -> Math.min(debit.position(), received) <= theirReach)
+        .forEach(debit -> book(debit, omnibus));
   }
 
   /** Returns false if settlements that neither shows may lie between the two. */
@@ -136,7 +156,10 @@ final class Reconciler {
   }
 
   private void differ(@Nullable Settlement theirEnd, @Nullable Settlement ourEnd) {
-    if (ourEnd == null && theirEnd != null && unbooked.remove(theirEnd.anywhere())) {
+    List<Settlement> excuses =
+        ourEnd == null && theirEnd != null ? unbooked.get(theirEnd.anywhere()) : null;
+    if (excuses != null && !excuses.isEmpty()) {
+      excuses.removeLast();
       return;
     }
     fault(

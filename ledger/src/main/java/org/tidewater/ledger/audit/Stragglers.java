@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.audit.ParentStatement.Settlement;
@@ -19,13 +20,18 @@ final class Stragglers {
 
   private final Map<Settlement, Deque<Settlement>> theirs = new LinkedHashMap<>();
   private final Map<Settlement, Deque<Settlement>> ours = new LinkedHashMap<>();
+  private final long sharedThrough;
+
+  Stragglers(long sharedThrough) {
+    this.sharedThrough = sharedThrough;
+  }
 
   void add(@Nullable Settlement theirEnd, @Nullable Settlement ourEnd) {
     add(theirEnd, theirs, ours);
     add(ourEnd, ours, theirs);
   }
 
-  private static void add(
+  private void add(
       @Nullable Settlement one,
       Map<Settlement, Deque<Settlement>> own,
       Map<Settlement, Deque<Settlement>> other) {
@@ -34,9 +40,20 @@ final class Stragglers {
     }
     Settlement content = one.anywhere();
     Deque<Settlement> partners = other.getOrDefault(content, new ArrayDeque<>());
-    if (partners.poll() == null) {
+    Optional<Settlement> partner =
+        partners.stream().filter(each -> mayBeOne(each, one)).findFirst();
+    if (partner.isPresent()) {
+      partners.remove(partner.get());
+    } else {
       own.computeIfAbsent(content, _ -> new ArrayDeque<>(1)).add(one);
     }
+  }
+
+  /** It may have been sent again after a cut, or booked anew by old books that ran on. */
+  private boolean mayBeOne(Settlement one, Settlement other) {
+    return one.position() == other.position()
+        || Math.max(one.position(), other.position()) >= FIRST_CUT_POSITION
+        || Math.min(one.position(), other.position()) > sharedThrough;
   }
 
   /** Gives theirs and then ours, each with null for the other. */

@@ -40,8 +40,14 @@ public final class Link {
   /**
    * What rebuilds have done to it. The last two are the positions before and after the last cut.
    */
-  record Cuts(State state, long cutBy, long restarts, long receivedBefore, long receivedAfter) {
-    static final Cuts NONE = new Cuts(State.OPEN, 0, 0, 0, 0);
+  record Cuts(
+      State state,
+      long cutBy,
+      long restarts,
+      long sharedThrough,
+      long receivedBefore,
+      long receivedAfter) {
+    static final Cuts NONE = new Cuts(State.OPEN, 0, 0, Long.MAX_VALUE, 0, 0);
   }
 
   private final LedgerName neighbour;
@@ -187,7 +193,14 @@ public final class Link {
 
   public void become(State next) {
     onMove.accept(number);
-    cuts = new Cuts(next, cutBy(), restarts(), cuts.receivedBefore(), cuts.receivedAfter());
+    cuts =
+        new Cuts(
+            next,
+            cutBy(),
+            restarts(),
+            sharedThrough(),
+            cuts.receivedBefore(),
+            cuts.receivedAfter());
   }
 
   /** The id of the neighbour's latest rebuild, or 0. */
@@ -196,7 +209,21 @@ public final class Link {
   }
 
   public void noteCutBy(long id) {
-    cuts = new Cuts(state(), id, restarts(), cuts.receivedBefore(), cuts.receivedAfter());
+    cuts =
+        new Cuts(
+            state(), id, restarts(), sharedThrough(), cuts.receivedBefore(), cuts.receivedAfter());
+  }
+
+  /** The furthest that either end's books have gone back, or the largest long if neither has. */
+  public long sharedThrough() {
+    return cuts.sharedThrough();
+  }
+
+  /** One end is rebuilt from books that may number the outcomes after this position otherwise. */
+  public void partedAfter(long position) {
+    long shared = Math.min(position, sharedThrough());
+    cuts =
+        new Cuts(state(), cutBy(), restarts(), shared, cuts.receivedBefore(), cuts.receivedAfter());
   }
 
   /** How often its positions have jumped. */
@@ -222,7 +249,7 @@ public final class Link {
     long before = settledThrough();
     long base = pastAll(id, Math.max(itsPosition, Math.max(sent(), received()))) + SPARE_POSITIONS;
     restart(base, base);
-    cuts = new Cuts(State.CUT, id, restarts(), before, base);
+    cuts = new Cuts(State.CUT, id, restarts(), sharedThrough(), before, base);
   }
 
   /** Drops the outbox, and goes on after these positions. */
@@ -232,7 +259,7 @@ public final class Link {
     acknowledged = lastSent;
     received = lastReceived;
     checksum = acknowledged + received;
-    cuts = new Cuts(state(), cutBy(), restarts() + 1, 0, 0);
+    cuts = new Cuts(state(), cutBy(), restarts() + 1, sharedThrough(), 0, 0);
   }
 
   /**

@@ -261,6 +261,7 @@ public final class Rebuild {
   }
 
   private void cut(Link link, Testimony.Request request) {
+    link.partedAfter(request.since());
     Witness witness = witnesses.find(link.neighbour());
     if (isRebuilding() && witness != null) {
       link.noteCutBy(request.id());

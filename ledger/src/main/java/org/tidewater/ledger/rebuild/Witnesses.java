@@ -118,6 +118,7 @@ final class Witnesses {
                   link.received(),
                   config.role().isRoot()));
     }
+    byName.values().forEach(witness -> witness.link.partedAfter(witness.request.since()));
   }
 
   /**

@@ -34,11 +34,18 @@ class ForgedJournalTest {
   private static final Asset OTHER_SHARE = Asset.of("GB0002634946");
   private static final Secret SECRET = new Secret(1, 2, 3, 4);
   private static final Cause MOVE = new Cause(Cause.Kind.MOVE, null, null, 0, 0);
-  private static final long RECEIVED = 9;
+  private static final String DEBITS_HASH = new Secret(5, 6, 7, 8).hash().toString();
+  private static final long AFTER_A_CUT = Stragglers.FIRST_CUT_POSITION + 9;
 
   private final WrittenJournal journal = new WrittenJournal();
   private final Map<AccountPath, Map<Asset, Long>> books = new TreeMap<>();
   private Checkpoint start = new Checkpoint(0, 0);
+  private final List<Settlement> parents =
+      new ArrayList<>(List.of(new Settlement(1, SHARE, 100, SECRET.hash().toString())));
+  private final List<Settlement> inSuspense = new ArrayList<>();
+  private long received = 9;
+  private long sharedThrough = Heading.Parent.UNCUT;
+  private int beforeStatement;
   private long nowMillis = 1_000;
   private long sequence;
 
@@ -130,6 +137,90 @@ class ForgedJournalTest {
         .isInstanceOf(IllegalArgumentException.class);
   }
 
+  @Test
+  void aDebitInSuspenseExcusesTheSettlementThatItIs() {
+    lackADebit();
+    assertThat(failed()).containsExactly(Check.PARENT);
+
+    inSuspense.add(new Settlement(2, SHARE, -30, DEBITS_HASH));
+    assertThat(failed()).isEmpty();
+  }
+
+  @Test
+  void andSoItDoesIfTheStatementOpensAfterIt() {
+    lackADebit();
+    inSuspense.add(parents.getLast());
+    beforeStatement = 2;
+    assertThat(failed()).isEmpty();
+  }
+
+  @Test
+  void butNotOneOfAnotherAmount() {
+    lackADebit();
+    inSuspense.add(new Settlement(2, SHARE, -3, DEBITS_HASH));
+    assertThat(failed()).containsExactly(Check.PARENT);
+  }
+
+  @Test
+  void norOneUnderAnotherHash() {
+    lackADebit();
+    inSuspense.add(new Settlement(2, SHARE, -30, SECRET.hash().toString()));
+    assertThat(failed()).containsExactly(Check.PARENT);
+  }
+
+  @Test
+  void aDebitThatTheParentNeverBookedCannotBeInSuspense() {
+    post("a", SHARE, 100, settledAt(1));
+    inSuspense.add(new Settlement(2, SHARE, -30, DEBITS_HASH));
+    assertThat(failed()).containsExactly(Check.PARENT);
+  }
+
+  @Test
+  void norCanOneBeThereTwice() {
+    lackADebit();
+    inSuspense.addAll(List.of(parents.getLast(), parents.getLast()));
+    assertThat(failed()).containsExactly(Check.PARENT);
+  }
+
+  @Test
+  void aCreditCannotBeLeftOutAsIfItWereADebitInSuspense() {
+    post("a", SHARE, 100, settledAt(1));
+    parents.add(new Settlement(2, SHARE, 30, DEBITS_HASH));
+    inSuspense.add(parents.getLast());
+    assertThat(failed()).containsExactly(Check.CONSERVATION);
+  }
+
+  @Test
+  void aSettlementThatWasSentAgainAfterACutHasItsNewPosition() {
+    cutAfter(1);
+    post("a", SHARE, 100, settledAt(AFTER_A_CUT));
+    assertThat(failed()).isEmpty();
+  }
+
+  @Test
+  void oneThatTheOldBooksHadKeepsItsPosition() {
+    cutAfter(1);
+    post("a", SHARE, 100, settledAt(2));
+    assertThat(failed()).containsExactly(Check.PARENT);
+  }
+
+  @Test
+  void oneThatTheyLackedMayHaveAnother() {
+    cutAfter(0);
+    post("a", SHARE, 100, settledAt(2));
+    assertThat(failed()).isEmpty();
+  }
+
+  private void cutAfter(long position) {
+    sharedThrough = position;
+    received = AFTER_A_CUT;
+  }
+
+  private void lackADebit() {
+    post("a", SHARE, 100, settledAt(1));
+    parents.add(new Settlement(2, SHARE, -30, DEBITS_HASH));
+  }
+
   private static Cause settledAt(long parentPosition) {
     return new Cause(
         Cause.Kind.TRANSFER, null, new Cause.Proof(SECRET.hash(), SECRET), parentPosition, 0);
@@ -181,25 +272,41 @@ class ForgedJournalTest {
             CUSTODIAN,
             AccountPath.omnibusOf(LEDGER),
             null,
-            true,
-            RECEIVED,
-            Map.of(),
-            List.of(new Settlement(1, SHARE, 100, SECRET.hash().toString())).iterator(),
-            () -> Map.of(SHARE, 100L)));
+            beforeStatement == 0,
+            received,
+            total(parents.subList(0, beforeStatement)),
+            parents.listIterator(beforeStatement),
+            () -> total(parents)));
     return auditor.findings().failed();
+  }
+
+  private static Map<Asset, Long> total(List<Settlement> settlements) {
+    return Map.of(SHARE, settlements.stream().mapToLong(Settlement::amount).sum());
   }
 
   private List<byte[]> export() {
     FrozenTape tape = journal.freeze();
-    List<Heading.Parent> parents =
-        List.of(new Heading.Parent(Tree.SECURITIES, CUSTODIAN, RECEIVED));
+    List<Heading.Parent> links =
+        List.of(new Heading.Parent(Tree.SECURITIES, CUSTODIAN, received, sharedThrough));
     ByteWriter stated = new ByteWriter();
     balances().forEach(line -> Export.writeBalance(line, stated));
     List<byte[]> blocks = new ArrayList<>();
     blocks.add(
-        new Heading(true, LEDGER, nowMillis, parents, 1, 0, tape.pageBytes(), start, head())
+        new Heading(
+                true,
+                LEDGER,
+                nowMillis,
+                links,
+                1,
+                inSuspense.isEmpty() ? 0 : 1,
+                tape.pageBytes(),
+                start,
+                head())
             .toBytes());
     blocks.add(stated.toArray());
+    if (!inSuspense.isEmpty()) {
+      blocks.add(new ByteWriter().writeList(inSuspense, Settlement::write).toArray());
+    }
     for (long page = tape.pageOf(start.address()); page <= tape.pageOf(tape.end()); page++) {
       blocks.add(tape.pages().apply(page));
     }
