@@ -322,5 +322,5 @@ Four bugs are said to have no fix:
 |---|---|
 | [cut-quantity-instructed](bugs/cut-quantity-instructed.md) | Sound, since the two files have the same bytes. **"It cannot settle" is too strong:** a counterparty that has not instructed can accept the allegement, cut figure and all |
 | [takers-date-unknown](bugs/takers-date-unknown.md) | The answer is missing, and no longer wrong. **"No fix" is shown only for `tw1.` tickets.** The page's own sealed note would serve new tickets between institutions. It has since been built |
-| [old-directories-unnoticed](bugs/old-directories-unnoticed.md) | Sound if nothing may leave before an answer. **It is a choice of speed,** since waiting for the next tag would close it while the referee is up. `Retractions` also leaves out a revoked card, an amendment, a rejected approval and a suspension, each of which withdraws something |
+| [old-directories-unnoticed](bugs/old-directories-unnoticed.md) | Sound if nothing may leave before an answer. **It is a choice of speed,** since waiting for the next tag would close it while the referee is up. `Retractions` also leaves out a revoked card, an amendment, a rejected approval and a suspension, each of which withdraws something. Since mended: everything waits for the next tag |
 | [notes-show-lateness](bugs/notes-show-lateness.md) | Sound for prompt trades, and promise 6 already stated that limit. **It does not cover the 0.50 of purchases that wait for the counterparty,** where both kinds are late and the parent still tells them apart |

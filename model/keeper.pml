@@ -27,6 +27,7 @@
 #define RUN_NAMED_ONCE    17  /* a leader names only a run that it opened */
 #define CLOSE_ALL         18  /* a successor closes the runs that are not yet named too */
 #define RUN_ENDS_AT_TURN  19  /* a run is sent neither the next turn nor anything after it */
+#define CLIENTS_AWAIT_TAG 20  /* an uncovered ledger's clients hear only what precedes a granted tag */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -56,6 +57,10 @@
 /* The restore has no proof and may lose work, so only the old group's reads are judged. */
 #ifndef UNPROVED
 #define UNPROVED 0
+#endif
+/* Only what clients are told is judged, and a successor may serve from uncovered disks. */
+#ifndef CLIENTS
+#define CLIENTS 0
 #endif
 
 /*
@@ -135,6 +140,11 @@ inline commit(who) {
 /* Sooner is never safer, so whatever may leave does so at once. */
 inline release() {
   clear = prefix(log[g], (covered(g) && with(GATE) && kept[g] < committed[g] -> kept[g] : committed[g]));
+  do
+  :: CLIENTS && with(CLIENTS_AWAIT_TAG) && !covered(g) && clear && entry(clear, length(clear) - 1) != granted[g] ->
+       clear = prefix(clear, length(clear) - 1)
+  :: else -> break
+  od;
   if
   :: inForce(g) && !UNPROVED && !extends(released, clear) ->
        require(extends(clear, released), two_histories);
@@ -225,7 +235,7 @@ inline start(disk) {
     mayStartFrom[me] = mayStartFrom[me] | (holds(log[me], e) && (runIs[e] != BROKEN || !with(UNBROKEN_RUN))) << e
   }
   /* An Uncover that came from the keeper is believed like any other tag in the log. */
-  for (e : RUNS .. 10) { mayStartFrom[me] = mayStartFrom[me] | (!disk && holds(log[me], e)) << e }
+  for (e : RUNS .. 10) { mayStartFrom[me] = mayStartFrom[me] | ((!disk || CLIENTS) && holds(log[me], e)) << e }
   mayStartFrom[me] = (with(SWAP_FROM_OWN_LOG) -> mayStartFrom[me] : 2047);
   granted[me] = (with(OWN_TURN) -> NONE : 0);
   committed[me] = (with(OWN_TURN) -> length(log[me]) : 0);

@@ -17,20 +17,27 @@ Nothing outside the data directories knew of them.
 Each process keeps the position of the last request or outcome that it has applied in `known/`, beside `node.json` (`Marks`), and gives it in its greetings. While no log reaches every mark, no replica votes (`Rejoin`),
 until a right directory is back or an operator gives the work up. Nothing leaves the ledger, so no parent learns of local work. [The first version](marks-stop-only-clients.md) had five holes.
 
-If `known/` goes back too, a start gets the lost entries from [the keeper](../keeper.md), or the referee shows that a turn is missing and the ledger halts. An uncovered ledger takes a fresh tag each second, whatever its work, so a snapshot from the same spell lacks a turn too.
+If `known/` goes back too, a start gets the lost entries from [the keeper](../keeper.md), or the referee shows that a turn is missing and the ledger halts.
 
-A snapshot from that very second lacks no turn. If it lacked a cancel, a hold or a revocation, the ledger would go on to do what a client had been told it would not. So an uncovered ledger answers those three only once the referee has a later tag (`Retractions`), which takes up to a second.
-Amendments, suspensions, rejected approvals and revoked cards also withdraw something, and are not held yet. That was found by reading.
+An uncovered ledger takes a fresh tag every 200 ms, whatever its work. It tells a client nothing until the referee holds a tag that is later than the last request or outcome (`LodgedWork`). Disks that lack anything that was told lack that tag too.
+The cash root has no referee, so it lodges its tags with the depository (`RootTag`). Only its clients wait for that: if its neighbours did, two roots that lost their keepers together would wait for each other.
+A ledger whose keeper has never answered begins to take tags after 1.5 s.
 
-What is left is other local work, such as a move, from an uncovered ledger's last second, or its last four if the referee is out too; and any at a ledger that has no referee or never had a keeper.
-Nothing can bring it back, since it was only on those disks. Nor can it be noticed. Take two runs, one with a move that is answered and then rolled back on every machine before anything else leaves the ledger, and one without.
-The machines are the same and so is all that others hold, so the replicas must act alike, and the second must serve. The only way out is that something leaves before each answer:
+Something must leave before each answer. Take two runs, one with a move that is answered and then rolled back on every machine before anything else leaves the ledger, and one without.
+The machines are the same and so is all that others hold, so the replicas must act alike, and the second must serve.
 
-| What leaves | Why not |
+| What leaves | Verdict |
 |---|---|
 | The entry, to the keeper | That is a covered ledger. If it could never go on without, one machine's failure would stop it |
 | A new tag for each write | The referee would see when its child does local work |
-| The next second's tag | A keeper's failure would add up to a second to every write, where it must cost under half a second, once |
+| A tag each second, awaited only by commands that withdraw something | Built first, and we took the rest to have no fix. Its list had cancels, holds and revoked tokens. It missed amendments, suspensions, rejected approvals and revoked cards, and moves were lost by design |
+| A tag each second, awaited by everything | A keeper's failure must cost under half a second |
+| **A tag every 200 ms, awaited by everything** | Chosen. It has no list to fall out of date. A busy ledger's read waits twice, which 250 ms would not fit into half a second |
+
+Reads and events had to wait too. A client whose write timed out looks it up, and takes that for its answer.
+
+The same argument shows what has no fix: the referee's machines go back together with the ledger's, or an operator has vouched in the referee's place. A referee that waited for its own referee would only move that up one level, for 200 ms more.
+A ledger that is set up without a keeper is also still exposed. It could take tags too, but would then be slow for good and answer nobody while its referee is down. Its remedy is a keeper, which is the default.
 
 A vouch used to give up marked work with no precautions, so a cancelled sale could settle and a revoked token come back. It is now refused. `vouch --accept-local-loss` gives the work up, and the first leader then treats its books as restored.
 If every process dies between that leader's election and its next entry, a few milliseconds, the precautions are skipped.
@@ -39,8 +46,11 @@ A mark is written before its request is answered, and synced beside the loop, at
 
 ## Test
 
-`ComebackTest`, `OldDirectoriesTest` and `MarksTest`. `KnownIssuesTest.wholeMachinesThatLackOnlyLocalWorkAreNotServedFrom`, in `replica`, shows what is left, and is expected to fail.
+`UncoveredTest`, `ComebackTest`, `OldDirectoriesTest` and `MarksTest`, and the model's searches with `CLIENTS=1`. `KnownIssuesTest.wholeMachinesThatLackOnlyLocalWorkAreNotServedFrom`, in `replica`, shows a ledger with no keeper, and is expected to fail.
 
 ## Cost
 
 One small write in each turn that applies a request, and up to one sync a second for each host.
+
+While a ledger is uncovered, each write takes up to 200 ms and a round trip to the referee longer. The ledger logs ten small entries a second, and its referee five.
+If the referee is out too, clients get no answer, even once the keeper is back. They used to, but old disks start without the keeper, so its copy would not have saved them.

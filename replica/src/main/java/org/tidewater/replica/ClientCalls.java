@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.operate.Protection;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.consensus.LogClock;
-import org.tidewater.replica.cover.Retractions;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.FreshReads;
@@ -38,7 +36,6 @@ final class ClientCalls {
   private final Runnable wakeForWrite;
   private final OverloadFilter overloadFilter = new OverloadFilter(new OwnGroup());
   private final List<Runnable> eventListeners = new ArrayList<>();
-  private final Retractions retractions = new Retractions();
   private long notifiedOutcomes;
   private long lookInMillis;
 
@@ -78,8 +75,7 @@ final class ClientCalls {
     wakeForWrite.run();
     member.noteClient();
     lookInMillis = loop.nowMillis() + LOOK_IN_MILLIS;
-    Consumer<Answer<List<Result>>> gate =
-        onceWitnessed(requests, onceConfirmed(Failure.UNKNOWN_OUTCOME, done));
+    Consumer<Answer<List<Result>>> gate = onceConfirmed(Failure.UNKNOWN_OUTCOME, done);
     Consumer<Answer<List<Result>>> held = answer -> loop.later().accept(() -> gate.accept(answer));
     Failure failure = whyNotServing();
     if (failure != null) {
@@ -158,24 +154,6 @@ final class ClientCalls {
         : new Answer.Failed<>(failure);
   }
 
-  private <T> Consumer<Answer<T>> onceWitnessed(
-      List<? extends Command.Request> requests, Consumer<Answer<T>> done) {
-    long deadlineMillis = loop.nowMillis() + Replica.TIMEOUT_MILLIS;
-    return answer -> {
-      Protection protection = member.ledger().recovery().protection();
-      if (answer instanceof Answer.Ok<T> && Retractions.mustHold(requests, protection)) {
-        retractions.hold(
-            protection,
-            deadlineMillis,
-            later(witnessed ->
-                done.accept(witnessed ? answer : new Answer.Failed<>(Failure.UNKNOWN_OUTCOME))));
-        wake.run();
-      } else {
-        done.accept(answer);
-      }
-    };
-  }
-
   /** Holds back a call's success, within the time that the call has from now. */
   private <T> Consumer<Answer<T>> onceConfirmed(Failure otherwise, Consumer<Answer<T>> done) {
     long deadlineMillis = loop.nowMillis() + Replica.TIMEOUT_MILLIS;
@@ -206,10 +184,10 @@ final class ClientCalls {
   private void atTheGate(long deadlineMillis, Consumer<Boolean> done) {
     if (member.isDiverged()) {
       done.accept(false);
-    } else if (member.gate().isOpen()) {
+    } else if (member.gate().isOpenToClients()) {
       done.accept(true);
     } else {
-      member.gate().await(deadlineMillis, later(done));
+      member.gate().awaitForClient(deadlineMillis, later(done));
     }
   }
 
@@ -235,8 +213,7 @@ final class ClientCalls {
   }
 
   long dueMillis(long nowMillis) {
-    return Math.min(
-        retractions.dueMillis(), lookInMillis > nowMillis ? lookInMillis : Long.MAX_VALUE);
+    return lookInMillis > nowMillis ? lookInMillis : Long.MAX_VALUE;
   }
 
   int backlog() {
@@ -257,7 +234,7 @@ final class ClientCalls {
   /** Passes on what applying entries has brought. */
   void tell() {
     reads.finishThrough(member.appliedIndex());
-    retractions.step(member.ledger().recovery().protection(), loop.nowMillis());
+    member.gate().releaseLodged();
     if (member.ledger().outcomeCount() != notifiedOutcomes && member.fitness().isCaughtUp()) {
       notifiedOutcomes = member.ledger().outcomeCount();
       eventListeners.forEach(loop.later());

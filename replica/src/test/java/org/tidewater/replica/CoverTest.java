@@ -6,6 +6,7 @@ import static org.tidewater.replica.Rig.BUYER;
 import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -132,14 +133,19 @@ class CoverTest extends KeptNetwork {
   }
 
   @Test
-  void aLedgerDoesNotBeginToWaitWhileItsRefereeIsAway() {
+  void whileItsRefereeIsAwayOnlyAVouchLetsALedgerTakeItsKeeperBack() {
     keeper.stop();
     await(SELLER, State.UNCOVERED);
     rig.group(RESERVE).forEach(Machine::kill);
     keeper.start();
     rig.run(10_000);
-    open(SELLER, "served");
     assertThat(status(SELLER).state()).isEqualTo(State.UNCOVERED);
+    assertThat(rig.submit(rig.leader(SELLER), Orders.open("untold")))
+        .isEqualTo(Rig.failed(Failure.UNKNOWN_OUTCOME));
+
+    assertThat(rig.leader(SELLER).replica().vouchForDisk()).isTrue();
+    open(SELLER, "served");
+    await(SELLER, State.COVERED);
   }
 
   @Test
@@ -184,15 +190,18 @@ class CoverTest extends KeptNetwork {
     await(SELLER, State.UNCOVERED);
     rig.run(500);
 
-    assertThat(swapsInTenSeconds(0)).isEqualTo(swapsInTenSeconds(100)).isEqualTo(10);
+    assertThat(swapsInTenSeconds(0)).isEqualTo(swapsInTenSeconds(100)).isEqualTo(50);
   }
 
   private long swapsInTenSeconds(int writes) {
     long sinceMillis = rig.nowMillis;
+    List<Answer<?>> answers = new ArrayList<>();
     for (int i = 0; i < writes; i++) {
-      open(SELLER, "local");
+      rig.leader(SELLER).replica().submit(List.of(Orders.open("local")), answers::add);
+      rig.run(37);
     }
     rig.runUntil(() -> rig.nowMillis >= sinceMillis + 10_000);
+    assertThat(answers).hasSize(writes).allMatch(Answer.Ok.class::isInstance);
     return rig.sentSince(sinceMillis).stream()
         .filter(frame -> frame.from().ledger().equals(SELLER) && frame.is(LinkFrame.Swap.class))
         .map(frame -> ((LinkFrame.Swap) frame.content()).next())

@@ -128,12 +128,17 @@ public final class Rig {
   }
 
   static Rig keptNetwork(long seed, Limits limits) {
-    Rig rig = new Rig(seed, 3, SMALL, limits, CSD, RESERVE, SELLER, BUYER);
-    for (Machine machine : rig.machines.values()) {
+    return new Rig(seed, 3, SMALL, limits, CSD, RESERVE, SELLER, BUYER).startAnewWithKeeper(false);
+  }
+
+  Rig startAnewWithKeeper(boolean firstStart) {
+    for (Machine machine : machines.values()) {
       machine.useKey(machine.ledger().value());
+      machine.config = machine.config.withFirstStart(firstStart);
       machine.restartWith(new MemoryDisk());
+      machine.config = machine.config.withFirstStart(false);
     }
-    return rig.settled();
+    return settled();
   }
 
   /** Starts a ledger on new, empty machines. Returns the old ones, which go on running. */

@@ -15,10 +15,10 @@ public sealed interface Protecting extends Command.Recovering {
    */
   record Turn(CoverTag tag, boolean covers, boolean reloaded) implements Protecting {}
 
-  /** A fresh tag for a ledger that stays uncovered. Nothing waits for its grant. */
+  /** A fresh tag for a ledger that stays uncovered. Only its clients wait for the grant. */
   record Renewal(CoverTag tag) implements Protecting {}
 
-  /** The referee holds this tag. */
+  /** The referee holds this tag, or for the cash root, the depository does. */
   record Granted(CoverTag tag) implements Protecting {}
 
   /** An operator's word stands in for the referee's, until that answers. */

@@ -19,15 +19,18 @@ import org.tidewater.protocol.value.LedgerName;
  *
  * <p>Nothing leaves a ledger between a turn and its grant. So if the referee's tag names an
  * unbroken run, that run holds everything that ever left the ledger.
+ *
+ * <p>A tag is <em>lodged</em> once a neighbour holds it. That is its grant, except at the cash
+ * root, which grants its own turns and lodges their tags with the depository afterwards.
  */
 public final class Protection {
   /** Of those before the granted one, which a referee that has gone back in time may hold. */
-  private static final int PAST_TAGS = 1_024;
+  private static final int PAST_TAGS = 5_120;
 
   private static final int PAST_RUNS = 16;
 
   /** The referee may hold any later one, and each start while it is away adds another. */
-  private static final int MOST_TAGS = 4_096;
+  private static final int MOST_TAGS = 8_192;
 
   /** What a tag that the referee holds says about these books. */
   public enum Finding {
@@ -50,6 +53,7 @@ public final class Protection {
   private final List<CoverTag> runs = new ArrayList<>();
 
   private CoverTag granted = CoverTag.NONE;
+  private CoverTag lodged = CoverTag.NONE;
   private boolean renewing;
   private boolean covered;
   private boolean waived;
@@ -90,6 +94,25 @@ public final class Protection {
     return granted.equals(tag());
   }
 
+  /** The last tag that a neighbour is known to have held. */
+  public CoverTag lodged() {
+    return lodged;
+  }
+
+  public boolean isLodged() {
+    return lodged.equals(tag());
+  }
+
+  /** Whether an operator has given up a later history, and no tag has been lodged since. */
+  public boolean mayReplaceAnyTag() {
+    return lodged.equals(CoverTag.BLANK);
+  }
+
+  /** Whether its last tag is only a renewal, and is yet to be lodged. */
+  public boolean isRenewing() {
+    return renewing;
+  }
+
   /** Whether its last turn was granted, or an operator's word stands in for that. */
   public boolean isInForce() {
     return isGranted() || waived || renewing;
@@ -124,14 +147,18 @@ public final class Protection {
   }
 
   public Finding judge(CoverTag held) {
-    int place = recent.indexOf(held);
+    int place = recent.lastIndexOf(held);
     if (held.equals(tag())) {
       return Finding.CURRENT;
-    } else if (held.equals(granted) || place > recent.indexOf(granted)) {
+    } else if (held.equals(granted) || place > recent.lastIndexOf(granted)) {
       return Finding.EARLIER;
     }
     boolean forgotten = place >= 0 || held.equals(CoverTag.BLANK) || held.equals(CoverTag.NONE);
     return forgotten ? Finding.FORGOTTEN : Finding.UNKNOWN;
+  }
+
+  public boolean wasEverCovered() {
+    return !runs.isEmpty();
   }
 
   public boolean wasCoveredBy(CoverTag run) {
@@ -146,9 +173,9 @@ public final class Protection {
   void apply(Protecting command) {
     switch (command) {
       case Protecting.Turn turn -> take(turn);
-      case Protecting.Granted(CoverTag tag) -> grant(tag);
+      case Protecting.Granted(CoverTag tag) -> lodge(tag);
       case Protecting.Renewal(CoverTag tag) -> renew(tag);
-      case Protecting.Waived() -> waived = !isGranted() || (hasTurned() && !covered);
+      case Protecting.Waived() -> waived = !isLodged() || !covered;
       case Protecting.Swap(LedgerName child, CoverTag previous, CoverTag next) -> {
         if (tagOf(child).equals(previous)) {
           childTags.put(child, next);
@@ -170,7 +197,7 @@ public final class Protection {
   }
 
   private void renew(CoverTag tag) {
-    if (isGranted() && !covered && !owesTurn) {
+    if (isLodged() && !covered && !owesTurn) {
       renewing = true;
       bear(tag);
     }
@@ -197,10 +224,17 @@ public final class Protection {
       granted = tag;
       keepLast(recent, 1 + PAST_TAGS);
       keepLast(runs, 1 + PAST_RUNS);
-      renewing = false;
-      waived = false;
       reloaded = false;
       adrift = false;
+    }
+  }
+
+  private void lodge(CoverTag tag) {
+    grant(tag);
+    if (tag.equals(tag()) && !owesTurn) {
+      lodged = tag;
+      renewing = false;
+      waived = false;
     }
   }
 
@@ -208,6 +242,7 @@ public final class Protection {
   void forget() {
     childTags.clear();
     otherChildren = CoverTag.BLANK;
+    lodged = CoverTag.BLANK;
     adrift = true;
     owesTurn = true;
     covered = false;
@@ -219,6 +254,7 @@ public final class Protection {
       List<Long> recent,
       List<Long> runs,
       long granted,
+      long lodged,
       boolean renewing,
       boolean covered,
       boolean waived,
@@ -240,6 +276,7 @@ public final class Protection {
         recent.stream().map(CoverTag::bits).toList(),
         runs.stream().map(CoverTag::bits).toList(),
         granted.bits(),
+        lodged.bits(),
         renewing,
         covered,
         waived,
@@ -255,6 +292,7 @@ public final class Protection {
     stored.recent().forEach(bits -> recent.add(new CoverTag(bits)));
     stored.runs().forEach(bits -> runs.add(new CoverTag(bits)));
     granted = new CoverTag(stored.granted());
+    lodged = new CoverTag(stored.lodged());
     renewing = stored.renewing();
     covered = stored.covered();
     waived = stored.waived();

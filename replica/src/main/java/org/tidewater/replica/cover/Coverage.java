@@ -26,7 +26,7 @@ public final class Coverage {
   private final Recovery recovery;
   private final Protection protection;
   private final @Nullable KeeperLine keeper;
-  private final @Nullable RefereeLine referee;
+  private final @Nullable RefereeLine holder;
   private final @Nullable Presence presence;
   private final @Nullable RollCall rollCall;
   private final Fence fence = new Fence();
@@ -48,7 +48,7 @@ public final class Coverage {
     this.recovery = member.ledger().recovery();
     this.protection = recovery.protection();
     this.keeper = member.keeper();
-    this.referee = lines.referee();
+    this.holder = lines.holder();
     this.presence = lines.presence();
     this.rollCall = lines.rollCall();
     this.turns = new Turns(member, lines, fence, proposer, mayBeOld, tags, observer);
@@ -145,12 +145,15 @@ public final class Coverage {
       if (feed != null && turns.isFeedingItsCover(feed)) {
         fence.askKeeper(feed);
       }
-    } else if (referee == null || !protection.hasTurned() || protection.isWaived()) {
+    } else if (holder == null
+        || protection.referee() == null
+        || !protection.hasTurned()
+        || protection.isWaived()) {
       if (isLeased()) {
         fence.pass();
       }
-    } else if (!turns.isLogging()) {
-      fence.askReferee(referee, protection.tag(), nowMillis);
+    } else if (!turns.isLogging() && protection.isGranted()) {
+      fence.askReferee(holder, protection.tag(), nowMillis);
     }
   }
 
@@ -158,7 +161,15 @@ public final class Coverage {
   public boolean isOpen(long nowMillis) {
     return turns.isStarted()
         && !isForsaken(nowMillis)
-        && (protection.isInForce() || referee == null || !referee.isSilent(nowMillis));
+        && !(isUnlodged() && isHolderSilent(nowMillis));
+  }
+
+  private boolean isUnlodged() {
+    return protection.hasTurned() && !protection.isLodged() && !protection.isWaived();
+  }
+
+  private boolean isHolderSilent(long nowMillis) {
+    return holder != null && holder.isSilent(nowMillis);
   }
 
   private boolean isForsaken(long nowMillis) {
@@ -170,7 +181,9 @@ public final class Coverage {
   public boolean awaitsReferee() {
     return recovery.isServing()
         && turns.isKept()
-        && (!turns.isStarted() || !protection.isInForce() || isForsaken(steppedMillis));
+        && (!turns.isStarted()
+            || isForsaken(steppedMillis)
+            || (isUnlodged() && (!protection.isRenewing() || isHolderSilent(steppedMillis))));
   }
 
   public KeeperStatus status(long nowMillis) {
@@ -179,7 +192,7 @@ public final class Coverage {
     if (rollCall != null && rollCall.isShort() && logged.state() != State.HALTED) {
       return new KeeperStatus(State.TURNING, 0, Obstacle.FUND_MISSING);
     }
-    boolean silent = isForsaken(nowMillis) || (referee != null && referee.isSilent(nowMillis));
+    boolean silent = isForsaken(nowMillis) || isHolderSilent(nowMillis);
     Obstacle obstacle = turns.obstacle();
     Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
     long kept = feed == null ? 0 : feed.keptIndex();
@@ -195,7 +208,7 @@ public final class Coverage {
           new KeeperStatus(
               turns.isStarted() ? State.UNCOVERED : State.TURNING,
               0,
-              obstacle != null && isLeased() ? obstacle : why);
+              obstacle != null && protection.isWaived() ? obstacle : why);
       case COVERED ->
           new KeeperStatus(
               turns.isStarted() && kept > 0 ? State.COVERED : State.TURNING,

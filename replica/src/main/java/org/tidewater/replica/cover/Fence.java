@@ -27,6 +27,11 @@ final class Fence {
     asked = false;
   }
 
+  /** A tag that is drawn after the reads began will prove as much, by its grant. */
+  void awaitRenewal() {
+    asked = isAwaited();
+  }
+
   void askKeeper(Feed feed) {
     round = asked ? round : feed.ask();
     asked = true;

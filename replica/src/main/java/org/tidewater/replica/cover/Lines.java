@@ -9,16 +9,16 @@ import org.tidewater.replica.link.LinkEnds;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.member.GroupMember;
 
-/** A leader's questions to its referee. The cash root has only the depository's presence. */
+/** A leader's questions to the holder of its tag: its referee, or the cash root's depository. */
 record Lines(
-    @Nullable RefereeLine referee, @Nullable Presence presence, @Nullable RollCall rollCall) {
+    @Nullable RefereeLine holder, @Nullable Presence presence, @Nullable RollCall rollCall) {
   static Lines of(GroupMember member, LinkEnds links, Uplink uplink) {
     LedgerReader ledger = member.ledger();
     KeeperLine keeper = member.keeper();
     LedgerName name = ledger.recovery().protection().referee();
     LedgerName above = name == null ? ledger.config().otherRoot() : name;
     return new Lines(
-        name == null ? null : new RefereeLine(links.to(name), uplink.noncesFor(name)),
+        above == null ? null : new RefereeLine(links.to(above), uplink.noncesFor(above)),
         above == null ? null : new Presence(links.to(above), uplink.noncesFor(above)),
         keeper == null || name == null || ledger.config().role() != Role.INSTITUTION
             ? null

@@ -9,11 +9,13 @@ import org.tidewater.replica.wire.LinkFrame;
 final class RefereeLine {
   private static final int STALE_MILLIS = 5_000;
 
+  private final LinkEnd end;
   private final Reminder reminder;
   private final RandomGenerator nonces;
   private long answeredMillis = Long.MIN_VALUE;
 
   RefereeLine(LinkEnd end, RandomGenerator nonces) {
+    this.end = end;
     this.reminder = new Reminder(end);
     this.nonces = nonces;
   }
@@ -24,8 +26,10 @@ final class RefereeLine {
   }
 
   /** Returns whether this answers the question. */
-  boolean receive(LinkFrame.Swapped answer, long nowMillis) {
-    if (reminder.question() instanceof LinkFrame.Swap asked && asked.nonce() == answer.nonce()) {
+  boolean receive(LinkEnd from, LinkFrame.Swapped answer, long nowMillis) {
+    if (from.equals(end)
+        && reminder.question() instanceof LinkFrame.Swap asked
+        && asked.nonce() == answer.nonce()) {
       drop();
       answeredMillis = nowMillis;
       return true;

@@ -102,8 +102,10 @@ final class RollCall {
   }
 
   /** Returns whether this answers the question. */
-  boolean receive(LinkFrame.Swapped answer) {
-    if (reminder.question() instanceof LinkFrame.Swap asked && asked.nonce() == answer.nonce()) {
+  boolean receive(LinkEnd from, LinkFrame.Swapped answer) {
+    if (from.link().neighbour().equals(ledger.recovery().protection().referee())
+        && reminder.question() instanceof LinkFrame.Swap asked
+        && asked.nonce() == answer.nonce()) {
       reminder.drop();
       owed = countIn(answer.held());
       return true;

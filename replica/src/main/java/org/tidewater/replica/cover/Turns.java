@@ -29,9 +29,12 @@ public final class Turns {
   private static final int PROBATION_MILLIS = 2_000;
 
   /**
-   * An uncovered ledger takes a new tag so often, whatever its work, so older disks are noticed.
+   * An uncovered ledger takes a new tag so often, and its clients wait for the next. The beat must
+   * not depend on its work, which the referee would then see.
    */
-  private static final int RENEWAL_MILLIS = 1_000;
+  private static final int RENEWAL_MILLIS = 200;
+
+  private static final int PRESENCE_MILLIS = 1_000;
 
   /** It serves clients only so long after a word from its keeper or its referee. */
   public static final int LEASE_MILLIS = 4_000;
@@ -47,7 +50,12 @@ public final class Turns {
   private final Recovery recovery;
   private final Protection protection;
   private final @Nullable KeeperLine keeper;
+
+  /** The line to whoever holds its tag. One of the next two has it as well. */
+  private final @Nullable RefereeLine holder;
+
   private final @Nullable RefereeLine referee;
+  private final @Nullable RootTag rootTag;
   private final @Nullable Presence presence;
   private final @Nullable RollCall rollCall;
   private final Proposer proposer;
@@ -70,6 +78,7 @@ public final class Turns {
   private boolean mayResume;
 
   private long renewalMillis;
+  private long firstTagMillis = NEVER;
   private boolean vouched;
 
   /** The last entry that this logged. Nothing more is decided until it is applied. */
@@ -97,7 +106,9 @@ public final class Turns {
     this.recovery = member.ledger().recovery();
     this.protection = recovery.protection();
     this.keeper = member.keeper();
-    this.referee = lines.referee();
+    this.holder = lines.holder();
+    this.referee = protection.referee() == null ? null : holder;
+    this.rootTag = referee == null && holder != null ? new RootTag(protection, holder) : null;
     this.presence = lines.presence();
     this.rollCall = lines.rollCall();
     this.fence = fence;
@@ -172,6 +183,9 @@ public final class Turns {
     if (!isLogging()) {
       decide(nowMillis);
     }
+    if (rootTag != null && start == Start.DONE && !isLogging()) {
+      rootTag.offer(nowMillis);
+    }
     if (nowMillis >= heldUntilMillis && feed == null) {
       heldUntilMillis = NEVER;
       member.raft().holdAfter(NEVER);
@@ -180,7 +194,10 @@ public final class Turns {
     long levelDue = levelSinceMillis == NEVER ? NEVER : levelSinceMillis + PROBATION_MILLIS;
     for (long timer :
         new long[] {
-          turnByMillis, feedNotBeforeMillis, levelDue, isUncovered() ? renewalMillis : NEVER
+          turnByMillis,
+          feedNotBeforeMillis,
+          levelDue,
+          protection.isCovered() ? NEVER : renewalMillis
         }) {
       due = timer > nowMillis ? Math.min(due, timer) : due;
     }
@@ -189,7 +206,7 @@ public final class Turns {
 
   /** Sends the keeper what has been proposed. Returns when more is due. */
   public long flush(long nowMillis) {
-    long due = referee == null || !recovery.isServing() ? NEVER : referee.step(nowMillis);
+    long due = holder == null || !recovery.isServing() ? NEVER : holder.step(nowMillis);
     due = presence == null ? due : Math.min(due, presence.step(nowMillis));
     due = rollCall == null ? due : Math.min(due, rollCall.step(nowMillis));
     if (feed == null || feed.isOver()) {
@@ -226,10 +243,12 @@ public final class Turns {
     }
     reviewFeed(nowMillis);
     boolean beat = nowMillis >= renewalMillis;
-    long beatMillis = nowMillis - Math.floorMod(nowMillis, RENEWAL_MILLIS);
-    renewalMillis = beatMillis + RENEWAL_MILLIS;
+    renewalMillis = lastBeat(nowMillis, RENEWAL_MILLIS) + RENEWAL_MILLIS;
+    if (start == Start.DONE) {
+      firstTagMillis = Math.min(firstTagMillis, nowMillis + START_MILLIS);
+    }
     if (presence != null && isUncovered()) {
-      var _ = presence.isHeardSince(beatMillis, nowMillis);
+      var _ = presence.isHeardSince(lastBeat(nowMillis, PRESENCE_MILLIS), nowMillis);
     }
     if (turnByMillis != NEVER) {
       turnWhenReady(nowMillis);
@@ -240,6 +259,7 @@ public final class Turns {
     } else if (beat && isRenewable(nowMillis)) {
       log(new Protecting.Renewal(newTag()));
       dropQuestions();
+      fence.awaitRenewal();
     } else if (!protection.isGranted() && referee != null && !referee.isAsking()) {
       referee.ask(protection.granted(), protection.tag(), nowMillis);
     } else if (!protection.isCovered() && protection.isInForce() && start == Start.DONE) {
@@ -250,6 +270,10 @@ public final class Turns {
       // A referee that was restored has forgotten the tag, and could prove no start until a turn.
       referee.ask(protection.tag(), protection.tag(), nowMillis);
     }
+  }
+
+  private static long lastBeat(long nowMillis, int periodMillis) {
+    return nowMillis - Math.floorMod(nowMillis, periodMillis);
   }
 
   private boolean owesCount() {
@@ -270,11 +294,12 @@ public final class Turns {
     }
   }
 
-  /** The cash root has no tag to show, but a renewal ends an operator's waiver. */
+  /** Books that have never turned first give their keeper the time of a start. */
   private boolean isRenewable(long nowMillis) {
-    boolean needed =
-        referee != null || (protection.isWaived() && heardMillis() > nowMillis - LEASE_MILLIS);
-    return needed && isUncovered() && protection.isGranted() && start == Start.DONE;
+    return !protection.isCovered()
+        && protection.isLodged()
+        && start == Start.DONE
+        && (protection.hasTurned() || nowMillis >= firstTagMillis);
   }
 
   /** Books that have never turned need only know that no others have. */
@@ -319,9 +344,7 @@ public final class Turns {
     turnByMillis = NEVER;
     start = Start.UNTURNED;
     feed = null;
-    if (referee != null) {
-      referee.drop();
-    }
+    dropQuestions();
   }
 
   /** Replaces a feed that is over, and begins one where there is none. */
@@ -424,7 +447,7 @@ public final class Turns {
     }
     levelSinceMillis = Math.min(levelSinceMillis, nowMillis);
     if (obstacle != null
-        && protection.hasTurned()
+        && protection.wasEverCovered()
         && nowMillis < levelSinceMillis + PROBATION_MILLIS) {
       return;
     }
@@ -459,22 +482,31 @@ public final class Turns {
 
   private void dropQuestions() {
     fence.askAgain();
-    if (referee != null) {
-      referee.drop();
+    if (holder != null) {
+      holder.drop();
     }
   }
 
   public void receive(LinkEnd from, LinkFrame.Swapped answer, long nowMillis) {
-    if (referee == null
-        || !from.link().neighbour().equals(protection.referee())
-        || (rollCall != null && rollCall.receive(answer))
-        || !referee.receive(answer, nowMillis)) {
+    if (holder == null
+        || (rollCall != null && rollCall.receive(from, answer))
+        || !holder.receive(from, answer, nowMillis)) {
       return;
     }
     if (isLogging() || !recovery.isServing()) {
       fence.askAgain();
-      return;
+    } else if (rootTag == null) {
+      judge(holder, answer, nowMillis);
+    } else {
+      switch (rootTag.judge(answer, nowMillis)) {
+        case LODGED -> log(new Protecting.Granted(protection.tag()));
+        case OUTDATED -> halt(Protecting.Cause.OUTDATED);
+        case NOTHING -> {}
+      }
     }
+  }
+
+  private void judge(RefereeLine referee, LinkFrame.Swapped answer, long nowMillis) {
     Protection.Finding finding = protection.judge(answer.held());
     if (finding == Protection.Finding.CURRENT) {
       isCurrent();
@@ -520,6 +552,7 @@ public final class Turns {
     }
     if (!protection.hasTurned() && !protection.owesTurn()) {
       start = Start.DONE;
+      vouched = isKept();
     } else {
       vouched |= awaitsReferee;
     }

@@ -44,6 +44,7 @@ final class AppliedLog {
   private boolean timerKnown;
   private Position mark;
   private Position lastFilled;
+  private LodgedWork lodged;
 
   AppliedLog(
       RaftContext context,
@@ -63,6 +64,7 @@ final class AppliedLog {
     fixtures = new Fixtures();
     applied = replay.applied();
     lastFilled = applied;
+    lodged = new LodgedWork(ledger.recovery().protection(), applied.index());
     timerKnown = false;
     lineage = replay.lineage();
     digest = ledger.digest();
@@ -129,6 +131,7 @@ final class AppliedLog {
     applied = entry.position();
     timerKnown = false;
     lastFilled = entry.body().length > 0 ? applied : lastFilled;
+    lodged.applied(applied.index());
     commitTerm = raft.term();
     digest = ledger.digest();
     crossCheck.applied(applied, digest);
@@ -136,6 +139,11 @@ final class AppliedLog {
 
   private void raiseMark(Position work) {
     mark = work.isAfter(mark) ? work : mark;
+    lodged.worked(work.index());
+  }
+
+  LodgedWork lodged() {
+    return lodged;
   }
 
   /** Whether the running digest is still what the last entry left, which is what peers confirm. */

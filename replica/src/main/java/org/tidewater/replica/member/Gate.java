@@ -10,6 +10,9 @@ import org.tidewater.replica.wire.PeerMessage;
  * What may leave the ledger: whatever comes from books that a majority has {@linkplain Confirmation
  * confirmed}, and that are <em>cleared</em>. Those of a covered ledger are cleared once the keeper
  * has them, which only the leader hears. None are between a turn and its grant.
+ *
+ * <p>A neighbour would show that a ledger had lost what it was sent, and a client cannot. So what
+ * clients are told must also be {@linkplain LodgedWork lodged}.
  */
 public final class Gate {
   private static final int RETRY_MILLIS = 50;
@@ -21,11 +24,19 @@ public final class Gate {
   private final Confirmation confirmation;
   private final Runnable wake;
   private final HeldAnswers held = new HeldAnswers();
+  private final HeldAnswers unlodged = new HeldAnswers();
+  private final boolean hasKeeper;
   private final long[] told;
   private long cleared = NONE;
   private long askMillis = NEVER;
 
-  Gate(RaftContext context, AppliedLog log, Confirmation confirmation, Runnable wake) {
+  Gate(
+      RaftContext context,
+      AppliedLog log,
+      Confirmation confirmation,
+      boolean hasKeeper,
+      Runnable wake) {
+    this.hasKeeper = hasKeeper;
     this.context = context;
     this.log = log;
     this.confirmation = confirmation;
@@ -47,9 +58,40 @@ public final class Gate {
     return Math.min(confirmation.index(), clearedIndex());
   }
 
-  /** Whether the books may be shown as they stand. */
+  /** Whether the books may be shown to a neighbour as they stand. */
   public boolean isOpen() {
     return confirmation.isWhole() && clearedIndex() >= log.applied().index();
+  }
+
+  public boolean isOpenToClients() {
+    return isOpen() && unlodged.lastIndex() == NONE && isLodged(log.lodged().workIndex());
+  }
+
+  /** A ledger that never had a keeper takes no tags. */
+  private boolean isLodged(long index) {
+    return log.lodged().includes(index)
+        || !(hasKeeper || log.ledger().recovery().protection().hasTurned());
+  }
+
+  /** As {@link #await}, for what a client is to be told. */
+  public void awaitForClient(long deadlineMillis, Consumer<Boolean> done) {
+    long index = log.lodged().workIndex();
+    await(
+        deadlineMillis,
+        passed -> {
+          if (!passed || (isLodged(index) && unlodged.lastIndex() == NONE)) {
+            done.accept(passed);
+          } else {
+            unlodged.add(index, deadlineMillis, done);
+            log.raft().noteClient();
+            wake.run();
+          }
+        });
+  }
+
+  /** After entries were applied, one of which may have been a grant. */
+  public void releaseLodged() {
+    unlodged.releaseWhile(this::isLodged);
   }
 
   /**
@@ -100,7 +142,11 @@ public final class Gate {
   void step(long nowMillis, int leader) {
     held.releaseThrough(clearedIndex());
     held.expire(nowMillis);
-    if (held.lastIndex() == NONE || leader == Vote.NOBODY || leader == context.self()) {
+    releaseLodged();
+    unlodged.expire(nowMillis);
+    if ((held.lastIndex() == NONE && unlodged.lastIndex() == NONE)
+        || leader == Vote.NOBODY
+        || leader == context.self()) {
       askMillis = NEVER;
     } else if (askMillis == NEVER || nowMillis >= askMillis) {
       askMillis = nowMillis + RETRY_MILLIS;
@@ -112,9 +158,10 @@ public final class Gate {
   void reset() {
     askMillis = NEVER;
     held.expire(NEVER);
+    unlodged.expire(NEVER);
   }
 
   long dueMillis() {
-    return Math.min(askMillis, held.dueMillis());
+    return Math.min(askMillis, Math.min(held.dueMillis(), unlodged.dueMillis()));
   }
 }

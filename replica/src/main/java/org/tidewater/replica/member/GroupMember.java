@@ -132,7 +132,7 @@ public final class GroupMember {
     copies =
         new Copies(
             context, sessions, log, crossCheck, confirmation, keeper, observer, this::install);
-    gate = new Gate(context, log, confirmation, wake);
+    gate = new Gate(context, log, confirmation, keeper != null, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
     departure = new Departure(context, log, gate, host.arrival(), observer, wake);

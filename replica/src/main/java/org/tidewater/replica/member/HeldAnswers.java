@@ -3,6 +3,7 @@ package org.tidewater.replica.member;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Whatever was taken from the books and waits for their {@link Confirmation}, oldest first. */
 final class HeldAnswers {
@@ -30,7 +31,11 @@ final class HeldAnswers {
   }
 
   void releaseThrough(long index) {
-    while (!held.isEmpty() && held.getFirst().index() <= index) {
+    releaseWhile(awaited -> awaited <= index);
+  }
+
+  void releaseWhile(LongPredicate isReached) {
+    while (!held.isEmpty() && isReached.test(held.getFirst().index())) {
       held.removeFirst().done().accept(true);
     }
   }

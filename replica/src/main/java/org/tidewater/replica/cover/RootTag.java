@@ -1,0 +1,45 @@
+package org.tidewater.replica.cover;
+
+import org.tidewater.ledger.operate.Protection;
+import org.tidewater.replica.wire.LinkFrame;
+
+/**
+ * Lodges the cash root's tags with the depository. Only its clients wait for that. Its neighbours
+ * cannot, since the depository's answer may itself be waiting for the cash root's grant.
+ */
+final class RootTag {
+  /** What the leader is to log, on the depository's answer. */
+  enum Verdict {
+    NOTHING,
+    LODGED,
+    OUTDATED
+  }
+
+  private final Protection protection;
+  private final RefereeLine depository;
+
+  RootTag(Protection protection, RefereeLine depository) {
+    this.protection = protection;
+    this.depository = depository;
+  }
+
+  /** It offers a lodged tag again now and then, since a restored depository has forgotten it. */
+  void offer(long nowMillis) {
+    if (!depository.isAsking()
+        && protection.hasTurned()
+        && (!protection.isLodged() || depository.isStale(nowMillis))) {
+      depository.ask(protection.lodged(), protection.tag(), nowMillis);
+    }
+  }
+
+  Verdict judge(LinkFrame.Swapped answer, long nowMillis) {
+    Protection.Finding finding = protection.judge(answer.held());
+    if (finding == Protection.Finding.CURRENT) {
+      return protection.isLodged() ? Verdict.NOTHING : Verdict.LODGED;
+    } else if (finding == Protection.Finding.UNKNOWN && !protection.mayReplaceAnyTag()) {
+      return Verdict.OUTDATED;
+    }
+    depository.ask(answer.held(), protection.tag(), nowMillis);
+    return Verdict.NOTHING;
+  }
+}
