@@ -6,6 +6,7 @@ import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.cover.Turns;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** Ledgers that start on empty or old disks, with a keeper to ask. */
 class ComebackTest extends KeptNetwork {
@@ -81,6 +83,40 @@ class ComebackTest extends KeptNetwork {
     open(SELLER, "later");
     rollBack.run();
     assertHas(SELLER, "later");
+  }
+
+  /** Some of these disks hold entries beyond the base, and do not call the base committed. */
+  @Test
+  void noLogGetsShorterWhileItIsBroughtForward() {
+    List<Machine> group = rig.group(SELLER);
+    List<List<MemoryDisk>> moments = new ArrayList<>();
+    keeper.stop();
+    await(SELLER, State.UNCOVERED);
+    rig.latencyMillis = 40;
+    keeper.vault.files.clear();
+    keeper.start();
+    while (keeper.vault.of(SELLER, "base").isEmpty()) {
+      assertThat(moments).hasSizeLessThan(5_000);
+      rig.leader(SELLER).replica().submit(List.of(Orders.open("a" + moments.size())), _ -> {});
+      rig.run(10);
+      moments.add(group.stream().map(machine -> machine.disk.backup()).toList());
+    }
+    rig.latencyMillis = 1;
+    await(SELLER, State.COVERED);
+    open(SELLER, "last");
+    long end = rig.leader(SELLER).status().appliedIndex();
+    rig.drop = sent -> sent.from().ledger().equals(SELLER) && sent.is(PeerMessage.Raft.class);
+
+    for (List<MemoryDisk> disks : moments.reversed().stream().limit(40).toList()) {
+      group.forEach(machine -> machine.restartWith(disks.get(group.indexOf(machine))));
+      List<Long> held = group.stream().map(machine -> machine.status().lastIndex()).toList();
+      rig.runUntil(() -> {
+        assertThat(group).allMatch(one -> one.status().lastIndex() >= held.get(group.indexOf(one)));
+        return group.stream().allMatch(machine -> machine.status().lastIndex() >= end);
+      });
+    }
+    rig.drop = _ -> false;
+    assertHas(SELLER, "last");
   }
 
   @Test

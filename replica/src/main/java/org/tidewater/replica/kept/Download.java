@@ -86,7 +86,7 @@ final class Download {
         case KeeperFrame.Part(long _, byte[] sealed) -> take(whole(base), sealed);
         case KeeperFrame.Missing(long _, KeeperFrame.Lack why) -> {
           if (why == KeeperFrame.Lack.TRIMMED && base == null) {
-            beginBase();
+            reachBase();
           } else {
             lack = why;
           }
@@ -111,6 +111,17 @@ final class Download {
       reached = entries.last();
     } else {
       lack = KeeperFrame.Lack.FORKED;
+    }
+  }
+
+  /** A base replaces the whole log, so one that the log holds would cost the entries after it. */
+  private void reachBase() {
+    Position position = whole(run.base()).position();
+    if (position.index() > reached.index()
+        && replica.absorb(EntryRun.emptyAfter(position), position.index())) {
+      reached = position;
+    } else {
+      beginBase();
     }
   }
 
