@@ -99,6 +99,21 @@ class SwitchTest extends KeptNetwork {
   }
 
   @Test
+  void aLeaderThatIsLeftBehindResignsAtOnceAndLeavesItsTerm() {
+    Machine deposed = rig.leader(Rig.SELLER);
+    Machine other = rig.followers(Rig.SELLER).getFirst();
+    rig.drop = sent -> sent.touches(deposed) || isBetweenRules(sent);
+    rig.commit(other, Orders.open("before"));
+    int term = other.status().term();
+    begin(Rig.SELLER, NEXT);
+
+    assertThat(rig.runUntil(() -> look(Rig.SELLER, NEXT))).isLessThan(1_000);
+    assertThat(deposed.status().term()).isEqualTo(term);
+    rig.drop = SwitchTest::isBetweenRules;
+    assertHas(Rig.SELLER, "before");
+  }
+
+  @Test
   void aReplicaThatMissesTheWayBackDoesNotTakeTheFirstStopForANewOne() {
     upgrade(Rig.SELLER, NEXT);
     open(Rig.SELLER, "between");

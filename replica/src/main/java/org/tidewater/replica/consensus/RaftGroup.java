@@ -62,12 +62,19 @@ public final class RaftGroup {
     election.spendVote(term);
   }
 
-  public void handle(int from, PeerMessage.Raft message) {
-    long now = now();
-    if (message.term() > term() && !message.isHypothetical()) {
+  /** A later term ends this one, and any lead in it. */
+  public void hearOfTerm(int other) {
+    if (other > term()) {
       leading = null;
       leaderWatch.giveUp();
-      election.enter(message.term(), now);
+      election.enter(other, now());
+    }
+  }
+
+  public void handle(int from, PeerMessage.Raft message) {
+    long now = now();
+    if (!message.isHypothetical()) {
+      hearOfTerm(message.term());
     }
     boolean current = message.term() == term();
     switch (message) {

@@ -106,6 +106,13 @@ public final class Departure {
     }
   }
 
+  /** No peer of the next rules can tell it that the term of any entries that it drops is over. */
+  void beginTurn() {
+    if (heard != null) {
+      log.raft().hearOfTerm(heard.term());
+    }
+  }
+
   /** Returns when more is due. */
   long step(long nowMillis) {
     Command.Stop stop = stop();

@@ -278,6 +278,7 @@ public final class GroupMember {
       return;
     }
     copies.beginTurn(nowMillis);
+    departure.beginTurn();
     comebackDueMillis = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
     reviewRejoin();
     if (!fitness.isRunning()) {
