@@ -39,9 +39,9 @@ final class SimulatedCall {
   private final ClientHistory history;
   private final Faults faults;
   private final LedgerName ledger;
-  private final int firstReplica;
   private final Caller caller;
   private long patienceMillis;
+  private int nextReplica;
   private int tries;
   private boolean answered;
   private long overdueMillis;
@@ -59,7 +59,7 @@ final class SimulatedCall {
     this.history = history;
     this.faults = faults;
     this.ledger = ledger;
-    this.firstReplica = dice.nextInt(cluster.group(ledger).size());
+    this.nextReplica = 1 + dice.nextInt(cluster.group(ledger).size());
     this.patienceMillis = patienceMillis;
     this.caller = caller;
   }
@@ -74,7 +74,8 @@ final class SimulatedCall {
   private void send() {
     int thisTry = ++tries;
     List<SimulatedMachine> group = cluster.group(ledger);
-    SimulatedMachine machine = group.get((firstReplica + thisTry) % group.size());
+    int asked = nextReplica++ % group.size();
+    SimulatedMachine machine = group.get(asked);
     if (!machine.isUp()) {
       retry(thisTry, RETRY_MILLIS);
       return;
@@ -85,14 +86,19 @@ final class SimulatedCall {
     List<? extends Command.Request> requests = caller.requests();
     machine.call(
         ledger,
-        replica -> replica.submit(requests, answer -> machine.reply(() -> hear(thisTry, answer))));
+        replica ->
+            replica.submit(requests, answer -> machine.reply(() -> hear(thisTry, asked, answer))));
     retry(thisTry, patienceMillis);
     patienceMillis = Math.min(4 * patienceMillis + 1, Replica.TIMEOUT_MILLIS);
   }
 
-  private void hear(int thisTry, Answer<List<Result>> answer) {
+  private void hear(int thisTry, int asked, Answer<List<Result>> answer) {
     switch (answer) {
       case Answer.Ok<List<Result>>(List<Result> results) when caller.isPutOff(results) -> {
+        cluster.world().trace().note(() -> ledger + " puts a call off: " + results);
+        // That replica is alive and prompt, and the next may be neither.
+        nextReplica = asked;
+        patienceMillis = Math.min(patienceMillis, SimulatedClients.PATIENCE_MILLIS);
         caller.changedNothing();
         retry(thisTry, RETRY_MILLIS);
       }
@@ -105,6 +111,7 @@ final class SimulatedCall {
         caller.answered(results);
       }
       case Answer.Failed<List<Result>>(Failure failure) -> {
+        cluster.world().trace().note(() -> "a call fails at " + ledger + ": " + failure);
         if (failure != Failure.UNKNOWN_OUTCOME) {
           caller.changedNothing();
         }

@@ -37,7 +37,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /** Every ledger's client. Calls return at once; answers go to the {@link ClientHistory}. */
 public final class SimulatedClients {
-  private static final long PATIENCE_MILLIS = 1_000;
+  static final long PATIENCE_MILLIS = 1_000;
   private static final int PAGE_SIZE = 1_000;
   public static final OpenInstructions.Query ALL_OPEN =
       new OpenInstructions.Query(

@@ -35,7 +35,9 @@ public final class Faults {
         new SimulatedMachine.Watcher() {
           @Override
           public void turned(SimulatedMachine machine, Host host) {
-            if (recovering.contains(machine) && machine.isServing()) {
+            if (recovering.contains(machine)
+                && machine.isServing()
+                && !cluster.needsCopy(machine)) {
               recovering.remove(machine);
             }
           }

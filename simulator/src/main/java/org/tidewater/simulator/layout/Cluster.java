@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.network.topology.Topology;
@@ -121,6 +122,21 @@ public final class Cluster {
         .map(replica -> group(replica.name()))
         .allMatch(
             group -> group.stream().filter(failed.or(machine::equals)).count() <= group.size() / 2);
+  }
+
+  /** Whether it lacks entries that no peer need keep. Just after a cut, it does not know that. */
+  public boolean needsCopy(SimulatedMachine machine) {
+    return statusesAt(machine)
+        .anyMatch(own ->
+            group(own.ledger()).stream()
+                .flatMap(Cluster::statusesAt)
+                .filter(peer -> peer.ledger().equals(own.ledger()))
+                .anyMatch(peer ->
+                    peer.appliedIndex() - own.lastIndex() > layout.tuning().retainedEntries()));
+  }
+
+  private static Stream<ReplicaStatus> statusesAt(SimulatedMachine machine) {
+    return machine.host().stream().flatMap(host -> host.replicas().stream()).map(Replica::status);
   }
 
   /** Whether every replica is caught up and every ledger has a leader. */
