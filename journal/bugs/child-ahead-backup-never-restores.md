@@ -19,3 +19,8 @@ Only a gap wider than the backup's freezes the ledger. A custodian or a bank doe
 ## Test
 
 `RecoveryTest.aDisputeThatIsInTheBackupIsNoNewGap` and `aFundThatWasInDisputeMayHaveTradedSinceSoItIsAskedAgain`.
+
+## An excuse that came too early
+
+Its script later failed to set itself up now and then. Books from a backup say `unconfirmed` a moment before their leader has logged the restore, and in that moment `excuse` was refused for good, as not waiting. So was `rebuild`, as frozen.
+Both now get `unavailable`, which the commands try again. `JustRestoredTest` shows it.

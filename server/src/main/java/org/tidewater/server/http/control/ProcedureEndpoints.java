@@ -13,6 +13,7 @@ import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
@@ -106,6 +107,7 @@ public final class ProcedureEndpoints {
       // Its books may be an empty disk's, which wait for nobody.
       throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
     }
+    requireRestoreOnRecord(caller);
     Refusal refusal = caller.replica().inspect().recovery().whyNotExcusable(child);
     if (refusal != null) {
       throw new ApiException(Refusals.of(refusal, Field.CHILD));
@@ -115,6 +117,14 @@ public final class ProcedureEndpoints {
           ErrorCode.UNAVAILABLE, null, "this replica does not lead; try another");
     }
     reply.ok(new Done(true));
+  }
+
+  /** Books from a backup already say that they wait, but can take no word until the log does. */
+  static void requireRestoreOnRecord(Caller caller) {
+    if (caller.replica().inspect().recovery().stage() == Recovery.Stage.FROM_BACKUP) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, null, "no leader has logged the restore yet; try again");
+    }
   }
 
   public static void suspend(Request request, ByteBuf body, Reply reply) {

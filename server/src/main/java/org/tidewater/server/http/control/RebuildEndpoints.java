@@ -50,6 +50,7 @@ public final class RebuildEndpoints {
       throw new ApiException(
           ErrorCode.UNAVAILABLE, null, "this replica does not lead; try another");
     }
+    ProcedureEndpoints.requireRestoreOnRecord(caller);
     if (replica.inspect().recovery().stage() != Recovery.Stage.REBUILDING) {
       Refusal refusal = replica.inspect().rebuild().whyNot();
       if (refusal != null) {
