@@ -10,8 +10,9 @@ They had their predecessors' `known/`, whose marks were past the keeper's run, s
 
 ## Fix
 
-The warning is logged whichever shows it, and the runbook leads from there to `vouch --accept-local-loss`. `recover` does not give that word itself, and `status` shows only `catching_up`.
+The warning is logged whichever shows it. Each replica had also called itself `covered`, from its books. It now says `HALTED` with the obstacle `disks_old`, so `status` and the alert for a halt show it.
+`recover` stops with that reason and the flags to add. With `--accept-local-loss` it gives the word at each replica, as it does at a halted leader.
 
 ## Test
 
-`ComebackTest.replicasWhoseMarksArePastTheKeepersRunSayWhyTheyStandStill`.
+`ComebackTest.replicasWhoseMarksArePastTheKeepersRunSayWhyTheyStandStill`, and the end of `RebuildRunbookTest`.

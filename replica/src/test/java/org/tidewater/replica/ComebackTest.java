@@ -22,6 +22,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.cover.Turns;
@@ -417,6 +418,9 @@ class ComebackTest extends KeptNetwork {
 
     for (Machine machine : rig.group(SELLER)) {
       assertThat(machine.warnings).filteredOn(text -> text.contains("disks are old")).hasSize(1);
+      assertThat(machine.replica().keeper())
+          .isEqualTo(
+              new KeeperStatus(KeeperStatus.State.HALTED, 0, KeeperStatus.Obstacle.DISKS_OLD));
       assertThat(machine.replica().acceptLoss()).isTrue();
     }
     assertHas(SELLER, "kept");

@@ -233,11 +233,7 @@ public final class RecoverCommand extends OperatorCommand {
 
   /** Their disks may hold more than the keeper does, so they are not given up. */
   private boolean isHalted() throws IOException {
-    return askReplicas()
-        .leader()
-        .map(LedgerStatus::keeper)
-        .filter(cover -> cover.state() == Cover.State.HALTED)
-        .isPresent();
+    return askReplicas().cover().filter(cover -> cover.state() == Cover.State.HALTED).isPresent();
   }
 
   private GroupStatus askReplicas() throws IOException {

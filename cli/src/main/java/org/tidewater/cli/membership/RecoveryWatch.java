@@ -125,11 +125,13 @@ final class RecoveryWatch {
     Cover cover = requireNonNull(best.keeper());
     OperatorClient leader = network.survey().client(ledger, best.replica()).operator();
     try {
-      if (best.isLeader() && cover.state() == Cover.State.HALTED) {
+      if (!best.isLeader()) {
+        giveUpMarkedWork(ledger, group);
+      } else if (cover.state() == Cover.State.HALTED) {
         if (!"keeper_silent".equals(cover.obstacle()) && !CURES.containsKey(cover.obstacle())) {
           acceptLoss(ledger, cover, leader);
         }
-      } else if (best.isLeader()) {
+      } else {
         return awaitNeighbours(ledger, cover, leader);
       }
     } catch (CompletionException e) {
@@ -158,6 +160,23 @@ final class RecoveryWatch {
   private void checkRunning(LedgerName ledger) throws IOException {
     for (NodeProcess process : network.processesOf(ledger)) {
       process.checkNotCrashed();
+    }
+  }
+
+  /** Replicas that remember more than the keeper holds elect nobody, so each needs the word. */
+  private void giveUpMarkedWork(LedgerName ledger, GroupStatus group) throws IOException {
+    for (LedgerStatus answer : group.answers()) {
+      Cover cover = requireNonNull(answer.keeper());
+      if (!"disks_old".equals(cover.obstacle())) {
+        continue;
+      } else if (!lossAccepted) {
+        throw new IOException(
+            "%s waits for your word: %s. If a later disk is left, start its replica on that. To give that work up, run this again with --accept-local-loss --rebuild; see %s"
+                .formatted(ledger, cover.reason(), RUNBOOK));
+      } else if (unproved.add(ledger)) {
+        say.accept("%s gives up what it has lost: %s.".formatted(ledger, cover.reason()));
+      }
+      network.survey().client(ledger, answer.replica()).operator().acceptLoss().join();
     }
   }
 

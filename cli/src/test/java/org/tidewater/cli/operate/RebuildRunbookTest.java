@@ -16,6 +16,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.live.Trading;
+import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.manual.Manual;
 import org.tidewater.cli.manual.Terminal;
 import org.tidewater.harness.generate.Networks;
@@ -60,7 +61,27 @@ class RebuildRunbookTest {
       live.succeed("clear-alarms --ledger alder");
       assertThat(live.succeed(balances)).isEqualTo(before);
       trade(live);
+
+      recoverFromAKeeperThatWasBehind(live);
     }
+  }
+
+  /** The old machines' marks survive, and are past the keeper's run. */
+  private static void recoverFromAKeeperThatWasBehind(LiveNetwork live) throws Exception {
+    live.network().awaitCovered();
+    LocalProcess.killAll(live.network().keepers());
+    live.succeed("open --ledger birch --timeout 120 opened/last");
+    LocalProcess.killAll(live.network().processesOf(BIRCH));
+
+    try {
+      assertThat(live.fail("recover --ledger birch --wait 120"))
+          .contains("none of their disks holds", "run this again with --accept-local-loss");
+      assertThat(live.succeed("recover --ledger birch --accept-local-loss --rebuild"))
+          .contains("After a loss");
+    } finally {
+      live.adoptProcesses();
+    }
+    trade(live);
   }
 
   private static void trade(LiveNetwork live) throws Exception {

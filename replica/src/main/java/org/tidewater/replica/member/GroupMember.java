@@ -556,6 +556,9 @@ public final class GroupMember {
 
   /** Null unless this start is waiting for the keeper. */
   public @Nullable KeeperStatus comebackStatus() {
+    if (isGroupOld()) {
+      return new KeeperStatus(KeeperStatus.State.HALTED, 0, KeeperStatus.Obstacle.DISKS_OLD);
+    }
     return comeback == null ? null : comeback.status();
   }
 
