@@ -39,4 +39,7 @@ Restored books ask the referee for that tag, and take no confirmation or testimo
 
 A process must be able to write in `known/`. The referee sees one more turn, like that of a restart. A new fund cannot begin to trade while the referee is down.
 
-The count is itself a record, at another operator. If that ledger has lost its books too, or an operator's word stood in for it, or the institution never had a keeper, only the pass is left.
+The count is itself a record, at another operator. If that ledger has lost its books too, or an operator's word stood in for it, only the pass is left. `RestoredTogetherTest.norIfTheRefereeHasLostItsCountToo` shows that, and is expected to fail.
+It has no fix but to ask an operator each time: while the fund is silent, all that survives is the same as if it had never joined.
+
+A ledger with no keeper takes no tags, so it could leave no count. Such an institution now refuses `admit` (`KeeperlessAdmissionTest`). Tags for it would have made every start wait for its referee, for a set-up that no command makes by default.

@@ -1,5 +1,6 @@
 package org.tidewater.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
@@ -12,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.Newcomer;
@@ -177,6 +181,22 @@ class RestoredTogetherTest {
               assertThat(replica.acceptLoss()).isTrue();
             });
     await(Stage.SERVING, "alice");
+  }
+
+  @Test
+  @ExpectedToFail(value = "forgotten-fund", withExceptions = AssertionFailedError.class)
+  void norIfTheRefereeHasLostItsCountToo() throws IOException {
+    start(withFund().joiningLate(List.of(FUND)).kept(false), 1);
+    LedgerName referee = requireNonNull(recovery("alice").protection().referee());
+    Map<String, byte[]> backups = backUp("alice", referee.value());
+    sim.runUntil("it is admitted", sim.admit(FUND));
+    subscribe();
+
+    backups.keySet().forEach(ledger -> sim.cluster().keeper(sim.ledger(ledger)).crash());
+    restore(backups, List.of());
+    sim.runFor(LONG_ENOUGH_MILLIS);
+
+    assertThat(recovery("alice").isServing()).isFalse();
   }
 
   private static Layout withFund() {

@@ -23,6 +23,8 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.backup.SealedBackup;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
@@ -77,7 +79,19 @@ public final class MembershipEndpoints {
           "there is already " + clash.get() + " here; the newcomer needs another name");
     }
     Newcomer child = Fields.required("contact", request, Admissions::newcomer);
+    requireFundsAreCounted(caller.replica());
     Write.submit(caller, new Command.Admit(child), reply);
+  }
+
+  /** Only a ledger with a keeper leaves the count of its funds with its referee. */
+  private static void requireFundsAreCounted(Replica parent) {
+    if (parent.inspect().config().role() == Role.INSTITUTION
+        && parent.keeper().state() == KeeperStatus.State.NONE) {
+      throw new ApiException(
+          ErrorCode.WRONG_PARENT,
+          "parent",
+          "this institution has no keeper, so a restore could forget the fund; give it one with 'tidewater replace --keeper'");
+    }
   }
 
   /** Replies with the card as it now stands here, which may be newer than the one that was sent. */
