@@ -287,8 +287,8 @@ A third checker, who wrote none of them, read the changes from `e1188496` to `7d
 | `ShortOfMemoryTest`, at 5 MiB | It sends 20,000 instructions, and need not meet a halt or a refusal. So it may never show that such a halt loses nothing | Use up direct memory with connections, and demand the halt |
 | The audit of a link that was cut | Two ends may give one settlement different positions, even long before the cut. Hash, asset, amount and count must still agree, so no value is hidden | Export the position that the old books had reached, and compare positions up to it |
 | The audit of debits in suspense | The export's own list excuses a settlement that it lacks. The verdict says so, but no test shows a false list failing | Forge one with another amount and one with another hash, in `ForgedJournalTest` |
-| `RebuildTest`, by name | No case releases a held look-alike and sees it settle, or shows that the opposite side is not held | Add both to `ByNotes` |
-| `RebuildJudge` | It takes what a party paid from that party's ledger, and not from its order | Use `order.gives()`, since both sides state one amount |
+| `RebuildTest`, by name | No case releases a held look-alike and sees it settle, or shows that the opposite side is not held | Restored: both are in `RebuildByNameTest` |
+| `RebuildJudge` | It takes what a party paid from that party's ledger, and not from its order | Restored: it uses `order.gives()` |
 | `RandomTerms` | It no longer draws a taker that names only the maker | Draw it, and expect `TAKER_UNNAMED` where that applies |
 | `TwoDesksTest` | A row that resembles the desk's own loses its allegement, as the manual says. Nothing demands that any row keeps one | Demand how many do |
 | `UpgradeTest` | Its full ledger must use 512 KiB of 1 MiB, not 800 | A larger sample |
@@ -301,7 +301,7 @@ These are accepted. Any that is not named follows a new signature or format, or 
 | Check | Verdict |
 |---|---|
 | `MachinePlacementTest`, `PackingTest` | As strict for the new rules. Seven leaders over three sites make 10.5 over two, and the sites are now demanded too |
-| `ForgottenFundTest`, `RestoredTogetherTest` | Stricter. The ledger must name the missing fund, and wait for an operator. The second now has a keeper, so it does not cover an institution that never had one, which [is still exposed](bugs/forgotten-fund.md#cost) and **has lost its expected failure** |
+| `ForgottenFundTest`, `RestoredTogetherTest` | Stricter. The ledger must name the missing fund, and wait for an operator. The second now has a keeper, so it does not cover an institution that never had one, which [now admits no fund](bugs/forgotten-fund.md#cost). What is left has an expected failure again |
 | `RebuildTest`'s other cases | As strict. A copy must be answered as settled, and must not pay again |
 | `NightShift`, `LostBooks`, `SeedsTest`, `BadPostman` | Harder: any set of losses, an audit, less help from operators, and forged addresses. Nothing may stay held |
 | `LoadModel`, `WriteTest` | The model screens purchases, as a replica now does. The spike is larger, and still exactly one sale is refused |

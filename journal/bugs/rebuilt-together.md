@@ -30,6 +30,15 @@ The instruction still knows its hash, so its ledger [seeks the leg](../rebuildin
 | `LostBooks` 2717 | Old disks ran on, and used a link's positions again | A child is asked for all since the last that it acknowledged |
 | `LostBooks` 162 and 532 | The cash root knew that a trade had settled, but nobody in its tree knew the amount | It waits for the payer to seek its leg |
 
+## What a parent still sees
+
+Open. Both leaks need the institution and the ledgers above it to lose their books together.
+
+| It sees | What would hide it | Why that is not built |
+|---|---|---|
+| The hash, asset and amount of each open instruction, started or not, while it or an ancestor has a leg that it cannot place | The parent sends down a padded filter of its unplaced hashes, and the child seeks only what hits | An absent child or a held attempt can add a leg at any time, so each hop would have to keep the filter current, and an instruction could end on a stale one. That trades a leak for a half-done trade |
+| Which lost settlements a fund remembers, if the root is lost too | The institution keeps its funds' word to itself | That was seed 260: the root refunded a transfer that a fund had booked. No noise can stand in for the institution's own settlements, which it has forgotten |
+
 ## Test
 
-`RebuildTest.aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided`, and the next three. `LostBooks` now draws any set of ledgers.
+`RebuildSearchesTest`. `LostBooks` now draws any set of ledgers. Two cases of `RebuildPrivacyTest` show the leaks, and are expected to fail.

@@ -15,4 +15,4 @@ A search for a trade's cash debit matches any amount under its hash, as a search
 
 ## Test
 
-`RebuildTest.aBuyerThatIsLostWithItsBankClaimsTheSellersAmount`.
+`RebuildByNameTest.aBuyerThatIsLostWithItsBankClaimsTheSellersAmount`.

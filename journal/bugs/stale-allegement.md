@@ -17,4 +17,4 @@ Withdrawing alone would have left the allegement for as long as the seller waite
 
 ## Tests
 
-`StaleAllegementTest`, and `RebuildTest.aSaleThatIsAllegedAgainToItsRebuiltBuyerIsWithdrawnWhenItEnds`.
+`StaleAllegementTest`, and `RebuildByNameTest.aSaleThatIsAllegedAgainToItsRebuiltBuyerIsWithdrawnWhenItEnds`.

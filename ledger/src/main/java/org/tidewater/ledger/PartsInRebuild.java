@@ -60,6 +60,11 @@ record PartsInRebuild(Parts parts) implements Workings {
   }
 
   @Override
+  public void holdLookAlikes(HashLock hash) {
+    parts.reception.lostWork().holdLookAlikes(hash);
+  }
+
+  @Override
   public void offerToAll() {
     parts.reception.lostWork().offerToAll();
   }

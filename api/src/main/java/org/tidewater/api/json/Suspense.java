@@ -42,7 +42,8 @@ public record Suspense(
    *
    * @param child absent if only the depository has shown the attempt, as are the next two
    * @param saidSettled whether a ledger below that child has booked it, with no seal to show
-   * @param sought whether an instruction there waits to hear if this leg had settled
+   * @param sought whether an instruction there waits to hear if this leg had settled. If both are
+   *     true, the trade has settled, and the amount is only that instruction's word
    */
   public record HeldRecord(
       String hash,

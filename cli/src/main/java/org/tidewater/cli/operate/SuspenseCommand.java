@@ -85,7 +85,7 @@ public final class SuspenseCommand {
     private static List<String> row(Suspense.HeldRecord held) {
       String state =
           (held.saidSettled()
-                  ? "held, though booked below "
+                  ? held.sought() ? "settled, amount claimed by " : "held, though booked below "
                   : held.sought() ? "sought by " : "held for ")
               + Objects.toString(held.child(), "the depository");
       return List.of(

@@ -6,11 +6,19 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** One leg that has settled, as the ledger below a link sees it. */
 public record Settlement(Attempt attempt, Secret secret, Kind kind, Direction direction, Leg leg) {
+  /**
+   * Whether it is a leg of the side that lacks the secret: a trade's buyer, or a transfer's payer.
+   */
+  public boolean isTakers() {
+    return isDebit() == (kind == Kind.TRANSFER || leg.tree() == Tree.CASH);
+  }
+
   public boolean isDebit() {
     return direction == Direction.OUT;
   }

@@ -84,6 +84,10 @@ public record Standing(
     PAUSE,
     NETWORK,
     /** It may have settled in books that were lost, and will end once that is known. */
-    REBUILD
+    REBUILD,
+    /**
+     * The ledger holds it, because an operator has booked a lost settlement that may be its own.
+     */
+    LOOK_ALIKE
   }
 }

@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rebuild.Searches.Seeker;
 import org.tidewater.ledger.rebuild.Witnesses.Witness;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.protocol.message.Message;
@@ -80,26 +81,33 @@ final class Inference {
     }
   }
 
-  /** A payer's word is enough, and a receiver's once an operator has taken it. */
+  /**
+   * A payer's word is enough if the receiver says the same, or is silent and the payer is certain.
+   * Otherwise an operator must rule, and the amount is the receiver's if that has given one.
+   */
   private void findLeg(Testimony.Decided trade, Searches searches) {
     HashLock hash = trade.decision().attempt().hash();
-    searches.forEachSeeker(
-        hash,
-        Direction.OUT,
-        (leg, payer) -> {
-          if (!hasLeg(trade)
-              && (payer == HolderCode.OWN || canPay(witnesses.childWith(payer), leg))) {
-            count(pay(trade, leg, payer, HolderCode.UNKNOWN));
-          }
-        });
-    searches.forEachSeeker(
-        hash,
-        Direction.IN,
-        (leg, receiver) -> {
-          if (!hasLeg(trade) && evidence.rulings.getOrDefault(hash, false)) {
-            var _ = pay(trade, leg, HolderCode.UNKNOWN, receiver);
-          }
-        });
+    boolean isRuled = evidence.rulings.getOrDefault(hash, false);
+    List<Seeker> receivers = searches.seekers(hash, Direction.IN);
+    List<Leg> owed =
+        Stream.concat(
+                receivers.stream().map(Seeker::leg),
+                evidence.assertedOf(hash).stream()
+                    .filter(one -> !one.pays() && isLegless(one))
+                    .map(Assertion::leg))
+            .toList();
+    for (Seeker payer : searches.seekers(hash, Direction.OUT)) {
+      if ((owed.isEmpty() ? payer.knowsAmount() || isRuled : owed.contains(payer.leg()))
+          && !hasLeg(trade)
+          && (payer.holder() == HolderCode.OWN
+              || canPay(witnesses.childWith(payer.holder()), payer.leg()))) {
+        count(pay(trade, payer.leg(), payer.holder(), HolderCode.UNKNOWN));
+      }
+    }
+    if (isRuled && !hasLeg(trade) && !receivers.isEmpty()) {
+      var _ =
+          pay(trade, receivers.getFirst().leg(), HolderCode.UNKNOWN, receivers.getFirst().holder());
+    }
   }
 
   boolean hasLeg(Testimony.Decided trade) {

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +47,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 public final class Searches {
   /** {@code asker} is a child, or this ledger. */
   private record Search(LedgerName asker, Message.Seek seek, boolean awaitsParent) {}
+
+  record Seeker(int holder, Leg leg, boolean knowsAmount) {}
 
   /** Two parties have four legs, and each may be asked for in two ways. The rest is slack. */
   private static final int MOST_UNDER_A_HASH = 64;
@@ -108,7 +109,10 @@ public final class Searches {
   /** Seeks a leg that a child has shown. */
   void seekForChild(HashLock hash, Direction direction, Leg leg) {
     if (doubted.contains(leg.tree())) {
-      var _ = seek(new Message.Seek(hash, direction, leg, Scope.NETWORK, false, true));
+      var _ =
+          seek(
+              new Message.Seek(
+                  hash, direction, leg, Scope.NETWORK, false, Message.Seek.Knows.HASH_AND_AMOUNT));
     }
   }
 
@@ -232,7 +236,7 @@ public final class Searches {
     }
     if (!tryToEnd(search)) {
       add(search);
-      if (seek.direction() == Direction.OUT && evidence.legless.containsKey(seek.hash())) {
+      if (evidence.legless.containsKey(seek.hash())) {
         context.later(restate);
       }
     }
@@ -317,13 +321,16 @@ public final class Searches {
     return under(hash).stream().anyMatch(one -> isOwn(one) && one.awaitsParent());
   }
 
-  /** Shows each leg that is sought under this hash, with the code of whoever owns up to it. */
-  void forEachSeeker(HashLock hash, Direction direction, ObjIntConsumer<Leg> seeker) {
-    under(hash).stream()
+  /** Those who own up to that side of the trade under this hash. */
+  List<Seeker> seekers(HashLock hash, Direction direction) {
+    return under(hash).stream()
         .filter(one -> one.seek().direction() == direction)
-        .forEach(one ->
-            seeker.accept(
-                one.seek().leg(), isOwn(one) ? HolderCode.OWN : HolderCode.of(one.asker())));
+        .map(one ->
+            new Seeker(
+                isOwn(one) ? HolderCode.OWN : HolderCode.of(one.asker()),
+                one.seek().leg(),
+                one.seek().knows() == Message.Seek.Knows.HASH_AND_AMOUNT))
+        .toList();
   }
 
   private void sendIfOpen(LedgerName neighbour, Message message) {
@@ -380,7 +387,7 @@ public final class Searches {
         seek.leg(),
         seek.scope().atParent(),
         seek.isPatient(),
-        seek.knowsHash());
+        seek.knows());
   }
 
   private static Testimony.Awaited keyOf(Message.Seek seek) {

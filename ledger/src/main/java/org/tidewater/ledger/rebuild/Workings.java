@@ -36,6 +36,9 @@ public interface Workings {
   /** The same for every instruction. */
   void offerToAll();
 
+  /** Holds each instruction that may be the one whose legs an operator has just booked. */
+  void holdLookAlikes(HashLock hash);
+
   /** Lets the instructions in the old books take their own legs out of suspense. */
   void restateInstructions();
 }

@@ -9,8 +9,6 @@ import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Tree;
 
 /** Finds settlements by either part of the {@link Mark} that this ledger left in their secrets. */
 public final class MarkIndex {
@@ -38,10 +36,8 @@ public final class MarkIndex {
 
   /** Its version is right at any ledger, and its reference only at its owner's. */
   public Mark markIn(Settlement leg) {
-    boolean isIssuers =
-        leg.isDebit() == (leg.kind() == Kind.TRADE && leg.leg().tree() != Tree.CASH);
     HashLock ticket = context.hasher().hash(Mark.stem(leg.secret()));
-    return context.seals().hide(Mark.in(leg.secret(), ticket, isIssuers), ticket);
+    return context.seals().hide(Mark.in(leg.secret(), ticket, !leg.isTakers()), ticket);
   }
 
   private List<Key> keysOf(Settlement leg) {

@@ -30,11 +30,13 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.suspense.Allocations.Allocated;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
@@ -49,9 +51,6 @@ public final class Suspense {
 
   private record Pocket(AccountPath account, Asset asset) {}
 
-  /** A leg that an operator has booked, and where. */
-  private record Allocated(Settlement leg, AccountPath account) {}
-
   private final Context context;
   private final Book book;
   private final NavigableMap<HashLock, List<SuspenseEntry>> entries = new TreeMap<>();
@@ -60,9 +59,7 @@ public final class Suspense {
   private final Map<Pocket, NavigableSet<HashLock>> waiting =
       new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
 
-  /** What operators have said, for a repeat, and for an instruction that comes again. */
-  private final NavigableMap<HashLock, List<Allocated>> allocated = new TreeMap<>();
-
+  private final Allocations allocated = new Allocations();
   private final MarkIndex marks;
 
   /**
@@ -220,14 +217,19 @@ public final class Suspense {
    * it.
    */
   public boolean wasAllocated(HashLock hash) {
-    return allocated.containsKey(hash);
+    return !allocated.under(hash).isEmpty();
+  }
+
+  /** The purchases or payments with such a leg that an operator has booked in the keeping time. */
+  public Stream<HashLock> allocatedLike(Kind kind, Leg leg) {
+    return allocated.like(kind, leg, context.nowMillis() - context.limits().keepMillis());
   }
 
   /** Those under this hash that no instruction has booked, whether or not an operator has. */
   public List<Settlement> legsUnder(HashLock hash) {
     return Stream.concat(
             under(hash).stream().filter(entry -> !isClaimed(entry)).map(SuspenseEntry::settlement),
-            allocated.getOrDefault(hash, List.of()).stream()
+            allocated.under(hash).stream()
                 .filter(said -> !said.account().isOmnibus())
                 .map(Allocated::leg))
         .toList();
@@ -328,21 +330,18 @@ public final class Suspense {
         give(
             child == null ? entry : handDown(entry, child),
             new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
-        remember(new Allocated(entry.settlement(), request.account()));
+        remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
       }
     }
     boolean done =
-        allocated.getOrDefault(request.hash(), List.of()).stream()
+        allocated.under(request.hash()).stream()
             .anyMatch(said ->
                 named.test(said.leg().leg().asset()) && said.account().equals(request.account()));
     return done ? Result.DONE : new Result.Refused(Refusal.NOT_IN_SUSPENSE, Field.HASH);
   }
 
   private void remember(Allocated word) {
-    List<Allocated> said =
-        allocated.computeIfAbsent(word.leg().attempt().hash(), _ -> new ArrayList<>(2));
-    said.removeIf(earlier -> earlier.leg().equals(word.leg()));
-    said.add(word);
+    allocated.add(word);
     marks.add(word.leg());
   }
 
@@ -412,12 +411,7 @@ public final class Suspense {
       out.writeInt(count);
     });
     out.writeNullable(account, AccountPath::write);
-    out.writeList(
-        allocated.values().stream().flatMap(List::stream).toList(),
-        (said, _) -> {
-          said.leg().write(out);
-          said.account().write(out);
-        });
+    allocated.write(out);
   }
 
   private void restore(ByteReader in) {
@@ -428,8 +422,7 @@ public final class Suspense {
     if (account != null) {
       var _ = book.reserve(account);
     }
-    in.readList(_ -> new Allocated(Settlement.read(in), AccountPath.read(in)))
-        .forEach(this::remember);
+    Allocations.read(in).forEach(this::remember);
     in.readList(SuspenseEntry::read).forEach(this::add);
   }
 }

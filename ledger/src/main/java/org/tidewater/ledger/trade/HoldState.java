@@ -22,7 +22,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   /** Snapshots store a hold's cause by its place here, from 1. */
-  private static final List<Cause> CAUSES = List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK);
+  private static final List<Cause> CAUSES =
+      List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK, Cause.LOOK_ALIKE);
 
   static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
 
@@ -37,7 +38,11 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   }
 
   HoldState doubtedBy(Subtree sender) {
-    return new HoldState(heldBy(sender).placedBy, revision.next(), Cause.LOST_WORK);
+    return heldBy(sender, Cause.LOST_WORK);
+  }
+
+  HoldState asLookAlike() {
+    return heldBy(Subtree.WHOLE, Cause.LOOK_ALIKE);
   }
 
   boolean isHeld() {
@@ -59,8 +64,15 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   }
 
   HoldState heldBy(Subtree sender) {
+    return heldBy(sender, Cause.HOLD);
+  }
+
+  /** Only a release ends the warning that it may have settled. */
+  private HoldState heldBy(Subtree sender, Cause next) {
     return new HoldState(
-        placedBy != null && placedBy.covers(sender) ? placedBy : sender, revision.next());
+        placedBy != null && placedBy.covers(sender) ? placedBy : sender,
+        revision.next(),
+        cause == Cause.LOOK_ALIKE ? cause : next);
   }
 
   void write(ByteWriter out) {

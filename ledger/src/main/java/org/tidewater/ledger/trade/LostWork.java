@@ -99,6 +99,9 @@ public final class LostWork {
     for (PartyRow row : players) {
       if (row.awaitsMatch() && suspense.size() > 0 && !hasRecord(row)) {
         findHashOf(row);
+        if (isHalfFound(row)) {
+          var _ = seekLegs(row, true);
+        }
       }
       Traces.Found more =
           row.pairing() == NamedRow.Pairing.FOUND ? traces.under(row.hash(), row.order()) : null;
@@ -207,8 +210,20 @@ public final class LostWork {
                         row.terms(direction).leg(),
                         row.scope(),
                         isPatient,
-                        !hash.equals(offer))))
+                        hash.equals(offer)
+                            ? Message.Seek.Knows.OFFER
+                            : knowledgeOf(row, direction))))
         .toList();
+  }
+
+  /** A buyer that has lost its match has lost the seller's amount with it. A guess has only one. */
+  private Message.Seek.Knows knowledgeOf(PartyRow row, Direction direction) {
+    boolean lacksPrice =
+        row.pairing() == NamedRow.Pairing.FOUND
+            && direction == Direction.OUT
+            && row.order().mayBid()
+            && parties.naming().guessOf(row.order()).noneMatch(row.hash()::equals);
+    return lacksPrice ? Message.Seek.Knows.HASH : Message.Seek.Knows.HASH_AND_AMOUNT;
   }
 
   /** Vets an order. One that has settled is judged as of then, and needs no room. */
@@ -251,6 +266,26 @@ public final class LostWork {
     return suspense.wasEverUsed()
         && !suspense.legsUnder(row.hash()).isEmpty()
         && lackingLegs(row).anyMatch(direction -> hasSettled(row, direction));
+  }
+
+  /** Whether a person must say if it is new, or has settled and lost its trace. */
+  boolean isLookAlike(PartyRow row) {
+    return suspense.wasEverUsed() && mayLackItsMark(row) && traces.looksLikeAllocated(row.order());
+  }
+
+  /** Only the issuer can put a taker's mark in the secret, so the lack of one proves nothing. */
+  private static boolean mayLackItsMark(PartyRow row) {
+    return row.isByName()
+        && !row.holdsSecret()
+        && row.isOpen()
+        && row.pairing() != NamedRow.Pairing.FOUND;
+  }
+
+  /** An operator has booked these legs, so their debit no longer stops a copy that was released. */
+  public void holdLookAlikes(HashLock hash) {
+    parties.holdAll(
+        row -> mayLackItsMark(row) && traces.looksLike(hash, row.order()),
+        (hold, _) -> hold.asLookAlike());
   }
 
   /** For an instruction that has just come. */

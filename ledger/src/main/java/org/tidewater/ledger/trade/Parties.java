@@ -142,7 +142,7 @@ public final class Parties {
     row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
     lostWork().claim(row);
-    party(row).setHold(hold);
+    party(row).setHold(lostWork().isLookAlike(row) ? hold.asLookAlike() : hold);
     return row;
   }
 

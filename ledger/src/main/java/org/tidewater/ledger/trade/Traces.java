@@ -1,6 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -74,6 +75,21 @@ record Traces(Context context, Naming naming, Suspense suspense) {
     long units = one.leg().amount().units();
     return units == own.units()
         || (order.byName() != null && order.mayBid() && one.isDebit() && units >= own.leastTotal());
+  }
+
+  /** Whether it may be the copy of a taker whose legs an operator has booked. */
+  boolean looksLikeAllocated(Order.Settle order) {
+    return Stream.of(order.gives(), order.gets())
+        .filter(Objects::nonNull)
+        .flatMap(own -> suspense.allocatedLike(order.kind(), own.leg()))
+        .anyMatch(hash -> looksLike(hash, order));
+  }
+
+  boolean looksLike(HashLock hash, Order.Settle order) {
+    List<Settlement> legs = suspense.legsUnder(hash).stream().filter(Settlement::isTakers).toList();
+    return !legs.isEmpty()
+        && legs.stream().allMatch(one -> isLegOf(order, one))
+        && !naming.hasPlayed(hash, false);
   }
 
   /** Whether one by name has settled with other terms, and its reference is not yet free again. */

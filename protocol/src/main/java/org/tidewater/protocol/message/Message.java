@@ -213,17 +213,23 @@ public sealed interface Message {
    * From a rebuilt child, whose parent has legs that it could not place: is this one of them?
    *
    * @param isPatient whether the answer must wait for absent ledgers that may have seen it settle
-   * @param knowsHash false for the offer of an instruction by name that has lost its match. Its
-   *     secret then shows which leg it is
    */
   record Seek(
-      HashLock hash,
-      Direction direction,
-      Leg leg,
-      Scope scope,
-      boolean isPatient,
-      boolean knowsHash)
-      implements Message {}
+      HashLock hash, Direction direction, Leg leg, Scope scope, boolean isPatient, Knows knows)
+      implements Message {
+    /** How much the instruction still knows of its leg. */
+    public enum Knows {
+      /** One by name that has lost its match. The secret then shows which leg it is. */
+      OFFER,
+      HASH_AND_AMOUNT,
+      /** A buyer by name that has found its hash again. It paid the seller's amount, not this. */
+      HASH
+    }
+
+    public boolean knowsHash() {
+      return knows != Knows.OFFER;
+    }
+  }
 
   /**
    * The leg that was sought has not settled.

@@ -203,7 +203,7 @@ public final class MessageCodec {
     seek.hash().write(out);
     seek.leg().write(out.writeEnum(seek.direction()));
     seek.scope().write(out);
-    out.writeBoolean(seek.isPatient()).writeBoolean(seek.knowsHash());
+    out.writeBoolean(seek.isPatient()).writeEnum(seek.knows());
   }
 
   private static Message.Seek readSeek(ByteReader in) {
@@ -213,7 +213,7 @@ public final class MessageCodec {
         Leg.read(in),
         Scope.read(in),
         in.readBoolean(),
-        in.readBoolean());
+        in.readEnum(Message.Seek.Knows.values()));
   }
 
   private static void writeIfPresent(Tag tag, ByteWriter out) {

@@ -114,7 +114,12 @@ class MessageCodecTest {
     Memo memo = new Memo(1, random.nextLong(), random.nextLong());
     var seek =
         new Message.Seek(
-            attempt.hash(), Direction.IN, expect.terms().leg(), Scope.NETWORK, true, false);
+            attempt.hash(),
+            Direction.IN,
+            expect.terms().leg(),
+            Scope.NETWORK,
+            true,
+            Message.Seek.Knows.HASH);
     List<Message> messages =
         List.of(
             new Message.Expect(expect.hash(), expect.terms(), expect.tag(), via),

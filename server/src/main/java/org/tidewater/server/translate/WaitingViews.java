@@ -100,6 +100,8 @@ final class WaitingViews {
       case HOLD -> "you to release it from hold";
       case LOST_WORK ->
           "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent";
+      case LOOK_ALIKE ->
+          "you to cancel it, or to release it from hold only if it is new: it may be a copy of one that settled before this ledger was rebuilt, and that the operator has booked";
       case SETTLEMENT_DATE ->
           standing.schedule() != null
                   && standing.schedule().dueDay() != MatchViews.settlesFrom(instruction).epochDay()
@@ -175,7 +177,7 @@ final class WaitingViews {
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL -> Waiting.Cause.APPROVAL;
       case REBUILD -> Waiting.Cause.REBUILD;
-      case HOLD, LOST_WORK -> Waiting.Cause.HOLD;
+      case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
       case PAUSE, NETWORK -> Waiting.Cause.NETWORK;

@@ -36,7 +36,11 @@ const span = ({ lost_from: from, lost_until: until, unheard }) => [
 
 const legRow = (leg) => row(leg, leg.waits_for ? `Waits for funds in ${leg.waits_for.join(', ')}` : `A ${leg.kind} before ${leg.cut_off}`);
 
-const heldRow = (held) => row(held, `${held.said_settled ? 'Held, though booked below' : held.sought ? 'Sought by' : 'Held for'} ${held.child ?? 'the depository'}`);
+const heldState = ({ said_settled: settled, sought }) => settled
+  ? (sought ? 'Settled, amount claimed by' : 'Held, though booked below')
+  : (sought ? 'Sought by' : 'Held for');
+
+const heldRow = (held) => row(held, `${heldState(held)} ${held.child ?? 'the depository'}`);
 
 const row = ({ hash, asset, amount }, state) => el('tr', {},
   el('td', { class: 'wrapped' }, hash), el('td', { class: 'wrapped' }, state), el('td', {}, asset), el('td', { class: 'number' }, amount));

@@ -148,7 +148,7 @@ public final class RebuildJudge {
         books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
       }
       case Order.Settle order -> {
-        post(ledger, order.scope(), outcomeOf(paper).gives(), -1, books);
+        post(ledger, order.scope(), order.gives(), -1, books);
         post(ledger, order.scope(), order.gets(), 1, books);
       }
     }

@@ -1,0 +1,423 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.TestNetwork.Hop;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** Trades that were matched by notes, whose instructions have lost their hashes. */
+class RebuildByNameTest extends RebuildFixture {
+  private static final Result OTHERWISE = new Result.Refused(Refusal.SETTLED_OTHERWISE, Field.NONE);
+
+  private final Deadline deadline = net.in(120_000);
+
+  @BeforeEach
+  void introduce() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
+    Cards.add(net, "beta", Cards.of("alpha", 1, NamedDesks.bicOf("alpha")));
+    net.pass(3_000);
+    backUp();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "beta, 400, false",
+    "beta, 390, false",
+    "beta, 390, true",
+    "alpha, 400, false",
+    "alpha, 400, true"
+  })
+  void aCopyHasSettledAndItsUnsettledTwinHasNot(String lost, long cents, boolean allocated) {
+    Command.Instruct first = order(lost, "first", 40, cents, 0);
+    trade(lost, first);
+    Command.Instruct twin = order(lost, "twin", 40, cents, 0);
+    net.apply(lost, twin);
+    rebuild(lost);
+    if (allocated) {
+      net.apply(lost, new Clearing.Allocate(hashInSuspense(lost), null, MAIN));
+    }
+    net.restoreTwin(lost);
+
+    assertThat(net.apply(lost, twin))
+        .extracting("instruction.standing.cause")
+        .isEqualTo(
+            allocated && lost.equals("beta")
+                ? Standing.Cause.LOOK_ALIKE
+                : Standing.Cause.LOST_WORK);
+    net.apply(lost, new Command.Cancel(CLIENT, twin.reference()));
+    goOn(lost);
+    assertSettled(net.apply(lost, first));
+    assertSettled(net.apply(lost, new Command.Cancel(CLIENT, first.reference())));
+    assertItSettledOnce(lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"beta, false", "beta, true", "alpha, false", "alpha, true"})
+  void onlyTheVersionThatSettledIsTakenAgain(String lost, boolean firstIsInTheBackup) {
+    Command.Instruct first = order(lost, "one", 30, 900, 0);
+    net.apply(lost, first);
+    net.pass(1_000);
+    if (firstIsInTheBackup) {
+      backUp();
+    }
+    Command.Instruct amended = order(lost, "one", 40, 400, 1);
+    trade(lost, amended);
+    rebuild(lost);
+    goOn(lost);
+
+    assertThat(net.apply(lost, first)).isEqualTo(OTHERWISE);
+    assertSettled(net.apply(lost, amended));
+    assertSettled(net.apply(lost, first));
+    net.apply(otherThan(lost), order(otherThan(lost), "like-the-first", 30, 900, 0));
+    assertItSettledOnce(lost);
+  }
+
+  @Test
+  void aSaleThatIsAllegedAgainToItsRebuiltBuyerIsWithdrawnWhenItEnds() {
+    net.hold(hop -> hop.from().equals("bank1") && hop.message() instanceof Message.Settled);
+    List.of("alpha", "beta").forEach(one -> net.apply(one, order(one, "first", 40, 400, 0)));
+    net.pass(3_000);
+    rebuildTogether(List.of("beta"));
+    net.pass(10_000);
+    assertThat(net.ledgers.get("beta").allegements(0, 1)).hasSize(1);
+    net.restoreTwin("alpha");
+
+    net.release();
+    net.pass(3_000);
+
+    assertThat(net.ledgers.get("beta").allegements(0, 1)).isEmpty();
+  }
+
+  @Test
+  void aCancelThatFoundNothingAndAPastDeadlineDoNotStopAClaim() {
+    Command.Instruct purchase = order("beta", "one", 40, 400, 0);
+    trade("beta", purchase);
+    net.pass(130_000);
+    rebuild("beta");
+    net.apply("beta", new Command.Cancel(CLIENT, purchase.reference()));
+
+    assertSettled(net.apply("beta", purchase));
+  }
+
+  @Test
+  void aCopyIsNotJudgedByRulesThatHaveChangedSinceItSettled() {
+    int today = (int) (net.nowMillis / SettlementDate.DAY_MILLIS);
+    Command.Instruct undated = order("beta", "one", 40, 390, 0);
+    Command.Instruct purchase =
+        undated.with(((Order.Settle) undated.order()).deferred(SettlementDate.ofDay(today), false));
+    trade("beta", purchase);
+    publish(EXACT);
+    publish(closedOn(today));
+    rebuild("beta");
+    goOn("beta");
+    assertSettled(net.apply("beta", purchase));
+    assertItSettledOnce("beta");
+  }
+
+  @Test
+  void withOneLegItCanBeNeitherReleasedNorCancelled() {
+    Command.Instruct purchase = order("beta", "one", 40, 390, 0);
+    trade("beta", purchase);
+    lies.put("cust2", _ -> List.of());
+    rebuild("beta");
+    goOn("beta");
+
+    assertThat(net.apply("beta", purchase)).extracting("instruction.status").isEqualTo(Status.HELD);
+    assertThat(
+            List.of(
+                net.apply("beta", new Command.Cancel(CLIENT, purchase.reference())),
+                net.apply("beta", new Control.Hold(CLIENT, purchase.reference(), false))))
+        .containsOnly(new Result.Refused(Refusal.HALF_FOUND, Field.REFERENCE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "beta bank2, 400",
+    "beta bank2, 390",
+    "beta bank2, 410",
+    "beta bank2 cust2, 390",
+    "beta bank2 C, 390",
+    "beta bank2 C bank1, 410"
+  })
+  void aBuyerThatIsLostWithItsBankClaimsTheSellersAmount(String lost, long cents) {
+    Command.Instruct purchase = order("beta", "one", 40, cents, 0);
+    trade("beta", purchase);
+    rebuildTogether(List.of(lost.split(" ", -1)));
+    net.apply("beta", purchase);
+    net.pass(1_000);
+
+    assertSettled(net.apply("beta", purchase));
+    assertThat(net.balance("beta", EURO)).isEqualTo(600);
+    assertThat(net.ledgers.get("bank2").rebuild().suspense().size()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"beta, ''", "alpha, ''", "beta, cust2", "alpha, cust2"})
+  void equalAmountsNeedNobodyToRememberTheCash(String first, String alsoLost) {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, alsoLost);
+    sendAgain(first, orders);
+    sendAgain(otherThan(first), orders);
+
+    assertPaid(400, orders);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"beta, 390, ''", "beta, 410, ''", "alpha, 390, ''", "beta, 390, cust2"})
+  void amountsThatDifferAreHeldUntilTheOperatorTakesTheSellers(
+      String first, long cents, String alsoLost) {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(cents, alsoLost);
+    sendAgain(first, orders);
+    sendAgain(otherThan(first), orders);
+    net.pass(130_000);
+
+    assertThat(omnibus("C", "bank2", EURO)).isEqualTo(1_000);
+    assertThat(heldAtCashRoot())
+        .allMatch(held -> held.saidSettled() && held.isSought())
+        .extracting(held -> held.leg().amount().units())
+        .containsExactlyInAnyOrder(cents, 400L);
+    decideThatItSettled();
+    assertPaid(400, orders);
+  }
+
+  @Test
+  void ifTheSellerNeverComesOnlyTheOperatorCanTakeTheBuyersAmount() {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, "");
+    sendAgain("beta", orders);
+    assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
+
+    decideThatItSettled();
+
+    assertSettled(net.apply("beta", orders.get("beta")));
+    sendAgain("alpha", orders);
+    assertPaid(400, orders);
+  }
+
+  private Map<String, Command.Instruct> settleAndForgetTheCash(long buyersCents, String alsoLost) {
+    Command.Instruct sale = order("alpha", "sale", 40, 400, 0);
+    Command.Instruct purchase = order("beta", "one", 40, buyersCents, 0);
+    net.apply("alpha", sale);
+    net.apply("beta", purchase);
+    net.pass(10_000);
+    rebuildTogether(List.of(("beta bank2 C M bank1 alpha " + alsoLost).trim().split(" ", -1)));
+    return Map.of("alpha", sale, "beta", purchase);
+  }
+
+  private void sendAgain(String ledger, Map<String, Command.Instruct> orders) {
+    net.apply(ledger, orders.get(ledger));
+    net.pass(1_000);
+  }
+
+  private List<Rebuild.Held> heldAtCashRoot() {
+    return net.ledgers.get("C").rebuild().held();
+  }
+
+  private void decideThatItSettled() {
+    net.restoreTwin("C");
+    assertThat(net.apply("C", new Clearing.Decide(heldAtCashRoot().getFirst().hash(), true)))
+        .isEqualTo(Result.DONE);
+    net.pass(1_000);
+  }
+
+  private void assertPaid(long cents, Map<String, Command.Instruct> orders) {
+    assertThat(List.of(net.balance("beta", EURO), net.balance("alpha", EURO)))
+        .containsExactly(1_000 - cents, cents);
+    orders.forEach((ledger, order) -> assertSettled(net.apply(ledger, order)));
+    assertThat(net.ledgers.values()).allMatch(one -> one.rebuild().standingAlarms().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyWhoseSellerLeftOutItsMarkDoesNotBuyAgain(boolean comesBeforeTheAllocation) {
+    Command.Instruct purchase = order("beta", "one", 40, 390, 0);
+    buyWithNoMark(purchase);
+    rebuild("beta");
+    if (comesBeforeTheAllocation) {
+      net.apply("beta", purchase);
+      release("beta", purchase);
+    }
+    goOn("beta");
+    net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
+    net.restoreTwin("beta");
+    net.apply("beta", purchase);
+
+    assertItSettledOnce("beta");
+    assertLooksAlike(net.apply("beta", purchase));
+  }
+
+  /** Alpha confirms the match under the hash of a plain sale by ticket, and then behaves again. */
+  private void buyWithNoMark(Command.Instruct purchase) {
+    Counterparty buyer = new Correspondent(net, "alpha").counterparty("beta");
+    net.tamper =
+        hop ->
+            hop.from().equals("alpha") && hop.message() instanceof Message.Lock lock
+                ? new Message.Lock(
+                    lock.attempt(),
+                    lock.terms(),
+                    lock.tag(),
+                    buyer.prove(lock.attempt()),
+                    lock.via())
+                : hop.message();
+    HashLock offer = ((Result.Accepted) net.apply("beta", purchase)).instruction().hash();
+    Order.Settle named = (Order.Settle) order("alpha", "unsent", 40, 400, 0).order();
+    Handle sale = net.instruct("alpha", named.named(PartyNames.NONE));
+    HashLock ticket = net.drawSecret().hash();
+    sendNote(ticket, out -> MatchTerms.of(named).write(out.writeByte(1).writeVarint(0)));
+    sendNote(ticket, out -> sale.first.hash().write(out.writeByte(4).writeLong(offer.word0())));
+    assertSettled(net.apply("beta", purchase));
+    net.tamper = Hop::message;
+    net.goBack("alpha", net.ledgers.get("alpha").snapshot());
+  }
+
+  private void sendNote(HashLock ticket, Consumer<ByteWriter> body) {
+    ByteWriter note = new ByteWriter();
+    ticket.write(note);
+    body.accept(note);
+    net.apply("alpha", new Command.Tick());
+    net.withTwin("alpha")
+        .forEach(copy -> copy.counterparties().find(new PartyName("beta")).send(note.toArray()));
+    net.pass(5_000);
+  }
+
+  @Test
+  void aNewPurchaseThatLooksLikeAnAllocatedOneSettlesOnceItIsReleased() {
+    loseAPurchaseAndAllocateIt();
+    Command.Instruct twin = order("beta", "twin", 40, 400, 0);
+    assertLooksAlike(net.apply("beta", twin));
+    assertItSettledOnce("beta");
+
+    release("beta", twin);
+    net.pass(10_000);
+
+    assertSettled(net.apply("beta", twin));
+    assertThat(net.balance("beta", SHARE)).isEqualTo(80);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DELIVER, 40", "RECEIVE, 39"})
+  void neitherTheOppositeSideNorAnotherQuantityIsHeld(Side side, long shares) {
+    loseAPurchaseAndAllocateIt();
+    Command.Instruct own = order("beta", side, "next", shares, 400, 0);
+    Side opposite = side == Side.DELIVER ? Side.RECEIVE : Side.DELIVER;
+    net.apply("beta", own);
+    net.apply("alpha", order("alpha", opposite, "next", shares, 400, 0));
+    net.pass(10_000);
+
+    assertSettled(net.apply("beta", own));
+  }
+
+  private void loseAPurchaseAndAllocateIt() {
+    trade("beta", order("beta", "one", 40, 400, 0));
+    rebuild("beta");
+    goOn("beta");
+    net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
+  }
+
+  private void release(String ledger, Command.Instruct held) {
+    assertThat(net.apply(ledger, new Control.Hold(CLIENT, held.reference(), false)))
+        .isInstanceOf(Result.Accepted.class);
+  }
+
+  private static void assertLooksAlike(Result answer) {
+    assertThat(answer)
+        .extracting("instruction.standing.cause")
+        .isEqualTo(Standing.Cause.LOOK_ALIKE);
+  }
+
+  private void trade(String ledger, Command.Instruct own) {
+    net.apply(otherThan(ledger), order(otherThan(ledger), "theirs", 40, 400, 0));
+    net.apply(ledger, own);
+    net.pass(10_000);
+    assertSettled(net.apply(ledger, own));
+  }
+
+  private void assertItSettledOnce(String lost) {
+    net.apply(otherThan(lost), order(otherThan(lost), "another", 40, 400, 0));
+    net.pass(20_000);
+    assertThat(
+            List.of(
+                net.balance("beta", SHARE), net.balance("beta", EURO), net.balance("alpha", EURO)))
+        .containsExactly(40L, 600L, 400L);
+    assertThat(net.ledgers.get(lost).rebuild().suspense().size()).isZero();
+  }
+
+  private static void assertSettled(Result answer) {
+    assertThat(answer).extracting("instruction.status").isEqualTo(Status.SETTLED);
+  }
+
+  private HashLock hashInSuspense(String ledger) {
+    return net.ledgers
+        .get(ledger)
+        .rebuild()
+        .suspense()
+        .after(null)
+        .findFirst()
+        .orElseThrow()
+        .settlement()
+        .attempt()
+        .hash();
+  }
+
+  private static String otherThan(String ledger) {
+    return ledger.equals("beta") ? "alpha" : "beta";
+  }
+
+  private Command.Instruct order(
+      String ledger, String reference, long shares, long cents, int amendment) {
+    Side side = ledger.equals("beta") ? Side.RECEIVE : Side.DELIVER;
+    return order(ledger, side, reference, shares, cents, amendment);
+  }
+
+  private Command.Instruct order(
+      String ledger, Side side, String reference, long shares, long cents, int amendment) {
+    Order order =
+        new Order.Settle(
+                side,
+                Split.of(SHARE, new Amount(shares), MAIN),
+                Split.of(EURO, new Amount(cents), MAIN),
+                deadline,
+                Scope.NETWORK,
+                0,
+                null)
+            .named(
+                new PartyNames(
+                    null, new PartyName(otherThan(ledger)), new ByName(null, 0, amendment, 0)));
+    return new Command.Instruct(CLIENT, new Reference(reference), order, net.drawSecret());
+  }
+}

@@ -1,0 +1,164 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Rebuilding;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.rebuild.Deposition;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tolerance;
+
+/** A funded network with a backup of each ledger, any of which a test can lose and rebuild. */
+abstract class RebuildFixture {
+  static final Bulletin EXACT = new Bulletin.Tolerances(List.of(new Tolerance(EURO, 0, 0, 0)));
+
+  final TestNetwork net = TestNetwork.standard();
+  final Map<String, List<byte[]>> backups = new HashMap<>();
+
+  /** What each neighbour makes of its own testimony. */
+  final Map<String, UnaryOperator<List<Testimony.Item>>> lies = new HashMap<>();
+
+  @BeforeEach
+  void fundAndBackUp() {
+    net.bids = true;
+    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.SealKey(net.drawSecret())));
+    net.fund("alpha", SHARE, 100);
+    net.fund("beta", EURO, 1_000);
+    net.fund("gamma", EURO, 1_000);
+    backUp();
+  }
+
+  void backUp() {
+    net.acknowledgeAll();
+    net.ledgers.forEach((name, ledger) -> backups.put(name, ledger.snapshot()));
+  }
+
+  void publish(Bulletin bulletin) {
+    assertThat(net.apply("M", new Command.Publish(bulletin, Revision.ANY))).isEqualTo(Result.DONE);
+    net.pass(1_000);
+  }
+
+  static Bulletin closedOn(int day) {
+    BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
+    return new BusinessCalendar(
+        usual.zone(), usual.offsets(), usual.weekdays(), List.of(day), usual.hours());
+  }
+
+  Handle trade(String buyer, long shares, long cents) {
+    Handle sale = net.sell("alpha", shares, cents);
+    net.run();
+    Handle purchase = net.buy(buyer, sale);
+    net.run();
+    return purchase;
+  }
+
+  Result sendAgain(Handle purchase) {
+    return net.apply(
+        purchase.ledger,
+        new Command.Instruct(CLIENT, purchase.first.reference(), purchase.first.order(), null));
+  }
+
+  void begin(String lost) {
+    net.goBack(lost, backups.get(lost));
+    net.apply(lost, new Command.Restored());
+    net.apply(lost, new Rebuilding.Begin(net.nowMillis, List.of()));
+  }
+
+  void rebuild(String lost, String... gone) {
+    begin(lost);
+    net.hold(_ -> false);
+    for (LedgerName neighbour : net.ledgers.get(lost).rebuild().absent()) {
+      net.restoreTwin(lost);
+      if (List.of(gone).contains(neighbour.value())) {
+        net.apply(lost, new Command.Excused(neighbour));
+      } else {
+        hear(lost, neighbour.value());
+      }
+    }
+    assertThat(net.ledgers.get(lost).recovery().isServing()).isTrue();
+    net.restoreTwin(lost);
+    net.run();
+  }
+
+  void rebuildTogether(List<String> lost) {
+    lost.forEach(this::begin);
+    for (int round = 0; round < 2 * lost.size(); round++) {
+      for (String one : lost) {
+        net.ledgers.get(one).rebuild().absent().forEach(witness -> hearIfReady(one, witness));
+      }
+      net.pass(1_000);
+    }
+    assertThat(lost).allMatch(one -> net.ledgers.get(one).recovery().isServing());
+  }
+
+  private void hearIfReady(String lost, LedgerName witness) {
+    LedgerName asker = new LedgerName(lost);
+    Testimony.Request request = net.ledgers.get(lost).rebuild().requestTo(witness);
+    if (request == null) {
+      return;
+    }
+    Ledger books = net.ledgers.get(witness.value());
+    if (books.rebuild().needsCut(asker, request)) {
+      net.apply(witness.value(), new Rebuilding.Cut(asker, request));
+    }
+    Deposition deposition = books.rebuild().answer(asker, request, books::postings);
+    if (deposition != null) {
+      net.apply(
+          lost, new Rebuilding.Heard(witness, request.id(), saidBy(witness.value(), deposition)));
+    }
+  }
+
+  void hear(String lost, String witness) {
+    LedgerName asker = new LedgerName(lost);
+    Testimony.Request request = net.ledgers.get(lost).rebuild().requestTo(new LedgerName(witness));
+    net.apply(witness, new Rebuilding.Cut(asker, request));
+    net.restoreTwin(witness);
+    net.run();
+    Ledger books = net.ledgers.get(witness);
+    Deposition deposition = books.rebuild().answer(asker, request, books::postings);
+    net.apply(
+        lost,
+        new Rebuilding.Heard(new LedgerName(witness), request.id(), saidBy(witness, deposition)));
+  }
+
+  private Testimony saidBy(String witness, Deposition deposition) {
+    deposition.read();
+    Testimony truth = deposition.nextPage();
+    return new Testimony(
+        lies.getOrDefault(witness, UnaryOperator.identity()).apply(truth.items()), truth.end());
+  }
+
+  /** Once no attempt of the lost books can be tried again. */
+  void goOn(String ledger) {
+    net.apply(ledger, new Command.ClearAlarms(net.ledgers.get(ledger).alarmRevision()));
+    net.pass(6_000);
+  }
+
+  long omnibus(String ledger, String child, Asset asset) {
+    return net.holding(ledger, AccountPath.omnibusOf(new LedgerName(child)), asset)
+        .balance()
+        .units();
+  }
+
+  Balances read(String ledger, AccountPath account, Asset asset) {
+    return net.ledgers.get(ledger).balances(new BalanceQuery(account, null, asset, 0, null, 1));
+  }
+}

@@ -1,0 +1,92 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+
+/** A fund that is lost with its institution, so that neither knows whose a leg is. */
+class RebuildSearchesTest extends RebuildFixture {
+  @Test
+  void aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided() {
+    Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
+    sendAgain(purchase);
+    net.run();
+
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+    assertThat(net.balance("fund1", SHARE)).isEqualTo(5);
+    goOn("alpha");
+    goOn("fund1");
+    net.assertEverythingEnds();
+  }
+
+  @Test
+  void anInstructionThatMayHaveSettledIsNeitherTooLateNorCancelledNorExpired() {
+    Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
+    net.pass(70_000);
+    net.hold(hop -> hop.message() instanceof Message.Seek);
+    sendAgain(purchase);
+    net.apply("fund1", new Command.Cancel(CLIENT, purchase.first.reference()));
+    net.pass(10_000);
+
+    assertThat(purchase.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    net.restoreTwin("fund1");
+    net.hold(_ -> false);
+    net.run();
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void oneThatNobodyHasSeenExpires() {
+    loseAPurchaseWithAFundAndItsInstitution();
+    Handle sale = net.sell("fund1", 1, 1);
+    net.pass(70_000);
+
+    assertThat(sale.status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void theInstitutionsOperatorCanPassThemDown() {
+    Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
+    sendAgain(purchase);
+    net.hold(hop -> hop.message() instanceof Message.Seek);
+
+    net.apply(
+        "alpha",
+        new Clearing.Allocate(
+            purchase.first.hash(), null, AccountPath.omnibusOf(new LedgerName("fund1"))));
+    net.run();
+
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+    net.hold(_ -> false);
+    goOn("alpha");
+    goOn("fund1");
+    net.assertEverythingEnds();
+  }
+
+  private Handle loseAPurchaseWithAFundAndItsInstitution() {
+    net.fund("fund1", EURO, 50);
+    net.fund("beta", SHARE, 5);
+    net.acknowledgeAll();
+    net.ledgers.forEach((name, ledger) -> backups.put(name, ledger.snapshot()));
+    Handle sale = net.sell("beta", 5, 50);
+    net.run();
+    Handle purchase = net.buy("fund1", sale);
+    net.run();
+    begin("fund1");
+    rebuild("alpha");
+    hear("fund1", "alpha");
+    net.run();
+    return purchase;
+  }
+}
