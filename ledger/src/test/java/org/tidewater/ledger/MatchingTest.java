@@ -289,6 +289,18 @@ class MatchingTest extends NamedDesks {
         .containsExactly(false, true);
   }
 
+  @ParameterizedTest
+  @CsvSource({"X,", ",X", "X,X"})
+  void aCloseFitWithTenSecondsLeftMatchesWithASecondToSpare(String saleId, String purchaseId) {
+    Consumer<Draft> hurry = draft -> draft.until = net.in(10_000);
+    Handle sale = sale().id(saleId).with(hurry).send();
+    Handle purchase = purchase().id(purchaseId).cents(10_001).with(hurry).send();
+
+    net.pass(2_250);
+
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
   @Test
   void aBlocksLargestAllocationAbsorbsTheDifference() {
     List<AccountPath> desks = Orders.open(net, "beta", "desk%d", 2);

@@ -17,7 +17,7 @@ class StaleAllegementTest extends NamedDesks {
   }
 
   @Test
-  void aTicketThatWaitsForASecondLookStillLapsesOnTime() {
+  void aTicketThatWaitsForASecondLookDoesNotOutliveItsInstruction() {
     purchase().send();
     talk();
     long marginsMillis = deadline.epochMillis() - expiryMillis(sale());
@@ -25,11 +25,11 @@ class StaleAllegementTest extends NamedDesks {
     net.hold(hop -> hop.from().equals("alpha"));
     Handle sale = close.send();
     net.pass(2_700);
-    net.release();
-    net.pass(100);
+    net.hold(hop -> hop.to().equals("alpha"));
+    net.pass(10);
     assertThat(allegements("beta")).hasSize(1);
 
-    net.pass(300);
+    net.pass(400);
 
     assertAll(Status.EXPIRED, sale);
     assertThat(allegements("beta")).isEmpty();

@@ -130,15 +130,14 @@ final class Listings {
   }
 
   private void setTimer(Listing listing) {
-    long lookMillis = listing.secondLookMillis() == 0 ? Timers.NEVER : listing.secondLookMillis();
-    timers.set(listing.slot(), Math.min(lookMillis, lapseMillis(listing)), listing.number());
-  }
-
-  /** Only an allegement lapses. */
-  long lapseMillis(Listing listing) {
-    return listing.state() == State.ALLEGED
-        ? context.ladder().expiryMillis(listing.deadline())
-        : Timers.NEVER;
+    long millis =
+        listing.state() == State.ALLEGED
+            ? context.ladder().expiryMillis(listing.deadline())
+            : Timers.NEVER;
+    timers.set(
+        listing.slot(),
+        listing.secondLookMillis() == 0 ? millis : listing.secondLookMillis(),
+        listing.number());
   }
 
   private void unfile(Listing listing) {

@@ -96,6 +96,12 @@ public final class Matching {
     return context.nowMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
   }
 
+  /** It leaves most of the time for notes and an attempt, and so comes before any lapse. */
+  private long secondLookMillis(Listing listing) {
+    long leftMillis = context.ladder().expiryMillis(listing.deadline()) - context.nowMillis();
+    return Math.min(secondLookMillis(), context.nowMillis() + leftMillis / 4);
+  }
+
   /** A wider tolerance may let an open taker have a ticket that it had to leave. */
   private void lookAgainSoon() {
     listings
@@ -146,7 +152,7 @@ public final class Matching {
       return false;
     } else if (isFirstLook && !Fit.isSure(terms, found.terms())) {
       seeker.setPassedOver(true);
-      listings.setSecondLook(seeker, secondLookMillis());
+      listings.setSecondLook(seeker, Math.min(secondLookMillis(seeker), secondLookMillis(found)));
       return false;
     }
     take(isTicket ? found : seeker, isTicket ? seeker : found);
@@ -278,7 +284,7 @@ public final class Matching {
   public void runTimers() {
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
-      if (due.secondLookMillis() == 0 || context.nowMillis() >= listings.lapseMillis(due)) {
+      if (due.secondLookMillis() == 0) {
         listings.remove(due);
       } else {
         lookAgain(due);
