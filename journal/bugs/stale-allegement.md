@@ -8,7 +8,7 @@
 
 | Seeds | Cause | Fix |
 |---|---|---|
-| 70230, 70235, 70501, 70687 | A listing has one timer. A ticket that was only a close fit used it for its second look, so it outlived its expiry by up to a second | The timer is the earlier of the two |
+| 70230, 70235, 70501, 70687 | A listing has one timer. A ticket that was only a close fit used it for its second look, so it outlived its expiry by up to a second | The second look comes within a quarter of the time left. We first only made the timer the earlier of the two, but the full wait also [expired trades](../seeds-of-0.4.md) |
 | 70288, 70298 | After a channel's restart, a matched seller offers its ticket again, in case the buyer's ledger has lost the trade. A buyer's ledger that had already settled it took that for a new offer, and nothing withdrew it before the deadline | The seller's confirmation follows the offer. It names the hash that settles, so a ledger that has used that hash drops the offer. A seller that has offered again also withdraws when it ends |
 
 By our reading, accepting the second kind could not buy twice, since a taker refuses a hash that its ledger has used.
