@@ -2,10 +2,12 @@
 
 import argparse
 import asyncio
+import multiprocessing
 import random
 import resource
 import shutil
 import sys
+from concurrent.futures import Future, ProcessPoolExecutor
 from pathlib import Path
 
 from .audit import audit_all
@@ -15,7 +17,7 @@ from .network import Network
 from .record import now
 from .recorder.session import record
 from .rig.machine import Resident, for_each
-from .rig.run import run
+from .rig.run import Plan, run
 
 _HERE = Path(__file__).parent
 _LEDGERS = _HERE / "ledgers.csv"
@@ -36,6 +38,8 @@ def _parser() -> argparse.ArgumentParser:
     )
     running.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="for each ledger (default 3)")
     running.add_argument("--wrong-clocks", action="store_true", help="also steps clocks, which needs libfaketime")
+    running.add_argument("--power-loss", action="store_true", help="also cuts power, which needs a C compiler")
+    running.add_argument("--roll", type=Path, metavar="RELEASE", help="also upgrades every ledger to this release")
     recording = commands.add_parser("record", parents=[load], help="records a new network that is running elsewhere")
     recording.add_argument("--network", type=Path, required=True, help="the folder that provision wrote")
     recording.add_argument("--local", action="store_true", help="sends only moves within institutions")
@@ -66,17 +70,25 @@ def _add_acts(machine: argparse.ArgumentParser) -> None:
             act.add_argument("values", metavar=name, type=kind, action="append")
 
 
-def _prepare(arguments: argparse.Namespace, network_folder: Path, ledgers: Path) -> Launcher:
+def _prepare(arguments: argparse.Namespace, network_folder: Path, ledgers: Path, left_out: list[str]) -> Launcher:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     arguments.out.mkdir(parents=True)
     shutil.copy(ledgers, arguments.out / "ledgers.csv")
+    (arguments.out / report.LEFT_OUT).write_text(" ".join(left_out))
     print(f"seed {arguments.seed}", flush=True)
     return Launcher(arguments.tidewater.absolute(), network_folder.absolute(), arguments.out)
 
 
 def _announce() -> None:
     print(f"load began at {now():.0f}", flush=True)
+
+
+def _run_and_judge(launcher: Launcher, plan: Plan) -> bool:
+    verdicts = list[Future[bool]]()
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as judge:
+        run(launcher, _LEDGERS, plan, lambda: verdicts.append(judge.submit(report.print_verdicts, launcher.out)))
+    return verdicts[0].result() & report.print_loss(launcher.out)
 
 
 def main() -> int:
@@ -87,22 +99,19 @@ def main() -> int:
             for_each(launcher, arguments.nodes.absolute(), lambda each: arguments.method(each, *arguments.values))
             return 0
         case "record":
-            launcher = _prepare(arguments, arguments.network, arguments.network / "ledgers.csv")
+            left_out = ["disasters", "power", "upgrade", "rebuild"]
+            launcher = _prepare(arguments, arguments.network, arguments.network / "ledgers.csv", left_out)
             load = arguments.seed, arguments.rate, arguments.seconds
             asyncio.run(record(arguments.network, arguments.out, *load, _announce, arguments.local))
             audit_all(launcher, Network.read(arguments.network / "ledgers.csv"))
             return 0
         case "run":
-            run(
-                _prepare(arguments, arguments.out / "network", _LEDGERS),
-                _LEDGERS,
-                arguments.replicas,
-                arguments.seed,
-                arguments.rate,
-                arguments.seconds,
-                arguments.wrong_clocks,
-            )
-    return 0 if report.print_verdicts(arguments.out) else 1
+            load = arguments.seed, arguments.rate, arguments.seconds
+            faults = arguments.wrong_clocks, arguments.power_loss, arguments.roll and arguments.roll.absolute()
+            asked = {"power": arguments.power_loss, "upgrade": arguments.roll}
+            launcher = _prepare(arguments, arguments.out / "network", _LEDGERS, [g for g in asked if not asked[g]])
+            return 0 if _run_and_judge(launcher, Plan(arguments.replicas, *load, *faults)) else 1
+    return 0 if report.print_verdicts(arguments.out) & report.print_loss(arguments.out) else 1
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ from .network import Network
 
 
 def audit_all(launcher: Launcher, network: Network) -> None:
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(7) as pool:
         list(pool.map(lambda ledger: _audit(launcher, network, ledger), network.ledgers))
 
 

@@ -21,6 +21,11 @@ def marker(ledger: str) -> str:
     return "mk" + hashlib.sha256(ledger.encode()).hexdigest()[:10]
 
 
+def card(ledger: str) -> str:
+    """The name on its card, and in common ids. It is a marker too, which only its counterparties may also hold."""
+    return marker(f"card of {ledger}")
+
+
 def tree_of(asset: str) -> Tree:
     return "cash" if len(asset) == 3 else "securities"
 
@@ -79,6 +84,14 @@ class Network:
         links = [{child, parent} for (child, _), parent in self.parents.items()]
         links.append({self.root(tree) for tree in TREES})
         return {other for link in links if ledger in link for other in link} - {ledger}
+
+    def counterparties(self, ledger: str) -> list[str]:
+        """Those that it trades with by name. Parties under one institution use tickets."""
+        others = self.institutions if ledger in self.institutions else []
+        return [other for other in others if not self.internal_steps(ledger, other)]
+
+    def cards_at(self, ledger: str) -> set[str]:
+        return {card(name) for other in self.counterparties(ledger) for name in (ledger, other)}
 
     def internal_steps(self, one: str, other: str) -> tuple[int, int] | None:
         """How far each is below the lowest ledger of an institution that holds both, if there is one."""

@@ -10,6 +10,8 @@ from typing import Any
 
 Json = dict[str, Any]
 FILE = "record.jsonl.gz"
+LOSS = "after/loss"
+"""The folder of a second record, that of an institution's rebuild. It lies below those of other machines."""
 _EPOCH = time.time() - time.monotonic()
 
 
@@ -79,6 +81,10 @@ class Writer:
 
     def add(self, entry: Call | Event) -> None:
         self._file.write(json.dumps(vars(entry), separators=(",", ":")) + "\n")
+
+    def go_on_in(self, folder: Path) -> None:
+        self.close()
+        self._file = gzip.open(folder / FILE, "wt", compresslevel=1)
 
     def close(self) -> None:
         self._file.close()

@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from .network import MARKER, Network, marker
+from .network import MARKER, Network, card, marker
 
 FILE = "scans.jsonl"
 _BLOCK = 1 << 24
@@ -63,7 +63,7 @@ def _in_memory(network: Network, pid: int) -> list[str]:
                 with suppress(OSError):  # A running node unmaps memory.
                     memory.seek(block)
                     found.update(pattern.findall(memory.read(min(_BLOCK, end - block))))
-    return sorted({mark.decode() for mark in found} & set(map(marker, network.ledgers)))
+    return sorted({mark.decode() for mark in found} & {*map(marker, network.ledgers), *map(card, network.ledgers)})
 
 
 def read(folder: Path) -> list[Scan]:

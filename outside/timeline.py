@@ -9,6 +9,8 @@ COLUMNS = "start,end,what,ledger,replicas,result,clock_error"
 PAUSE_IN_TURN, FAILOVER, EVERY_LINK_CUT = "pause-in-turn", "failover", "every-link-cut"
 SITE_LOST = "site-lost"
 BRIEF_PAUSE, BRIEF_CUT = "brief-pause-all", "brief-partition-all"
+KEEPER_FAULTS = "keeper-paused", "keeper-killed", "keeper-wiped"
+WIPED_ALL, POWER_LOSS_ALL, REBUILT, UPGRADE = "wiped-all", "power-loss-all", "rebuilt", "upgrade"
 
 
 @dataclass

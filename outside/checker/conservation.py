@@ -1,5 +1,6 @@
 """Promise 4: every ledger books what settled and nothing else, and every omnibus is the sum of what is under it."""
 
+import bisect
 from collections import Counter, defaultdict
 
 from ..network import tree_of, units
@@ -9,7 +10,7 @@ from .evidence import Cases, Evidence
 from .history import Key
 
 
-def postings_match_outcomes(evidence: Evidence) -> Cases:
+def postings_match_outcomes(evidence: Evidence, only_at: set[str] | None = None) -> Cases:
     """Each settlement is booked once, as allocated, at each ledger on its route and at no other"""
     due: dict[tuple[str, Key | None], Counter[Cell]] = defaultdict(Counter)
     booked: dict[tuple[str, Key | None], Counter[Cell]] = defaultdict(Counter)
@@ -20,7 +21,7 @@ def postings_match_outcomes(evidence: Evidence) -> Cases:
     for ledger, postings in evidence.postings.items():
         for posting in postings:
             booked[ledger, posting.cause.lead.key if posting.cause else None][posting.cell] += posting.amount
-    for key in {*due, *booked}:
+    for key in (key for key in {*due, *booked} if only_at is None or key[0] in only_at):
         right = key in due and nonzero(due[key]) == nonzero(booked[key])
         yield None if right else f"{key}: due {dict(due.get(key, {}))}, booked {dict(booked[key])}"
 
@@ -79,16 +80,15 @@ def omnibus_matches_parent(evidence: Evidence) -> Cases:
                 at_parent[ledger, *posting.cell][posting.movement["child_position"]] = units(
                     posting.movement["balance"]
                 )
+    positions = defaultdict(list, {key: sorted(figures) for key, figures in at_parent.items()})
     for call in evidence.answered("balances"):
         if call.client == "operator" and "account" not in call.query:
             for holding in call.reply["totals"]:
                 tree = tree_of(holding["asset"])
                 if parent := evidence.network.parents.get((call.ledger, tree)):
-                    figures, position = (
-                        at_parent[parent, f"@{call.ledger}", holding["asset"]],
-                        call.reply["parent_positions"][tree],
-                    )
-                    figure = next((figures[p] for p in range(position, -1, -1) if p in figures), 0)
+                    key, position = (parent, f"@{call.ledger}", holding["asset"]), call.reply["parent_positions"][tree]
+                    earlier = bisect.bisect_right(positions[key], position)
+                    figure = at_parent[key][positions[key][earlier - 1]] if earlier else 0
                     yield (
                         None
                         if figure == units(holding["balance"])

@@ -3,7 +3,8 @@
 import math
 import re
 
-from ..record import Json, from_rfc3339
+from ..record import Call, Json, from_rfc3339
+from ..timeline import REBUILT
 from .evidence import Cases, Evidence
 
 _SKEW = 1.0
@@ -18,7 +19,12 @@ _DUE_REFUSALS = {
     "hidden": "unknown_reference",
     "stranger": "unauthenticated",
 }
-_LOST_RACES = {"racing": "unauthenticated", "late-copy": "revision_conflict"}
+_LOST_RACES = {
+    "racing": {"unauthenticated"},
+    "late-copy": {"revision_conflict"},
+    "amend": {"already_matched", "nothing_to_amend"},
+    "accept": {"unknown_allegement"},
+}
 _LATE = 6.75 + 5 + _SKEW
 """With less time than this to its deadline an instruction may be refused, if its ledger is pacing."""
 
@@ -33,10 +39,10 @@ def holds_hold(evidence: Evidence) -> Cases:
 
 
 def cancels_hold(evidence: Evidence) -> Cases:
-    """A cancel ends an instruction unless an attempt is under way, and nothing else is cancelled"""
+    """A cancel ends an instruction by ticket unless an attempt is under way, and nothing else is cancelled"""
     for side in evidence.accepted:
         answers = [call.reply for call in side.calls("cancel") if call.ok]
-        if answers or side.outcome == "cancelled":
+        if not side.by_name and (answers or side.outcome == "cancelled"):
             lingers = any(answer["status"] in ("held", "scheduled", "short", "pending") for answer in answers)
             yield None if side.calls("cancel") and not lingers else f"{side} was {side.outcome} after {answers}"
 
@@ -44,7 +50,7 @@ def cancels_hold(evidence: Evidence) -> Cases:
 def dates_hold(evidence: Evidence) -> Cases:
     """Nothing settles before its settlement date"""
     for side in evidence.accepted:
-        if "settlement_date" in side.request and side.outcome == "settled":
+        if "T" in side.request.get("settlement_date", "") and side.outcome == "settled":
             date, told = from_rfc3339(side.request["settlement_date"]), min(each.told for each in side.sides)
             if not evidence.outages.touch({side.ledger}, side.first_sent, date):
                 yield None if told >= date - _SKEW else f"{side} settled {date - told:.1f} s early"
@@ -110,12 +116,27 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
             results = [reply, *reply.get("results", []), *reply.get("rows", [])]
             errors = {result["error"]["code"] for result in results if "error" in result}
             errors -= {"overloaded", "unavailable", "not_fresh", "unknown_outcome", "draining"}
-            errors -= {_LOST_RACES.get(call.purpose)}
+            errors -= _LOST_RACES.get(call.purpose, set())
+            if errors:
+                errors -= _due_to_a_rebuild(evidence, call)
             if errors == {"deadline_too_near"} and _may_be_late(evidence, call.ledger, call.body, call.done):
                 errors.clear()
             yield f"{call.purpose} {call}: {call.reply}" if errors else None
 
 
+def _due_to_a_rebuild(evidence: Evidence, call: Call) -> set[str]:
+    """The ledger is frozen meanwhile, and may have forgotten a credential that it issued before."""
+    errors = set()
+    for step in evidence.did(REBUILT):
+        if step.ledger == call.ledger and step.start < call.done:
+            if call.sent < step.end:
+                errors.add("frozen")
+            issued = {c.body["name"] for c in evidence.answered("credentials") if c.sent < step.start}
+            if call.path == "credentials/revoke" and call.body["name"] in issued:
+                errors.add("unknown_credential")
+    return errors
+
+
 def _may_be_late(evidence: Evidence, ledger: str, body: object, time: float) -> bool:
-    nearest = min(map(from_rfc3339, _DEADLINE.findall(str(body))))
+    nearest = min(map(from_rfc3339, _DEADLINE.findall(str(body))), default=math.inf)
     return nearest - time < _LATE or evidence.outages.touch({ledger}, time, time)

@@ -1,19 +1,23 @@
 """Promise 3: what was acknowledged is kept, once, by every replica."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from .evidence import Cases, Evidence
-from .history import outcomes
+from .history import Instruction, outcomes
 
-_RECOVERY = 60.0
+RECOVERY = 60.0
 
 
 def acknowledged_is_kept(evidence: Evidence) -> Cases:
     """Every acknowledged write is known from then on, and has an outcome at every replica"""
+    return kept(evidence, list(evidence.by_key.values()))
+
+
+def kept(evidence: Evidence, instructions: list[Instruction]) -> Cases:
     holders = defaultdict(set)
     for event in outcomes(evidence.calls, []):
         holders[event.ledger, event.client, event.outcome["reference"]].add(event.replica)
-    for instruction in evidence.by_key.values():
+    for instruction in instructions:
         if acceptance := instruction.acceptance:
             denials = [
                 c for c in instruction.controls if c.sent > acceptance.call.done and c.error == "unknown_reference"
@@ -36,10 +40,9 @@ def sending_again_is_safe(evidence: Evidence) -> Cases:
             refused = [
                 copy.error for copy in later if copy.error and copy.call.definite and not copy.answer["error"]["retry"]
             ]
-            once = (
-                sum(answer["created"] for answer in answers) <= 1
-                and len({answer.get("ticket") for answer in answers}) == 1
-            )
+            # An amendment is a request of its own.
+            made = Counter(c.request.get("amendment") for c in instruction.copies if c.accepted and c.answer["created"])
+            once = set(made.values()) <= {1} and len({answer.get("ticket") for answer in answers}) == 1
             yield None if once and not refused else f"{instruction} got {answers} {refused}"
 
 
@@ -67,7 +70,7 @@ def replicas_recover(evidence: Evidence) -> Cases:
     for step in evidence.steps:
         for replica in step.replicas:
             took = evidence.outages.back(step, replica) - step.end
-            yield None if took <= _RECOVERY else f"{step.ledger}-{replica} took {took:.0f} s after {step}"
+            yield None if took <= RECOVERY else f"{step.ledger}-{replica} took {took:.0f} s after {step}"
 
 
 def ends_clean(evidence: Evidence) -> Cases:

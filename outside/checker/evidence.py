@@ -1,5 +1,6 @@
 """All that a run left behind, and the views of it that several checks share."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -9,8 +10,9 @@ from .. import record, scan, timeline
 from ..network import Network
 from ..record import Call, Event
 from .books import Posting, stated_postings
-from .history import Instruction, Key, gather
+from .history import Instruction, Key, families, gather
 from .outages import Outages
+from .terms import Family, family
 
 
 @dataclass
@@ -42,6 +44,17 @@ class Evidence:
         return [i for i in self.by_key.values() if i.path == "instructions" and i.acceptance]
 
     @cached_property
+    def families(self) -> dict[Family, list[Instruction]]:
+        return families(list(self.by_key.values()))
+
+    @cached_property
+    def named(self) -> list[Instruction]:
+        return [side for kin in self.families.values() for side in kin]
+
+    def kin(self, side: Instruction) -> list[Instruction]:
+        return self.families[family(side.request)]
+
+    @cached_property
     def outages(self) -> Outages:
         return Outages(self.steps, self.calls, self.replicas)
 
@@ -53,8 +66,18 @@ class Evidence:
     def postings(self) -> dict[str, list[Posting]]:
         return stated_postings(self.calls, self.by_key)
 
+    @cached_property
+    def by_path(self) -> dict[str, list[Call]]:
+        calls = defaultdict(list)
+        for call in self.calls:
+            calls[call.path].append(call)
+        return calls
+
     def answered(self, path: str) -> list[Call]:
-        return [call for call in self.calls if call.path == path and call.ok]
+        return [call for call in self.by_path[path] if call.ok]
+
+    def did(self, *what: str) -> list[timeline.Step]:
+        return [step for step in self.steps if step.what in what]
 
     def while_alone(self, call: Call) -> bool:
         """Whether all of the call fell within the cut of every link, when no replica is struck."""

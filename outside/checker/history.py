@@ -1,11 +1,13 @@
-"""Gathers the record's calls and events into instructions, and pairs those by their tickets."""
+"""Gathers the record's calls and events into instructions, and pairs those by their tickets or their hashes."""
 
 import csv
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from ..record import Call, Event, Json, from_rfc3339
+from .terms import Family, agree, family
 
 FINAL = ("settled", "expired", "cancelled", "irregular")
 Key = tuple[str, str, str]
@@ -45,6 +47,8 @@ class Instruction:
     """Look-ups too."""
     sightings: list[tuple[float, float, str]] = field(default_factory=list)
     """When a status was asked for, when it was heard, and what it was."""
+    matchings: list[tuple[float, float, str]] = field(default_factory=list)
+    """The same for whether it was matched, if it goes by name."""
     event: Json | None = None
     other: "Instruction | None" = None
 
@@ -61,11 +65,35 @@ class Instruction:
 
     @property
     def request(self) -> Json:
-        return (self.acceptance or self.copies[-1]).request
+        """As last amended."""
+        return (self.amendment or self.acceptance or self.copies[-1]).request
+
+    @property
+    def amendment(self) -> Copy | None:
+        return next((copy for copy in self.copies if "amendment" in copy.request and copy.accepted), None)
+
+    @property
+    def purpose(self) -> str:
+        return self.copies[0].call.purpose
+
+    @property
+    def by_name(self) -> bool:
+        return "by_name" in self.copies[0].request
+
+    @property
+    def matched(self) -> float:
+        """When it was first heard to be."""
+        return min((heard for _, heard, state in self.matchings if state == "matched"), default=math.inf)
+
+    @property
+    def was_matched(self) -> bool:
+        return self.matched < math.inf
 
     @property
     def deadline(self) -> float:
-        return from_rfc3339(self.request["deadline"])
+        """The earlier of a match's two. One that is tried again each day has none."""
+        requests = (side.request for side in (self.sides if self.was_matched else [self]))
+        return min((from_rfc3339(each["deadline"]) for each in requests if "deadline" in each), default=math.inf)
 
     @property
     def first_sent(self) -> float:
@@ -85,8 +113,23 @@ class Instruction:
 
     @property
     def lead(self) -> "Instruction":
-        """The side that was given the ticket. It stands for both."""
-        return self.other if self.other and "ticket" in self.request else self
+        """The side that was given the ticket, or by name the one that delivers. It stands for both."""
+        follows = self.request["side"] == "receive" if self.by_name else "ticket" in self.request
+        return self.other if self.other and follows else self
+
+    def agrees_with(self, other: "Instruction") -> bool:
+        return agree(self.ledger, self.request, other.ledger, other.request)
+
+    def first_agreed_with(self, other: "Instruction") -> float:
+        """When the other first sent terms that agree with this one's first."""
+        ours = self.copies[0].request
+        times = (copy.call.sent for copy in other.copies if agree(self.ledger, ours, other.ledger, copy.request))
+        return min(times, default=math.inf)
+
+    def saw(self, asked: float, heard: float, state: Json) -> None:
+        self.sightings.append((asked, heard, state["status"]))
+        if "matching" in state:
+            self.matchings.append((asked, heard, state["matching"]))
 
     def calls(self, purpose: str) -> list[Call]:
         return [call for call in self.controls if call.purpose == purpose]
@@ -111,17 +154,28 @@ def gather(calls: list[Call], events: list[Event]) -> dict[Key, Instruction]:
             instruction = found.setdefault(key, Instruction(key, "instructions" if path == "files" else path))
             instruction.copies.append(copy)
             if copy.accepted:
-                instruction.sightings.append((call.sent, call.done, copy.answer["status"]))
+                instruction.saw(call.sent, call.done, copy.answer)
         if controlled := found.get((call.ledger, call.client, rest.partition("/")[0])):
             controlled.controls.append(call)
             if call.ok:
-                controlled.sightings.append((call.sent, call.done, call.reply["status"]))
+                controlled.saw(call.sent, call.done, call.reply)
     for event in outcomes(calls, events):
         if ended := found.get((event.ledger, event.client, event.outcome["reference"])):
             ended.event = event.outcome
-            ended.sightings.append((event.heard, event.heard, event.outcome["status"]))
+            ended.saw(event.heard, event.heard, event.outcome)
     _pair(list(found.values()))
+    _pair_by_hash(calls, found)
+    _pair_by_terms(list(found.values()))
     return found
+
+
+def families(instructions: list[Instruction]) -> dict[Family, list[Instruction]]:
+    """Those by name that a ledger took, gathered by the terms that must be equal."""
+    found = defaultdict(list)
+    for side in instructions:
+        if side.by_name and (side.acceptance or side.event):
+            found[family(side.request)].append(side)
+    return dict(found)
 
 
 def _copies(call: Call) -> Iterator[Copy]:
@@ -149,3 +203,27 @@ def _pair(instructions: list[Instruction]) -> None:
     for instruction in instructions:
         if lead := leads.get(instruction.request.get("ticket")):
             instruction.other, lead.other = lead, instruction
+
+
+def _pair_by_hash(calls: list[Call], found: dict[Key, Instruction]) -> None:
+    """The last statements show who settled with whom, whatever the terms say."""
+    sharing: dict[str, dict[Key, Instruction]] = defaultdict(dict)
+    for call in calls:
+        if call.purpose == "closing" and call.path == "statement" and call.ok:
+            for movement in call.reply["movements"]:
+                side = found.get((call.ledger, movement.get("client"), movement.get("reference")))
+                if side and side.by_name:
+                    sharing[movement["hash"]][side.key] = side
+    for sides in sharing.values():
+        if len(sides) == 2:
+            one, other = sides.values()
+            one.other, other.other = other, one
+
+
+def _pair_by_terms(instructions: list[Instruction]) -> None:
+    """Those that did not settle have no hash to go by."""
+    for kin in families(instructions).values():
+        left = sorted((side for side in kin if side.outcome != "settled"), key=lambda side: side.matched)
+        for side in left:
+            if not side.other and (other := next((o for o in left if not o.other and side.agrees_with(o)), None)):
+                side.other, other.other = other, side

@@ -5,11 +5,14 @@ from collections.abc import Iterator
 
 from ..network import tree_of
 from ..record import Call, Json, from_rfc3339
+from ..timeline import UPGRADE
 from .evidence import Cases, Evidence
 from .history import FINAL, Instruction, Key
 
 _BEHIND = 4.0
 """How much earlier than its commit a posting may be dated: the ladder's allowance."""
+_SWITCH = 2.0
+"""For this long an upgrade may turn clients away, once."""
 
 
 def look_ups_are_fresh(evidence: Evidence) -> Cases:
@@ -45,9 +48,18 @@ def look_ups_are_marked(evidence: Evidence) -> Cases:
 
 def as_it_stands_needs_no_parent(evidence: Evidence) -> Cases:
     """A sound replica with its majority answers every read as it stands, whatever has befallen other ledgers"""
-    for call in evidence.calls:
-        if not _is_fresh(call) and evidence.at_a_sound_replica(call):
-            yield None if call.ok else f"{call}: {call.reply}"
+    calls = [call for call in evidence.calls if not _is_fresh(call) and evidence.at_a_sound_replica(call)]
+    for step in evidence.did(UPGRADE):
+        failed = [c.sent for c in calls if not c.ok and c.ledger == step.ledger and step.start < c.sent < step.end]
+        if failed:
+            calls = [c for c in calls if c.ledger != step.ledger or not failed[0] <= c.sent <= failed[0] + _SWITCH]
+    yield from (None if call.ok else f"{call}, while {_cover(evidence, call)}: {call.reply}" for call in calls)
+
+
+def _cover(evidence: Evidence, call: Call) -> str:
+    """It excuses nothing, but tells a look-up that waited for a referee from other failures."""
+    statuses = (c for c in reversed(evidence.by_path["status"]) if c.ledger == call.ledger and c.sent < call.done)
+    return next((c.reply["keeper"]["state"] for c in statuses if c.ok and "keeper" in c.reply), "its cover was unknown")
 
 
 def a_leg_to_come_comes(evidence: Evidence) -> Cases:

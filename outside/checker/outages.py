@@ -27,15 +27,22 @@ class Outages:
 
     def __init__(self, steps: list[Step], calls: list[Call], replicas: range) -> None:
         self._serving: dict[tuple[str, int], list[float]] = defaultdict(list)
+        self._proofs: dict[tuple[str, int], list[Call]] = defaultdict(list)
         for call in calls:
             if call.path == "status" and call.ok and call.reply["role"] in ("leader", "follower"):
                 self._serving[call.ledger, call.replica].append(call.sent)
+                self._proofs[call.ledger, call.replica].append(call)
+            elif call.status == 201:
+                self._proofs[call.ledger, call.replica].append(call)
+        self._unproved: dict[tuple[str, int], list[tuple[float, float]]] = defaultdict(list)
         self._failed: dict[tuple[str, int], list[_Span]] = defaultdict(list)
         for step in steps:
             for replica in () if step.what == "clock" else step.replicas:
                 back = self.back(step, replica)
                 lifted = step.end if step.needs_no_restart else back
                 self._failed[step.ledger, replica].append(_Span(step.ledger, step.start, lifted, back))
+                proofs = (call.done for call in self._proofs[step.ledger, replica] if call.sent > step.end)
+                self._unproved[step.ledger, replica].append((step.start, min(proofs, default=math.inf)))
         overlaps = [
             _Span(ledger, max(f.began for f in both), min(f.lifted for f in both), min(f.ended for f in both))
             for ledger in {step.ledger for step in steps}
@@ -52,7 +59,8 @@ class Outages:
         return next((time for time in self._serving[step.ledger, replica] if time > step.end), math.inf)
 
     def has_failed(self, ledger: str, replica: int, start: float, end: float) -> bool:
-        return any(span.began < end and start < span.ended for span in self._failed[ledger, replica])
+        """Until the first reply that shows it serving. A slow one says nothing of when it was asked for."""
+        return any(began < end and start < proved for began, proved in self._unproved[ledger, replica])
 
     def touch(self, ledgers: set[str], start: float, end: float) -> bool:
         return bool(self._touching(ledgers, start, end))

@@ -11,7 +11,7 @@ _DESK = re.compile(r"mk[0-9a-f]{10}-(?:growth|income)")
 
 
 def _allowed(network: Network, ledger: str) -> set[str]:
-    return {marker(ledger), ledger, *network.neighbours(ledger)}
+    return {marker(ledger), ledger, *network.neighbours(ledger), *network.cards_at(ledger)}
 
 
 def files_keep_secrets(evidence: Evidence) -> Cases:
@@ -25,7 +25,7 @@ def files_keep_secrets(evidence: Evidence) -> Cases:
             leaked = found - _allowed(network, ledger)
             yield f"{process} holds {sorted(leaked)} and lacks {sorted(missing)}" if leaked or missing else None
         if keeper := scans.get(keeper_of(ledger)):
-            sealed = {ledger} <= set(keeper.found) <= _allowed(network, ledger) - {marker(ledger)}
+            sealed = {ledger} <= set(keeper.found) <= {ledger, *network.neighbours(ledger)}
             yield None if sealed else f"{keeper.process} holds {keeper.found}"
 
 
@@ -34,9 +34,8 @@ def memory_keeps_secrets(evidence: Evidence) -> Cases:
     for scan in evidence.scans:
         own = set() if scan.process == keeper_of(scan.ledger) else {marker(scan.ledger)}
         blind = scan.ledger in evidence.network.institutions and not own <= set(scan.in_memory)
-        yield (
-            f"{scan.process} has {scan.in_memory}, and its own is {own}" if blind or set(scan.in_memory) - own else None
-        )
+        leaked = set(scan.in_memory) - own - (evidence.network.cards_at(scan.ledger) if own else set())
+        yield f"{scan.process} has {scan.in_memory}, and its own is {own}" if blind or leaked else None
 
 
 def replies_keep_secrets(evidence: Evidence) -> Cases:
@@ -56,7 +55,8 @@ def reasons_stay_inside(evidence: Evidence) -> Cases:
         possible = {"other_side", "network"}
         if re.search("-(empty|thin|late)", json.dumps(side.request)):
             possible |= {"own_securities", "own_cash"}
-        if side.request.get("hold") or side.calls("hold"):
+        # A cancel acts as a hold on a match that lacks only the last answer.
+        if side.request.get("hold") or side.calls("hold") or (side.by_name and side.calls("cancel")):
             possible.add("hold")
         if "settlement_date" in side.request:
             possible.add("settlement_date")

@@ -4,15 +4,22 @@ import gc
 from collections import Counter
 from pathlib import Path
 
+from ..record import LOSS
 from . import (
+    allegements,
+    cancels,
     conservation,
     desk,
+    disasters,
     durability,
     failover,
+    fails,
     freshness,
     heartbeats,
     late,
     lookups,
+    loss,
+    matching,
     periods,
     privacy,
     procedures,
@@ -32,6 +39,7 @@ CHECKS: dict[str, list[Check]] = {
         settlement.a_shared_deadline_is_kept,
         settlement.one_clock_moves_nothing,
         settlement.funded_trades_settle,
+        matching.named_trades_settle,
         settlement.near_deadlines_refused,
     ],
     "3 saved": [
@@ -80,7 +88,40 @@ CHECKS: dict[str, list[Check]] = {
         procedures.drained_takes_nothing,
         procedures.suspended_settles_nothing,
     ],
+    "by name": [
+        matching.only_the_party_named,
+        matching.matches_are_real,
+        matching.equal_trades_match_one_for_one,
+        matching.the_sellers_amount_is_shown,
+        matching.only_the_unmatched_are_amended,
+        allegements.allegements_are_true,
+        allegements.the_unmatched_are_alleged,
+        allegements.near_misses_are_true,
+    ],
+    "cancels": [
+        cancels.the_unmatched_cancel_alone,
+        cancels.a_match_needs_both_to_cancel,
+        cancels.both_sides_cancel_a_match,
+        cancels.a_request_to_cancel_is_shown,
+    ],
+    "fails": [fails.fails_are_tried_again, fails.fails_are_listed, fails.a_fail_is_shown],
+    "disasters": [
+        disasters.a_keeper_is_not_needed,
+        disasters.cover_is_told_truly,
+        disasters.a_wipe_loses_nothing,
+        disasters.a_rebuild_finds_every_settlement,
+    ],
+    "power": [disasters.a_power_loss_loses_nothing],
+    "upgrade": [disasters.an_upgrade_keeps_deadlines, disasters.every_replica_is_upgraded],
 }
+LOSS_CHECKS: list[Check] = [
+    loss.both_sides_end_alike,
+    loss.nothing_acts_twice,
+    loss.suspense_empties,
+    loss.nothing_goes_on_unasked,
+]
+LEFT_OUT = "left-out.txt"
+"""Names the groups of checks whose faults were not asked for. It is written before the run begins."""
 _EXAMPLES = 3
 
 
@@ -91,18 +132,33 @@ def verdict(cases: list[str | None]) -> str:
 
 def print_verdicts(folder: Path) -> bool:
     gc.disable()  # A record is millions of objects that all stay alive.
-    evidence, passed = Evidence.read(folder), True
+    evidence = Evidence.read(folder)
     print(
         f"{len(evidence.calls):,} calls, of which {sum(not call.definite for call in evidence.calls):,} got no answer"
     )
     print("Trades and transfers:", dict(Counter(side.outcome for side in evidence.accepted if side.lead is side)))
     print(*tally.lines(evidence), sep="\n")
-    for promise, checks in CHECKS.items():
-        for check in checks:
-            cases = list(check(evidence))
-            violations = [case for case in cases if case]
-            print(f"{verdict(cases):5} {promise:11} {len(cases):9,}  {check.__doc__}")
-            for violation in violations[:_EXAMPLES]:
-                print(f"      1 of {len(violations):,}: {violation[:600]}")
-            passed &= verdict(cases) == "pass"
+    return all([_is_left_out(folder, group) or _judge(evidence, group, checks) for group, checks in CHECKS.items()])
+
+
+def print_loss(folder: Path) -> bool:
+    return _is_left_out(folder, "rebuild") or _judge(Evidence.read(folder / LOSS), "rebuild", LOSS_CHECKS)
+
+
+def _is_left_out(folder: Path, group: str) -> bool:
+    left_out = group in (folder / LEFT_OUT).read_text().split()
+    if left_out:
+        print(f"{'-':5} {group:11} was not part of this run", flush=True)
+    return left_out
+
+
+def _judge(evidence: Evidence, group: str, checks: list[Check]) -> bool:
+    passed = True
+    for check in checks:
+        cases = list(check(evidence))
+        violations = [case for case in cases if case]
+        print(f"{verdict(cases):5} {group:11} {len(cases):9,}  {check.__doc__}", flush=True)
+        for violation in violations[:_EXAMPLES]:
+            print(f"      1 of {len(violations):,}: {violation[:600]}", flush=True)
+        passed &= verdict(cases) == "pass"
     return passed

@@ -10,10 +10,10 @@ from .history import FINAL, Instruction
 
 _RECONNECTING = 3.0
 """What the recorder may need to leave a silent replica, and resume its stream at another."""
-_ENOUGH_TIME = 15.0
+ENOUGH_TIME = 15.0
 _NEXT_TRY = 4.0
 _CROWD = 50
-_DESCENT, _EXPIRY = 5.75, 6.75
+_DESCENT, EXPIRY = 5.75, 6.75
 _AHEAD, _BEHIND = 1.0, 4.0
 """The ladder's skew, and its allowance, since a follower's reading of its clock can reach the leader late."""
 
@@ -51,7 +51,7 @@ def told_while_leaders_fail_in_turn(evidence: Evidence) -> Cases:
 
 def a_shared_deadline_is_kept(evidence: Evidence) -> Cases:
     """So has each of a crowd of sales that expire in one moment"""
-    sharing = Counter(side.deadline for side in evidence.accepted)
+    sharing = Counter(side.deadline for side in evidence.accepted if side.deadline < math.inf)
     return in_time(evidence, [side for side in evidence.accepted if sharing[side.deadline] >= _CROWD])
 
 
@@ -70,7 +70,7 @@ def in_time(evidence: Evidence, sides: list[Instruction]) -> Cases:
 def _is_excused(evidence: Evidence, side: Instruction) -> bool:
     """Only outages since the last attempt could begin can make an outcome late."""
     above = evidence.network.relied_on(side.ledger)
-    return evidence.outages.outlast_the_margins(above, side.deadline - _EXPIRY, side.deadline + _RECONNECTING)
+    return evidence.outages.outlast_the_margins(above, side.deadline - EXPIRY, side.deadline + _RECONNECTING)
 
 
 def told_after_an_outage(evidence: Evidence) -> Cases:
@@ -98,28 +98,34 @@ def one_clock_moves_nothing(evidence: Evidence) -> Cases:
 
 def funded_trades_settle(evidence: Evidence) -> Cases:
     """A funded trade with 15 s in hand settles, unless a ledger on its route was out"""
-    resumed = [(call.ledger, call.sent, call.done) for call in evidence.answered("resume") if call.purpose == "resume"]
-    for lead in evidence.accepted:
-        if lead.lead is lead and lead.other and lead.copies[0].call.purpose == "funded":
-            route = {ledger for side in lead.sides for ledger in evidence.network.relied_on(side.ledger)}
-            ready = max(map(_ready, lead.sides))
-            for ledger, sent, done in resumed:
-                if ledger in route and sent - _NEXT_TRY < ready < done + _NEXT_TRY:
-                    ready = done + _NEXT_TRY
-            if ready <= lead.deadline - _ENOUGH_TIME and not evidence.outages.touch(
-                route, lead.first_sent, lead.deadline
-            ):
-                yield (
-                    None
-                    if lead.outcome == "settled"
-                    else f"{lead} had {lead.deadline - ready:.1f} s, and {lead.outcome}"
-                )
+    leads = (side for side in evidence.accepted if side.lead is side and side.other and not side.by_name)
+    return settle_in_time(evidence, [lead for lead in leads if lead.purpose == "funded"])
+
+
+def settle_in_time(evidence: Evidence, leads: list[Instruction]) -> Cases:
+    for lead in leads:
+        if seconds := had_time(evidence, lead.sides):
+            yield None if lead.outcome == "settled" else f"{lead} had {seconds:.1f} s, and {lead.outcome}"
+
+
+def had_time(evidence: Evidence, sides: list[Instruction]) -> float | None:
+    """The seconds that were left once all were ready, if those were enough and no ledger on the route was out."""
+    route, ready, deadline = route_of(evidence, sides), max(map(_ready, sides)), min(s.deadline for s in sides)
+    for call in evidence.answered("resume"):
+        if call.purpose == "resume" and call.ledger in route and call.sent - _NEXT_TRY < ready < call.done + _NEXT_TRY:
+            ready = call.done + _NEXT_TRY
+    calm = not evidence.outages.touch(route, min(side.first_sent for side in sides), deadline)
+    return deadline - ready if calm and ready <= deadline - ENOUGH_TIME else None
+
+
+def route_of(evidence: Evidence, sides: list[Instruction]) -> set[str]:
+    return {ledger for side in sides for ledger in evidence.network.relied_on(side.ledger)}
 
 
 def _ready(side: Instruction) -> float:
     if side.acceptance is None:
         return float("inf")
-    times = [side.acceptance.call.done]
+    times = [(side.amendment or side.acceptance).call.done]
     if "settlement_date" in side.request:
         times.append(from_rfc3339(side.request["settlement_date"]))
     if side.request.get("hold"):

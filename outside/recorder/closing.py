@@ -2,7 +2,7 @@
 
 import asyncio
 
-from ..record import now
+from ..record import now, to_rfc3339
 from .client import Client
 from .market import Market
 
@@ -34,6 +34,8 @@ async def read_everything(market: Market) -> None:
     async def read(operator: Client) -> None:
         async with places:
             await _read_ledger(operator)
+            if operator.ledger in market.network.institutions:
+                await _read_exceptions(operator)
 
     await asyncio.gather(*map(read, market.operators.values()))
 
@@ -44,9 +46,16 @@ async def _read_ledger(operator: Client) -> None:
     for replica in operator.replicas:
         await operator.once("closing", replica, "balances", query={"levels": "5"}, timeout=30)
         await operator.once("closing", replica, "metrics", timeout=30)
+        await operator.once("closing", replica, "upgrade")
         clients = await operator.insist("closing", "whoami")
         for client in clients.reply["clients"] if clients.ok else []:
             await _read_events(operator, replica, client)
+
+
+async def _read_exceptions(operator: Client) -> None:
+    for replica in operator.replicas:
+        await operator.once("closing", replica, "allegements")
+        await operator.once("closing", replica, "fails", query={"to": to_rfc3339(now() + 86_400)[:10]}, timeout=30)
 
 
 async def _read_events(operator: Client, replica: int, client: str) -> None:

@@ -52,10 +52,12 @@ class Side:
 class Deal:
     """`first` is given the ticket: a trade's seller, or a transfer's receiver."""
 
-    def __init__(self, market: Market, assets: list[str] | None = None, first: Desk | None = None) -> None:
+    def __init__(
+        self, market: Market, assets: list[str] | None = None, first: Desk | None = None, second: Desk | None = None
+    ) -> None:
         self.market, draw = market, market.random
         self.assets = assets or [market.zipf(ISINS), market.zipf(CURRENCIES)]
-        first, second = first or market.any_desk(), market.any_desk()
+        first, second = first or market.any_desk(), second or market.any_desk()
         while second is first:
             second = market.any_desk()
         terms: Json = {"deadline": to_rfc3339(now() + draw.uniform(20, 30))}
@@ -80,6 +82,11 @@ class Deal:
         """Whether both sides were accepted."""
         first = await self.first.instruct(purpose)
         return first.ok and await self.answer(purpose, first.reply["ticket"])
+
+    async def play(self, purpose: str) -> None:
+        if await self.instruct(purpose):
+            watched = (self.first, self.second) if purpose == "funded" else ()
+            await asyncio.gather(self.finish(), *(side.watch() for side in watched))
 
     async def answer(self, purpose: str, ticket: str) -> bool:
         await asyncio.sleep(self.market.random.uniform(0, 0.3))

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
-from ..network import Network, decimal, marker, tree_of
+from ..network import Network, card, decimal, marker, tree_of
 from ..record import Call, Json, now, to_rfc3339
 from .client import Client
 
@@ -48,6 +48,7 @@ class Market:
         self.network, self.operators, self.random = network, operators, random.Random(seed)
         self.desks: dict[str, list[Desk]] = {}
         self._numbers = itertools.count(1)
+        self._counts = itertools.count(1000)
 
     @property
     def clients(self) -> list[Client]:
@@ -55,6 +56,9 @@ class Market:
 
     def reference(self, client: Client) -> str:
         return f"{marker(client.ledger) if client.name == 'operator' else client.name}-{next(self._numbers)}"
+
+    def unique_count(self) -> int:
+        return next(self._counts)
 
     def zipf(self, choices: Sequence[T]) -> T:
         return self.random.choices(choices, [1 / rank for rank in range(1, len(choices) + 1)])[0]
@@ -65,12 +69,17 @@ class Market:
     def other_desk(self, desk: Desk) -> Desk:
         return next(other for other in self.desks[desk.client.ledger] if other is not desk)
 
+    def counterpart(self, desk: Desk, but: str = "") -> Desk:
+        ledgers = [ledger for ledger in self.network.counterparties(desk.client.ledger) if ledger != but]
+        return self.random.choice(self.desks[self.zipf(ledgers[::-1])])
+
     async def credential(self, ledger: str, name: str, role: str, group: str | None) -> Client | None:
         token = secrets.token_hex(32)
         request = {
             "name": name,
             "role": role,
             "token_sha256": hashlib.sha256(token.encode()).hexdigest(),
+            "token_age_millis": 0,
         } | ({"account": group} if group else {})
         issued = await self.operators[ledger].insist("credential", "credentials", request)
         return self.operators[ledger].using(name, token) if issued.ok else None
@@ -90,6 +99,12 @@ class Market:
         for ledger in self.network.institutions:
             self.desks[ledger] = [await self._open_desk(ledger, name) for name in ("growth", "income")]
             await asyncio.gather(*(self._fund(ledger, asset) for asset in ASSETS))
+            await self._hand_out_card(ledger)
+
+    async def _hand_out_card(self, ledger: str) -> None:
+        own = await self.operators[ledger].insist("set-up", "counterparties/card", query={"name": card(ledger)})
+        for other in self.network.counterparties(ledger):
+            required(await self.operators[other].insist("set-up", "counterparties", required(own).reply))
 
     async def _open_desk(self, ledger: str, name: str) -> Desk:
         mark = marker(ledger)

@@ -2,12 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 
 from ..network import Network
 from ..record import Writer, now
-from . import bulk, closing, late, mistakes, operators, readers, trading
+from . import bulk, closing, days, late, mistakes, naming, operators, readers, trading
 from .client import Client
 from .market import Market
 
@@ -49,6 +49,20 @@ _WEIGHTS: dict[Story, float] = {
     readers.statement: 2.5,
     readers.open_period: 1.5,
 }
+_BY_NAME: dict[Story, float] = {
+    naming.funded: 8,
+    naming.transfer: 2,
+    naming.short: 0.5,
+    naming.twins: 1,
+    naming.third_party: 1,
+    naming.alleged: 1,
+    naming.list_allegements: 1,
+    naming.amended: 1,
+    naming.amended_away: 1,
+    naming.cancelled_alone: 1.5,
+    naming.cancelled_by_both: 2,
+}
+"""These come on top of the rate, a fifth as many again."""
 _LOCAL: dict[Story, float] = {trading.move: 1}
 """Writes that no neighbour sees, so that a ledger which loses one goes on, and does not freeze."""
 
@@ -61,8 +75,10 @@ async def record(
     seconds: float,
     started: Callable[[], None],
     local: bool = False,
+    is_striking: Callable[[], bool] = lambda: False,
+    epilogue: Callable[[Market, Writer], Awaitable[None]] | None = None,
 ) -> None:
-    """Calls `started` when the market is funded and the load begins."""
+    """Calls `started` when the market is funded and the load begins. That goes on for as long as faults do."""
     # asyncio warns of each write to a dead connection, which is routine here.
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     network, writer = Network.read(network_folder / "ledgers.csv"), Writer(out)
@@ -74,26 +90,35 @@ async def record(
         await market.open()
         background += [asyncio.create_task(desk.client.follow()) for desks in market.desks.values() for desk in desks]
         background += operators.watchers(market)
+        await asyncio.gather(*(client.insist("set-up", "upgrade") for client in clients.values()))
         started()
-        await _trade(market, rate, now() + seconds, local)
+        await _trade(market, rate, seconds, local, is_striking)
         await closing.await_quiet(market, 120)
         await closing.read_everything(market)
         for task in background:
             if not task.cancel():
                 task.result()
+        if epilogue:
+            await epilogue(market, writer)
     finally:
         writer.close()
 
 
-async def _trade(market: Market, rate: float, until: float, local: bool) -> None:
-    """Stories start by the clock, whatever the network is doing. One second in ten has three times as many."""
-    weights = _LOCAL if local else _WEIGHTS
-    async with asyncio.TaskGroup() as stories:
-        if not local:
-            stories.create_task(operators.close_briefly(market, until))
+async def _trade(market: Market, rate: float, seconds: float, local: bool, is_striking: Callable[[], bool]) -> None:
+    until = now() + seconds
+
+    async def tell(weights: dict[Story, float], rate: float) -> None:
+        """Stories start by the clock, whatever the network is doing. One second in ten has three times as many."""
         due = now()
-        while due < until:
+        while due < until or is_striking():
             story = market.random.choices(list(weights), list(weights.values()))[0]
             stories.create_task(story(market))
             due += market.random.expovariate(rate / 1.2 * (3 if int(due) % 10 == 0 else 1))
             await asyncio.sleep(due - now())
+
+    async with asyncio.TaskGroup() as stories:
+        if not local:
+            stories.create_task(operators.close_briefly(market, until))
+            stories.create_task(tell(_BY_NAME, rate / 5))
+            stories.create_task(days.end_a_day(market, now() + max(50, 0.58 * seconds)))
+        await tell(_LOCAL if local else _WEIGHTS, rate)

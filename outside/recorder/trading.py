@@ -12,7 +12,7 @@ _CLOSE_EVERY = 30
 
 
 async def funded(market: Market) -> None:
-    await _play(Deal(market), "funded")
+    await Deal(market).play("funded")
 
 
 async def until_the_close(market: Market) -> None:
@@ -25,7 +25,7 @@ async def until_the_close(market: Market) -> None:
 
 
 async def transfer(market: Market) -> None:
-    await _play(Deal(market, [market.zipf(ASSETS)]), "funded")
+    await Deal(market, [market.zipf(ASSETS)]).play("funded")
 
 
 async def block(market: Market) -> None:
@@ -42,7 +42,7 @@ async def block(market: Market) -> None:
                 {"account": account, "amount": decimal(asset, high - low)}
                 for account, low, high in zip(accounts, cuts, cuts[1:])
             ]
-    await _play(deal, "funded")
+    await deal.play("funded")
 
 
 async def thin(market: Market) -> None:
@@ -51,7 +51,7 @@ async def thin(market: Market) -> None:
     for side in (deal.first, deal.second):
         side.use(side.desk.thin)
         side.request["priority"] = market.random.randint(0, 9)
-    await _play(deal, "thin")
+    await deal.play("thin")
 
 
 async def short(market: Market) -> None:
@@ -114,21 +114,21 @@ async def controlled(market: Market) -> None:
 async def dated(market: Market) -> None:
     deal = Deal(market)
     deal.either().request["settlement_date"] = to_rfc3339(now() + market.random.uniform(2, 5))
-    await _play(deal, "funded")
+    await deal.play("funded")
 
 
 async def tight(market: Market) -> None:
     """The deadline leaves time for one attempt or none, so claims race their cut-off."""
     deal, deadline = Deal(market), to_rfc3339(now() + market.random.uniform(6.8, 9))
     deal.first.request["deadline"] = deal.second.request["deadline"] = deadline
-    await _play(deal, "tight")
+    await deal.play("tight")
 
 
 async def sent_to_all(market: Market) -> None:
     deal = Deal(market)
     client = deal.first.client
     await asyncio.gather(*(client.once("funded", r, "instructions", deal.first.request) for r in client.replicas))
-    await _play(deal, "funded")
+    await deal.play("funded")
 
 
 async def move(market: Market) -> None:
@@ -150,9 +150,3 @@ async def supply(market: Market) -> None:
     root, amount = market.operators[market.network.root(tree_of(asset))], decimal(asset, market.random.randint(1, 500))
     request = {"reference": market.reference(root), "account": marker(root.ledger), "asset": asset, "amount": amount}
     await root.insist("supply", market.random.choice(["issues", "redemptions"]), request)
-
-
-async def _play(deal: Deal, purpose: str) -> None:
-    if await deal.instruct(purpose):
-        watched = (deal.first, deal.second) if purpose == "funded" else ()
-        await asyncio.gather(deal.finish(), *(side.watch() for side in watched))

@@ -14,10 +14,10 @@ from .. import timeline
 from ..launcher import Launcher
 from ..record import now
 from .clocks import CATCHES_ON
-from .processes import HOSTS, Keeper, Process, free_ports, start_node
+from .fleet import Fleet
+from .processes import HOSTS, Group, Keeper, Process, free_ports, start_node
 from .relays import Relays
 
-Group = list[Process]
 Kind = Callable[[Group], None]
 Blow = Callable[[Process], None]
 
@@ -25,10 +25,8 @@ Blow = Callable[[Process], None]
 class Striker:
     """Takes each kind of fault in turn, on ledgers that no other striker touches."""
 
-    def __init__(
-        self, launcher: Launcher, relays: Relays, groups: list[Group], keepers: dict[str, Keeper], seed: int
-    ) -> None:
-        self._relays, self._keepers = relays, keepers
+    def __init__(self, launcher: Launcher, relays: Relays, fleet: Fleet, groups: list[Group], seed: int) -> None:
+        self._relays, self._fleet, self._keepers = relays, fleet, fleet.keepers
         self._launcher, self._groups, self._random = launcher, groups, random.Random(seed)
         self._blows: list[Blow] = [self._kill, self._kill, self._pause, self._pause, self._wipe, self._old_disk]
         self._blows += [self._cut_off, self._cut_off, self._cut_off, self._fail_disk]
@@ -46,15 +44,18 @@ class Striker:
     def _take_turns(self, kinds: list[Kind], until: float) -> None:
         while True:
             for kind in self._random.sample(kinds, len(kinds)):
-                # The first group is a root's, and takes a third of the faults.
-                group = self._groups[0] if self._random.random() < 1 / 3 else self._random.choice(self._groups[1:])
-                while now() < until and not all(process.role() in ("leader", "follower") for process in group):
-                    time.sleep(0.2)
-                # Long enough for the recorder, too, to have seen the last victim serving.
-                time.sleep(self._random.uniform(1.2, 2))
-                if now() > until:
-                    return
-                kind(group)
+                with self._fleet.hold(self._next_ledger(), until) as group:
+                    time.sleep(self._random.uniform(0, 0.8))
+                    if now() > until:
+                        return
+                    kind(group)
+
+    def _next_ledger(self) -> str:
+        """The first is a root, and takes a third of the faults. One in a disaster or an upgrade is passed over."""
+        while True:
+            group = self._groups[0] if self._random.random() < 1 / 3 else self._random.choice(self._groups[1:])
+            if self._fleet.can_strike(group[0].ledger):
+                return group[0].ledger
 
     def _strike_a_minority(self, blow: Blow, group: Group) -> None:
         """In a group of five a second is struck too, so one may rejoin while a peer is silent or rejoining."""
@@ -171,7 +172,8 @@ class Striker:
         with self._down("replaced", [victim]):
             shutil.copytree(victim.folder, lost)
             place = ["--replica", str(victim.replica), "--host", f"{HOSTS[victim.replica]}:{free_ports(2)}"]
-            self._launcher.perform("replace", victim.ledger, ["replace", *place, *self._operator(victim.ledger)])
+            operator = self._launcher.operator(victim.ledger)
+            self._launcher.perform("replace", victim.ledger, ["replace", *place, *operator])
         self._bring_back(victim, lost, address)
 
     def _bring_back(self, successor: Process, folder: Path, address: str) -> None:
@@ -196,13 +198,10 @@ class Striker:
         self._rotate("new-authority", group, ["new-authority", "renew"], ["retire-authority"])
 
     def _rotate(self, what: str, group: Group, begin: list[str], end: list[str]) -> None:
-        ledger, operator = group[0].ledger, self._operator(group[0].ledger)
+        ledger, operator = group[0].ledger, self._launcher.operator(group[0].ledger)
         self._launcher.perform(what, ledger, *(["certificate", command, *operator] for command in begin))
         time.sleep(2)
         self._launcher.perform(end[0], ledger, ["certificate", *end, *operator])
-
-    def _operator(self, ledger: str) -> list[str | Path]:
-        return ["--dir", self._launcher.network_folder, "--ledger", ledger]
 
     def _back_up(self, group: Group) -> None:
         ledger = group[0].ledger

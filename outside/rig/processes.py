@@ -5,25 +5,64 @@ import json
 import os
 import random
 import resource
+import select
 import shutil
 import signal
 import socket
 import ssl
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from ..launcher import Launcher
 from ..network import Network, keeper_of
 from ..record import Json
 from .clocks import Clock
+from .power import Supply
 
 HOSTS = tuple(f"127.0.0.{number}" for number in range(1, 6))
 
 
+class Adopted:
+    """A process that `recover` started."""
+
+    def __init__(self, folder: Path) -> None:
+        self.pid = int((folder / "node.pid").read_text())
+        self._handle = os.pidfd_open(self.pid)
+
+    def send_signal(self, number: int) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._handle, number)
+
+    def kill(self) -> None:
+        self.send_signal(signal.SIGKILL)
+
+    def poll(self) -> int | None:
+        ended = select.poll()
+        ended.register(self._handle, select.POLLIN)
+        return 0 if ended.poll(0) else None
+
+    def wait(self) -> None:
+        while self.poll() is None:
+            time.sleep(0.01)
+
+
 class Program:
-    running: subprocess.Popen[bytes]
+    running: subprocess.Popen[bytes] | Adopted
+
+    def __init__(self, launcher: Launcher, ledger: str, name: str, power: Path | None) -> None:
+        """`power` is the library that lets its power be cut."""
+        self.ledger, self.name, self._launcher = ledger, name, launcher
+        self.supply = Supply(power, launcher.network_folder / f"{name}.power") if power else None
+
+    @property
+    def folder(self) -> Path:
+        raise NotImplementedError
+
+    def start(self) -> None:
+        raise NotImplementedError
 
     def kill(self) -> None:
         self.running.kill()
@@ -37,19 +76,29 @@ class Program:
 
 
 class Keeper(Program):
-    def __init__(self, launcher: Launcher, ledger: str) -> None:
-        self.name, self._launcher = keeper_of(ledger), launcher
-        self.folder = launcher.network_folder / "keepers" / self.name
+    def __init__(self, launcher: Launcher, ledger: str, power: Path | None) -> None:
+        super().__init__(launcher, ledger, keeper_of(ledger), power)
         self.start()
 
+    @property
+    def folder(self) -> Path:
+        return self._launcher.network_folder / "keepers" / self.name
+
     def start(self) -> None:
-        self.running = start_node(self._launcher, self.folder, kind="keeper")
+        self.running = start_node(self._launcher, self.folder, _variables(self.supply), kind="keeper")
+
+    def await_its_port(self) -> None:
+        address = json.loads((self.folder / "keeper.json").read_text())["listen"].split(":")
+        while self.running.poll() is None:
+            with suppress(OSError), socket.create_connection((address[0], int(address[1]))):
+                return
+            time.sleep(0.2)
 
 
 class Process(Program):
-    def __init__(self, launcher: Launcher, ledger: str, replica: int, own_clock: bool) -> None:
-        self.ledger, self.replica, self._launcher = ledger, replica, launcher
-        self.name, self.api = f"{ledger}-{replica}", Api(launcher.network_folder, ledger)
+    def __init__(self, launcher: Launcher, ledger: str, replica: int, own_clock: bool, power: Path | None) -> None:
+        super().__init__(launcher, ledger, f"{ledger}-{replica}", power)
+        self.replica, self.api = replica, Api(launcher.network_folder, ledger)
         self.clock = Clock(launcher.network_folder / f"{self.name}.clock") if own_clock else None
         self.start()
 
@@ -64,7 +113,7 @@ class Process(Program):
         return self.api.address(self.replica)
 
     def start(self) -> None:
-        self.running = start_node(self._launcher, self.folder, self.clock.variables if self.clock else None)
+        self.running = start_node(self._launcher, self.folder, _variables(self.clock, self.supply))
         (self._launcher.network_folder / f"{self.name}.pid").write_text(str(self.running.pid))
 
     def refuse_writes(self) -> None:
@@ -78,6 +127,22 @@ class Process(Program):
         return self.api.role(address or self.address)
 
 
+Group = list[Process]
+
+
+def kill_together(programs: Sequence[Program]) -> None:
+    for program in programs:
+        program.running.kill()
+    for program in programs:
+        program.running.wait()
+
+
+def _variables(*fittings: Clock | Supply | None) -> dict[str, str]:
+    wanted = [fitting.variables for fitting in fittings if fitting]
+    preloaded = {"LD_PRELOAD": " ".join(variables["LD_PRELOAD"] for variables in wanted)}
+    return {name: value for variables in wanted for name, value in variables.items()} | preloaded
+
+
 class Api:
     """The few calls that whoever strikes a ledger makes to it."""
 
@@ -89,10 +154,13 @@ class Api:
         return str(self._profile()["addresses"][replica])
 
     def role(self, address: str) -> str | None:
+        return self.status(address).get("role")
+
+    def status(self, address: str) -> Json:
         try:
-            return str(self._call(self._connect(address, 2), "status")["role"])
-        except (OSError, http.client.HTTPException, KeyError):
-            return None
+            return self._call(self._connect(address, 2), "status")
+        except (OSError, http.client.HTTPException):
+            return {}
 
     def prepare_a_write(self, replica: int, account: str) -> Callable[[], Json]:
         """Connects now, so that the write's time holds no handshake."""
@@ -129,7 +197,8 @@ def start_node(
 ) -> subprocess.Popen[bytes]:
     options = {"TIDEWATER_JAVA_OPTS": " ".join((folder / "jvm.options").read_text().split())}
     with (folder / f"{kind}.log").open("a") as log:
-        command: list[str | Path] = [launcher.program, kind, "--config", folder / f"{kind}.json"]
+        program = launcher.program_of(folder.name.rpartition("-")[0])
+        command: list[str | Path] = [program, kind, "--config", folder / f"{kind}.json"]
         return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | options | (variables or {}))
 
 
@@ -139,10 +208,6 @@ def provision(launcher: Launcher, ledgers: Path, replicas: int) -> None:
     made = launcher.run("provision", "--network", ledgers, "--dir", launcher.network_folder, *hosts)
     if made.returncode:
         raise RuntimeError(made.stdout)
-
-
-def start_ledger(launcher: Launcher, ledger: str, replicas: int, own_clocks: bool) -> list[Process]:
-    return [Process(launcher, ledger, replica, own_clocks) for replica in range(replicas)]
 
 
 def free_ports(count: int) -> int:

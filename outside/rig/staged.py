@@ -7,8 +7,7 @@ from .. import timeline
 from ..network import Network, keeper_of, marker
 from ..record import now
 from ..timeline import BRIEF_CUT, BRIEF_PAUSE, EVERY_LINK_CUT, FAILOVER, PAUSE_IN_TURN, Step
-from .faults import Group
-from .processes import Process
+from .processes import Group, Process
 from .relays import Relays
 
 _WARM_UP = 20

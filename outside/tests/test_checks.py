@@ -13,20 +13,29 @@ from ..checker import lookups
 from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.outages import Outages
-from ..checker.report import CHECKS, verdict
+from ..checker.report import CHECKS, LOSS_CHECKS, verdict
 from ..network import marker
 from ..record import Call, to_rfc3339
+from ..rig.power import Supply, build_library
 from ..scan import Scan, scan
 from ..timeline import Step
-from . import doctoring, doctoring_staged
+from . import doctoring, doctoring_disasters, doctoring_named, doctoring_staged
 
 SAMPLE = Evidence.read(Path(__file__).parent / "sample")
 STAGED = Evidence.read(Path(__file__).parent / "staged")
 """A few trades of another run, with the calls and postings that the checks of the staged faults need."""
+NAMED = Evidence.read(Path(__file__).parent / "named")
+"""Some of the trades by name of a run with every disaster, and all that bears on them."""
+LOSS = Evidence.read(Path(__file__).parent / "loss")
 RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11}
 """The release that was recorded refused look-ups of trades that it knew to have settled."""
-SAMPLES = [(SAMPLE, doctoring.DOCTORS), (STAGED, doctoring_staged.DOCTORS)]
-ALL = [check for checks in CHECKS.values() for check in checks]
+SAMPLES = [
+    (SAMPLE, doctoring.DOCTORS),
+    (STAGED, doctoring_staged.DOCTORS),
+    (NAMED, doctoring_named.DOCTORS + doctoring_disasters.DOCTORS),
+    (LOSS, doctoring_disasters.LOSS_DOCTORS),
+]
+ALL = [check for checks in (*CHECKS.values(), LOSS_CHECKS) for check in checks]
 
 
 def faults(cases: list[str | None]) -> int:
@@ -101,6 +110,14 @@ class OutageTest(unittest.TestCase):
             with self.subTest(steps):
                 self.assertEqual(excused, Outages(steps, serving, range(3)).outlast_the_margins({"a", "b"}, 0, 99))
 
+    def test_a_replica_is_sound_from_the_first_reply_that_shows_it(self) -> None:
+        status = Call("watch", "a", 0, "", "status", {}, None, 21, 23, 200, {"role": "follower"})
+        write = Call("funded", "a", 0, "", "instructions", {}, {}, 21, 22, 201, {})
+        for calls, sound in (([status], 23), ([status, write], 22)):
+            outages = Outages([Step(10, 20, "kill", "a", [0])], calls, range(3))
+            self.assertTrue(outages.has_failed("a", 0, sound - 0.01, 99))
+            self.assertFalse(outages.has_failed("a", 0, sound, 99))
+
     def test_a_calm_starts_again_after_each_outage(self) -> None:
         serving = [
             Call("watch", "a", r, "", "status", {}, None, t, t, 200, {"role": "follower"})
@@ -138,6 +155,20 @@ class TimelineTest(unittest.TestCase):
             timeline.append(folder, step)
             (folder / timeline.FILE).write_text(2 * (folder / timeline.FILE).read_text())
             self.assertEqual([step, step], timeline.read(folder))
+
+
+class PowerTest(unittest.TestCase):
+    def test_a_cut_takes_just_the_writes_since_the_last_sync(self) -> None:
+        writes = "os.write(f, b'kept'); os.fdatasync(f); os.pwrite(f, b'lost', 2); os.writev(f, [b'and ', b'these'])"
+        with tempfile.TemporaryDirectory() as name:
+            folder = Path(name)
+            supply = Supply(build_library(folder), folder / "journal")
+            supply.falter()
+            program = f"import os; f = os.open('log', os.O_WRONLY | os.O_CREAT); {writes}"
+            subprocess.run([sys.executable, "-c", program], cwd=folder, env=supply.variables, check=True)
+            self.assertEqual(b"keloand these", (folder / "log").read_bytes())
+            self.assertEqual(2, supply.drop_unsynced(folder))
+            self.assertEqual(b"kept", (folder / "log").read_bytes())
 
 
 class ScanTest(unittest.TestCase):
