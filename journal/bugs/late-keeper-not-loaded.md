@@ -22,6 +22,9 @@ A group can still halt beside a keeper that has more: after a wrong vouch, or wi
 
 Having halted replicas throw their books away and load by themselves would need them to be told from old machines, which halt in just the same way and must not take the run back.
 
+Books from before their first turn at first went on if the referee was silent too, and the simulator rolled a newcomer back that far. They now wait, unless their process has never run.
+The cash root asks the depository. It goes on if that is silent, since two roots that start together would otherwise wait for each other.
+
 ## Test
 
 `ComebackTest.booksFromAnUncoveredSpellLoadTheRunOfAKeeperThatIsLate` and `noLossIsAcceptedWhileTheKeeperIsSilentOrHasLaterBooks`.

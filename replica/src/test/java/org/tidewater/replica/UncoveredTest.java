@@ -97,18 +97,6 @@ class UncoveredTest extends KeptNetwork {
   }
 
   @Test
-  void soDoesOneThatLacksALaterRunOfASilentKeeper() {
-    uncover();
-    Runnable rollBack = snapshot(RESERVE);
-    keeper.start();
-    await(RESERVE, State.COVERED);
-    open(RESERVE, "lost");
-    keeper.stop();
-    rollBack.run();
-    assertHalts(RESERVE);
-  }
-
-  @Test
   void soDoesALedgerWhoseKeeperHasNeverAnswered() {
     Rig unkept = new Rig(1, 3, Rig.SMALL, CSD, RESERVE, SELLER);
     unkept.keeper.kill();
@@ -121,6 +109,58 @@ class UncoveredTest extends KeptNetwork {
 
     assertThat(unkept.read(group.getFirst(), UncoveredTest::hasIt))
         .isInstanceOf(Answer.Failed.class);
+  }
+
+  @Test
+  void aCashRootThatLacksALaterRunWaitsForItsKeeper() {
+    uncover();
+    Runnable rollBack = snapshot(RESERVE);
+    keeper.start();
+    await(RESERVE, State.COVERED);
+    open(RESERVE, "later");
+    keeper.stop();
+    rollBack.run();
+    assertHalts(RESERVE);
+
+    rig.runUntil(() -> rig.leader(RESERVE).replica().acceptLoss());
+    assertHas(RESERVE, "later");
+  }
+
+  @Test
+  void soDoBooksFromBeforeTheirFirstTurnWhileTheRefereeIsSilent() {
+    Rig young = new Rig(1, 3, Rig.SMALL, CSD, RESERVE, SELLER);
+    young.keeper.cutOff.add(SELLER);
+    List<Machine> group = young.startAnewWithKeeper(true).group(SELLER);
+    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
+    young.keeper.cutOff.clear();
+    young.run(5_000);
+    young.commit(young.leader(SELLER), Orders.open("lost"));
+
+    young.keeper.cutOff.add(SELLER);
+    young.drop = frame -> frame.is(LinkFrame.Swap.class);
+    group.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine))));
+    young.run(5_000);
+    young.keeper.cutOff.clear();
+    young.drop = _ -> false;
+    young.run(10_000);
+
+    assertThat(young.read(group.getFirst(), UncoveredTest::hasIt)).isEqualTo(new Answer.Ok<>(true));
+  }
+
+  @Test
+  void aLeaderThatIsOnlyCutOffFromItsPeersDoesNotSayThatTheLedgerHalts() {
+    Machine deposed = rig.leader(SELLER);
+    rig.drop = frame -> frame.touches(deposed) && frame.from().ledger().equals(frame.to().ledger());
+    deposed.paused = true;
+    keeper.stop();
+    keeper.start();
+    rig.run(3_000);
+    open(SELLER, "later");
+    await(SELLER, State.COVERED);
+    deposed.paused = false;
+    rig.run(10_000);
+
+    assertThat(deposed.warnings).noneMatch(text -> text.contains("halts"));
   }
 
   @ParameterizedTest

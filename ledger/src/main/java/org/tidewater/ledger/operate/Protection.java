@@ -45,6 +45,7 @@ public final class Protection {
   }
 
   private final @Nullable LedgerName referee;
+  private final @Nullable LedgerName holder;
 
   /** This ledger's own, oldest first. */
   private final List<CoverTag> recent = new ArrayList<>();
@@ -69,6 +70,12 @@ public final class Protection {
     Branch branch = config.cash() != null ? config.cash() : config.securities();
     LedgerName parent = Objects.requireNonNull(branch).parent();
     referee = config.role() == Role.DEPOSITORY ? config.otherRoot() : parent;
+    holder = referee == null ? config.otherRoot() : referee;
+  }
+
+  /** With whom its tags are lodged. */
+  public @Nullable LedgerName holder() {
+    return holder;
   }
 
   /** Its cash parent, or else its securities parent. The depository's is the cash root. */

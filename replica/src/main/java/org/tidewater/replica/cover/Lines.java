@@ -16,7 +16,7 @@ record Lines(
     LedgerReader ledger = member.ledger();
     KeeperLine keeper = member.keeper();
     LedgerName name = ledger.recovery().protection().referee();
-    LedgerName above = name == null ? ledger.config().otherRoot() : name;
+    LedgerName above = ledger.recovery().protection().holder();
     return new Lines(
         above == null ? null : new RefereeLine(links.to(above), uplink.noncesFor(above)),
         above == null ? null : new Presence(links.to(above), uplink.noncesFor(above)),

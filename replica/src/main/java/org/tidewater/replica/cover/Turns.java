@@ -84,6 +84,9 @@ public final class Turns {
   /** The last entry that this logged. Nothing more is decided until it is applied. */
   private long loggedIndex;
 
+  /** Why it has proposed to halt. A deposed leader does that too, so only the commit is news. */
+  private Protecting.@Nullable Cause halting;
+
   private final Fence fence;
   private boolean proved;
 
@@ -174,6 +177,11 @@ public final class Turns {
 
   /** While the ledger does not serve. */
   void rest(long nowMillis) {
+    if (halting != null && halting == protection.haltedBy()) {
+      String why = CoverStatus.obstacleOf(halting).text();
+      warn("halts, since " + why + "; see docs/operate/disaster.md");
+    }
+    halting = null;
     dropFeed(nowMillis);
     member.raft().holdAfter(NEVER);
   }
@@ -339,7 +347,7 @@ public final class Turns {
   }
 
   private void halt(Protecting.Cause cause) {
-    warn("halts, since " + CoverStatus.obstacleOf(cause).text() + "; see docs/operate/disaster.md");
+    halting = cause;
     log(new Protecting.Halted(cause));
     turnByMillis = NEVER;
     start = Start.UNTURNED;

@@ -53,7 +53,7 @@ public final class Comeback {
     /** Whether every disk is empty, though this machine is not known to be new. */
     boolean isWiped();
 
-    /** Sends this to each of the referee's replicas, if there is a referee. */
+    /** Sends this to each replica of the neighbour that holds its tag. */
     void askReferee(LinkFrame.Swap glance);
 
     /** Whether its own log is the best, and no turn has followed it. The tag is the referee's. */

@@ -68,9 +68,9 @@ final class FromKeeper implements Comeback.Replica {
 
   @Override
   public void askReferee(LinkFrame.Swap glance) {
-    LedgerName referee = log.ledger().recovery().protection().referee();
-    if (referee != null) {
-      neighbours.accept(referee, glance);
+    LedgerName holder = log.ledger().recovery().protection().holder();
+    if (holder != null) {
+      neighbours.accept(holder, glance);
     }
   }
 
@@ -79,11 +79,13 @@ final class FromKeeper implements Comeback.Replica {
     Protection protection = log.ledger().recovery().protection();
     if (rejoin.bestLast().isAfter(log.raft().last())) {
       return false;
-    } else if (protection.referee() == null || protection.isAdrift()) {
+    } else if (protection.isAdrift()) {
       return true;
+    } else if (held != null) {
+      return log.knows(held);
     }
-    // Books that were never covered have promised nothing, so they do not wait for the referee.
-    return held == null ? !protection.hasTurned() : log.knows(held);
+    // Two roots must not wait for each other, nor a newcomer for a parent that is yet to admit it.
+    return protection.referee() == null || (firstStart && !protection.hasTurned());
   }
 
   @Override

@@ -243,7 +243,7 @@ public final class GroupMember {
   }
 
   public void receive(LedgerName neighbour, LinkFrame.Swapped answer) {
-    if (comeback != null && neighbour.equals(ledger().recovery().protection().referee())) {
+    if (comeback != null && neighbour.equals(ledger().recovery().protection().holder())) {
       comeback.receive(answer);
     }
   }
