@@ -302,6 +302,27 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
+  void aBacklogProlongsNoGuessWhoseOtherSideIsAlleged() {
+    net.hold(hop -> hop.message() instanceof Message.Settled);
+    for (int i = 0; i < 16; i++) {
+      sale().id("slow" + i).send();
+      purchase().id("slow" + i).send();
+    }
+    net.pass(10_000);
+    net.release();
+    Handle purchase = purchase().id("X").send();
+    net.pass(3_000);
+    sale().id("recent").send();
+    purchase().id("recent").send();
+
+    sale().id("X").cents(10_001).held().send();
+    net.pass(2_000);
+    talk();
+
+    assertThat(isMatched(purchase)).isTrue();
+  }
+
+  @Test
   void aBlocksLargestAllocationAbsorbsTheDifference() {
     List<AccountPath> desks = Orders.open(net, "beta", "desk%d", 2);
     Orders.fund(net, "beta", Orders.spread(EURO, desks, 7_000));

@@ -230,6 +230,10 @@ public final class Matching {
     return context.nowMillis() >= context.ladder().expiryMillis(deadline);
   }
 
+  public boolean hasAllegements(int pair) {
+    return listings.alleged().hasAny(pair);
+  }
+
   /** Whether that counterparty has offered what looks like the other side of these terms. */
   public boolean isAlleged(int pair, MatchTerms terms) {
     TermsIndex alleged = listings.alleged();

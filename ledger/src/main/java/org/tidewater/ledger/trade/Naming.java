@@ -153,11 +153,23 @@ public final class Naming implements Principals {
    */
   void reviewGuess(PartyRow row) {
     if (context.nowMillis() >= row.guessEndMillis()) {
-      row.guessUntil(row.guessEndMillis() == 0 ? 0 : guesses.reviewMillis(row));
+      row.guessUntil(row.guessEndMillis() == 0 ? 0 : nextReviewMillis(row));
     }
     if (context.nowMillis() >= row.guessEndMillis() || row.isHeld()) {
       row.become(Pairing.UNLISTED);
     }
+  }
+
+  /**
+   * An offer finds only a guess of exactly its terms. So one that a backlog prolongs looks for an
+   * offer itself, since a counterparty that has made one is guessing no more.
+   */
+  private long nextReviewMillis(PartyRow row) {
+    if (matching.hasAllegements(row.pair())
+        && matching.isAlleged(row.pair(), MatchTerms.of(row.order(), context.hasher()))) {
+      return 0;
+    }
+    return guesses.reviewMillis(row);
   }
 
   /** For one that has no EXPECT or lock. */
