@@ -81,15 +81,10 @@ class TwoDesksTest {
         await("unmatched", "birch", 60, 40).stream().filter(TwoDesksTest::isDisputed).toList();
     disputed.forEach(TwoDesksTest::correct);
     send("birch", csv(disputed));
-    for (String desk : List.of("birch", "alder")) {
-      List<Map<String, String>> missed = await("allegements", desk, 20, 0);
-      missed.forEach(row -> row.put("securities_account", LiveNetwork.ACCOUNT));
-      // These only look like trades of its own, which the other desk has missed.
-      missed.stream()
-          .filter(row -> !row.get("differences").isEmpty())
-          .forEach(row -> row.put("allegement", ""));
-      send(desk, csv(missed));
-    }
+    // Five are within a tenth of one of its own, and no two common ids tell them apart.
+    assertThat(instructWhatItMissed("birch")).as("accepted as allegements").isEqualTo(15);
+    await("unmatched", "alder", 0, 0);
+    assertThat(instructWhatItMissed("alder")).as("accepted as allegements").isEqualTo(20);
 
     for (String desk : List.of("alder", "birch")) {
       LiveNetwork.await(
@@ -105,6 +100,18 @@ class TwoDesksTest {
     }
     assertThat(balance(LiveNetwork.SHARES)).isEqualTo(shares - netSold(TwoDesksTest::shares));
     assertThat(balance(LiveNetwork.CASH)).isEqualTo(cents + netSold(TwoDesksTest::cents));
+  }
+
+  /** Returns how many of the rows that it sent name their allegement. */
+  private long instructWhatItMissed(String desk) throws IOException, InterruptedException {
+    List<Map<String, String>> missed = await("allegements", desk, 20, 0);
+    missed.forEach(row -> row.put("securities_account", LiveNetwork.ACCOUNT));
+    // These only look like trades of its own, which the other desk has missed.
+    missed.stream()
+        .filter(row -> !row.get("differences").isEmpty())
+        .forEach(row -> row.put("allegement", ""));
+    send(desk, csv(missed));
+    return missed.stream().filter(row -> !row.get("allegement").isEmpty()).count();
   }
 
   private static boolean alderSells(int trade) {

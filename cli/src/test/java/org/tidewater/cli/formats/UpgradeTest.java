@@ -101,7 +101,7 @@ class UpgradeTest {
 
     assertThat(upgrade(alder, Samples.file("large/alder.twb")))
         .hasSize(3)
-        .allMatch(ledger -> ledger.usedBytes() > 512 << 10)
+        .allMatch(ledger -> ledger.usedBytes() > 800 << 10)
         .allMatch(ledger -> ledger.limits().memoryMib() == 1);
   }
 

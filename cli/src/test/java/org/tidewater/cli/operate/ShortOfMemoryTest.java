@@ -4,12 +4,16 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,10 +52,14 @@ class ShortOfMemoryTest {
   @TempDir Path folder;
   private final Connector connector = new Connector(1);
   private final Instant deadline = Instant.now().plus(Duration.ofDays(1));
+  private final List<Socket> sockets = new ArrayList<>();
   private LocalNetwork network;
 
   @AfterEach
   void stop() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
     connector.close();
     network.close();
   }
@@ -92,8 +100,7 @@ class ShortOfMemoryTest {
   }
 
   @Test
-  void withTooLittleForItsConnectionsAProcessWarnsAndServesOrHaltsAndLosesNothing()
-      throws Exception {
+  void withTooLittleForItsConnectionsAProcessWarnsAndThenHaltsAndLosesNothing() throws Exception {
     LedgerClient alder = start("-XX:MaxDirectMemorySize=5m");
     alder.open("main").join();
     assertThat(network.processes().getFirst().log())
@@ -115,10 +122,9 @@ class ShortOfMemoryTest {
       }
     }
 
-    for (NodeProcess process : halted()) {
-      assertThat(process.log()).content().contains("halted", "direct buffer memory");
-    }
+    connectUntilAllHalt();
     for (NodeProcess process : network.processes()) {
+      assertThat(process.log()).content().contains("halted", "direct buffer memory");
       process.kill();
     }
     startWith("-XX:MaxDirectMemorySize=48m");
@@ -127,6 +133,24 @@ class ShortOfMemoryTest {
         .gather(Gatherers.windowFixed(100))
         .forEach(
             some -> some.stream().map(alder::lookUp).toList().forEach(CompletableFuture::join));
+  }
+
+  /** Each connection sends all but the last byte of a TLS record, which waits in a buffer. */
+  private void connectUntilAllHalt() throws IOException, InterruptedException {
+    byte[] unfinished = Arrays.copyOf(new byte[] {0x16, 3, 3, 0x40, 0}, 5 + 0x4000 - 1);
+    for (String address : network.profile(new LedgerName("alder")).addresses()) {
+      URI replica = URI.create("https://" + address);
+      try {
+        for (int count = 0; count < 500; count++) {
+          sockets.add(new Socket(replica.getHost(), replica.getPort()));
+          sockets.getLast().getOutputStream().write(unfinished);
+        }
+      } catch (SocketException _) {
+        // It has halted already.
+      }
+    }
+    Polling.KEEN.await(
+        () -> halted().equals(network.processes()) ? Optional.empty() : Optional.of("every halt"));
   }
 
   private boolean hasHalted() {
