@@ -32,6 +32,11 @@ enum Attack {
    * funded ones go ahead when the counterparty releases them.
    */
   NOTES("...funded wait for the other", Verdict.MUST_FAIL),
+  /**
+   * The same trades, and the parent is also shown the firm's EXPECTs in the other tree. It times
+   * those from the last note, and so learns which side was the late one.
+   */
+  EXPECTS("...times the EXPECTs", Verdict.FAILS_BUT_BY_NOTES),
   /** The same trades. The parent asks which credits funded a desk, by how soon a note follows. */
   ECHO("...times notes after credits", Verdict.MUST_FAIL),
   /** A desk answers each credit that it waited for with a new instruction by name. */
@@ -54,11 +59,13 @@ enum Attack {
   enum Verdict {
     MUST_SUCCEED,
     MUST_FAIL,
+    /** The last note is a known limit, and every other test must fail. */
+    FAILS_BUT_BY_NOTES,
     KNOWN_LIMIT
   }
 
   final String title;
-  final Verdict verdict;
+  private final Verdict verdict;
 
   Attack(String title, Verdict verdict) {
     this.title = title;
@@ -71,12 +78,22 @@ enum Attack {
   }
 
   boolean tradesByName() {
-    return this == HELD || showsLateness() || timesEchoes() || timesLateLocks();
+    return this == HELD
+        || this == NOTES
+        || this == EXPECTS
+        || this == PROMPT
+        || timesEchoes()
+        || timesLateLocks();
   }
 
-  /** Whether only its short trades are late on the firm's side, which promise 6 does not hide. */
+  /** A funded buyer bids at its match, so there the lock shows what {@link #EXPECTS} does. */
+  Verdict verdict(Tree tree) {
+    return this == NOTES && tree == Tree.CASH ? Verdict.FAILS_BUT_BY_NOTES : verdict;
+  }
+
+  /** Whether only its short trades are late, which promise 6 does not hide. */
   boolean showsLateness() {
-    return this == NOTES || this == PROMPT;
+    return this == PROMPT;
   }
 
   boolean timesLateLocks() {

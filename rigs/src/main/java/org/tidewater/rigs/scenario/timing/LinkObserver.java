@@ -49,6 +49,11 @@ final class LinkObserver implements BareNetwork.Tap {
   private final List<Sighting> refunds = new ArrayList<>();
   private final NavigableSet<Long> noteMillis = new TreeSet<>();
   private final Map<Terms, HashLock> firstHashes = new HashMap<>();
+  private final Map<HashLock, Long> expectMillis = new HashMap<>();
+
+  /** For each trade, when the firm first sent an EXPECT under the hash of its latest lock. */
+  private final Map<HashLock, Long> readyMillis = new HashMap<>();
+
   private long suspectsSent;
 
   /** The truth, for scoring: each desk's trade, and its funder if it was short. */
@@ -91,6 +96,9 @@ final class LinkObserver implements BareNetwork.Tap {
 
   @Override
   public void delivered(LedgerName from, LedgerName to, Message message) {
+    if (from.equals(FIRM) && message instanceof Message.Expect expect) {
+      expectMillis.putIfAbsent(expect.hash(), clock.getAsLong());
+    }
     HashLock credit = creditIn(from, to, message);
     if (credit != null) {
       credits.add(new Credit(credit, requireNonNull(expected.get(credit)), clock.getAsLong()));
@@ -103,6 +111,7 @@ final class LinkObserver implements BareNetwork.Tap {
       } else if (message instanceof Message.Lock lock) {
         HashLock hash = firstHashes.getOrDefault(lock.terms(), lock.attempt().hash());
         payments.putIfAbsent(hash, new Payment(hash, lock.terms(), clock.getAsLong()));
+        readyMillis.put(hash, expectMillis.getOrDefault(lock.attempt().hash(), clock.getAsLong()));
       }
     } else if (from.equals(MARKET) && message instanceof Message.Lock lock) {
       bidMillis.put(lock.attempt().hash(), clock.getAsLong());
@@ -184,10 +193,14 @@ final class LinkObserver implements BareNetwork.Tap {
                 delayed.contains(credit.hash())));
       }
     }
-    Long note = noteMillis.floor(payment.atMillis());
+    long timedMillis =
+        attack == Attack.EXPECTS
+            ? requireNonNull(readyMillis.get(payment.hash()))
+            : payment.atMillis();
+    Long note = noteMillis.floor(timedMillis);
     return new Sighting(
         lags.reversed(),
         hashes.reversed().indexOf(funders.get(payment.hash())),
-        note == null ? 0 : payment.atMillis() - note);
+        note == null ? 0 : timedMillis - note);
   }
 }

@@ -55,8 +55,11 @@ record Score(
 
   /** Where the last note only says that a trade was late, it is a known limit and is left out. */
   double best(Attack attack) {
-    double note = attack.showsLateness() ? 0 : lastNote;
-    return DoubleStream.of(lastCredit, everyLag, rule, delayed, note).max().orElseThrow();
+    return Math.max(bestByCredits(), attack.showsLateness() ? 0 : lastNote);
+  }
+
+  double bestByCredits() {
+    return DoubleStream.of(lastCredit, everyLag, rule, delayed).max().orElseThrow();
   }
 
   /** Each start of a span is tried, and the threshold on the next credit's lag is its end. */

@@ -55,11 +55,10 @@ public final class TimingLeak extends Subcommand {
         List<Sighting> sightings = play(attack, tree);
         Score score = Score.of(sightings);
         print(attack, tree, score);
-        if (!holds(attack, score, sightings.size())) {
+        if (!holds(attack, tree, score, sightings.size())) {
           failures.add(attack.title + " (" + name(tree) + ")");
         }
-        worst =
-            Math.max(worst, attack.verdict == Attack.Verdict.MUST_FAIL ? score.best(attack) : 0);
+        worst = Math.max(worst, judged(attack, tree, score));
       }
     }
     out()
@@ -84,12 +83,21 @@ public final class TimingLeak extends Subcommand {
   }
 
   /** A defence that stopped trades from going ahead would hide them too, so all must be seen. */
-  private boolean holds(Attack attack, Score score, int seen) {
+  private boolean holds(Attack attack, Tree tree, Score score, int seen) {
     boolean whole = seen == rounds * Round.DESKS;
-    return switch (attack.verdict) {
+    return switch (attack.verdict(tree)) {
       case MUST_SUCCEED -> whole && score.lastCredit() >= LEAST_UNDEFENDED;
-      case MUST_FAIL -> whole && score.best(attack) <= MOST_ADVANTAGE;
+      case MUST_FAIL, FAILS_BUT_BY_NOTES -> whole && judged(attack, tree, score) <= MOST_ADVANTAGE;
       case KNOWN_LIMIT -> true;
+    };
+  }
+
+  /** The best advantage that is neither a control's nor a known limit. */
+  private static double judged(Attack attack, Tree tree, Score score) {
+    return switch (attack.verdict(tree)) {
+      case MUST_FAIL -> score.best(attack);
+      case FAILS_BUT_BY_NOTES -> score.bestByCredits();
+      case MUST_SUCCEED, KNOWN_LIMIT -> 0;
     };
   }
 
@@ -107,15 +115,19 @@ public final class TimingLeak extends Subcommand {
             score.lastNote(),
             100 * score.named(),
             score.medianLagMillis() / 1e3,
-            remark(attack));
+            remark(attack, tree));
     out().flush();
   }
 
-  private static String remark(Attack attack) {
+  private static String remark(Attack attack, Tree tree) {
     if (attack.showsLateness()) {
       return "  known limit: the last note shows lateness";
     }
-    return attack.verdict == Attack.Verdict.KNOWN_LIMIT ? "  known limit" : "";
+    return switch (attack.verdict(tree)) {
+      case KNOWN_LIMIT -> "  known limit";
+      case FAILS_BUT_BY_NOTES -> "  known limit: the last note shows which side was late";
+      case MUST_SUCCEED, MUST_FAIL -> "";
+    };
   }
 
   private static String name(Tree tree) {

@@ -30,7 +30,7 @@ class TimingLeakTest {
     "FUNDS, SECURITIES",
     "HELD, SECURITIES",
     "HELD, CASH",
-    "NOTES, CASH",
+    "NOTES, SECURITIES",
     "LATE, SECURITIES",
     "LATE, CASH",
     "ECHO, SECURITIES",
@@ -44,6 +44,24 @@ class TimingLeakTest {
   @ExpectedToFail(value = "pause-hides-little", withExceptions = AssertionError.class)
   void norWhenDeadlinesAreNear() {
     assertThat(play(Attack.URGENT, Tree.SECURITIES).best(Attack.URGENT)).isLessThanOrEqualTo(0.25);
+  }
+
+  @Test
+  @ExpectedToFail(value = "notes-show-lateness", withExceptions = AssertionError.class)
+  void norFromBuyersThatWaitedForTheirSellers() {
+    assertThat(play(Attack.NOTES, Tree.CASH).best(Attack.NOTES)).isLessThanOrEqualTo(0.25);
+  }
+
+  @Test
+  @ExpectedToFail(value = "notes-show-lateness", withExceptions = AssertionError.class)
+  void norFromSellersThatWaitedForTheirBuyers() {
+    assertThat(play(Attack.EXPECTS, Tree.SECURITIES).best(Attack.EXPECTS))
+        .isLessThanOrEqualTo(0.25);
+  }
+
+  @Test
+  void butTheCreditsDoNotTellThoseApart() {
+    assertThat(play(Attack.NOTES, Tree.CASH).bestByCredits()).isLessThanOrEqualTo(0.25);
   }
 
   @Test
