@@ -151,3 +151,4 @@ These were found by reading our code against [its sources](../docs/start/assumpt
 | A start replayed the log under whatever code was running, and a changed constant silently lost acknowledged sales. | [Changing one constant](changing-the-rules.md); `RulesTest`, `StoredBooksTest` | `02eafb1` |
 | A lower priority took the funds of a higher one that was paused, refunded or backing off. | `BusyDayTest`; `PriorityTest` | [Liens](priority.md) |
 | Once idle connections had no heartbeat, a hung neighbour counted as connected for ever, in the console and the metrics. Asking now sends a probe. | `ConsoleTest` | [Pacing commits](pacing-commits.md) |
+| `audit verify` believed false debits in suspense, and failed true ones against a later statement. | `ForgedJournalTest` | [Its page](bugs/audit-trusts-suspense.md) |

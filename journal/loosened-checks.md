@@ -210,7 +210,7 @@ We read every changed or deleted line of the older tests, the checkers and CI, u
 | `HistoryTest` | **Its snapshot may be 8 KiB, not 4,** since it has the newest keys |
 | `CsvMeaningTest`, `Sese023Test` | **Two sound files are now refused:** whole amounts before ids that rise by 311, and a wrapper's group called `RoutingInstr`. Each could hide a damaged file, and the changelog says what to do |
 | `AbsenceTest`, `OutageTest`, `PriorityTest` | **A priority keeps its funds for under 2 s** for a counterparty that is late or stalled, where they demanded 12 to 20. That is [the new rule](../docs/integrate/liquidity.md#who-gets-funds) |
-| `RightOfWayTest` | **It no longer shows that its block gave way at all,** and its buyer is now told not to bid, where the ledger had to stop it |
+| `RightOfWayTest` | It had ceased to show that its block gave way at all, and [does again](#restored). Its buyer is now told not to bid, where the ledger had to stop it |
 | The simulator's oracle | It passes over the alarm `uncovered`, but demands that each ledger ends covered. It does not judge reads as they stood from just before a disaster, which wait for no keeper |
 | `bench --wipe` | It counts late outcomes and does not fail on them, as documented. No other run has that excuse |
 
@@ -242,7 +242,7 @@ The same checker read the changes to tests, oracles, planted bugs and searches f
 | `TestNetwork.step` | In every test it skipped a shut link, a ledger that did not serve, and an impossible position | Mended: only after a ledger has gone back |
 | `MatchJudge` | An expired offer could stay alleged until its deadline | Mended: until 100 ms after its expiry |
 | `SeedsTest`, a leg that is handed down | Its new search failed at `LostBooks` seed 329, and passed once it was made to stop sooner | The bug is [fixed](bugs/rebuilt-together.md), and the search is as it was |
-| `LateCopies` | It waits up to 6 s for parents to be heard, in all three rounds | Right after the first, since the old check demanded an answer as soon as a parent had a leader. **The other two follow no fault, and should not wait** |
+| `LateCopies` | It waits up to 6 s for parents to be heard, in all three rounds | Right after the first, since the old check demanded an answer as soon as a parent had a leader. Mended: the other two follow no fault, and no longer wait |
 
 These are accepted. Any that is not named follows a new signature or format, or demands more.
 
@@ -284,17 +284,8 @@ A third checker, who wrote none of them, read the changes from `e1188496` to `7d
 | `PacingTest`, time | After a queue, an urgent sale may be refused for 16 s, not 0.5. Pacing may wear off in 18 s, not 3. Bids for absent sellers have 5 s, not 1.5. A buyer and an internal trade have 3 s, where they settled at once | The old waits, which need a quicker product. Judge the internal trade before the wait |
 | `PacingTest`, workload | Two cases put 600 absentees ahead of a buyer, not 1,000. Sales whose buyers stay away have no upper bound on their room | Offer 1,000, and let the excess be refused. Add the bound |
 | `OverloadTest` | Eight seconds' work may be open, not three, though the root is still held to three. The new cases by name demand 60 or 75% of capacity at three bottlenecks, where tickets must reach 90% | The first is [the new design](one-line.md). The second needs an expected failure at 90% |
-| `ShortOfMemoryTest`, at 5 MiB | It sends 20,000 instructions, and need not meet a halt or a refusal. So it may never show that such a halt loses nothing | Use up direct memory with connections, and demand the halt |
-| The audit of a link that was cut | Two ends may give one settlement different positions, even long before the cut. Hash, asset, amount and count must still agree, so no value is hidden | Export the position that the old books had reached, and compare positions up to it |
-| The audit of debits in suspense | The export's own list excuses a settlement that it lacks. The verdict says so, but no test shows a false list failing | Forge one with another amount and one with another hash, in `ForgedJournalTest` |
 | `RebuildTest`, by name | No case releases a held look-alike and sees it settle, or shows that the opposite side is not held | Restored: both are in `RebuildByNameTest` |
 | `RebuildJudge` | It takes what a party paid from that party's ledger, and not from its order | Restored: it uses `order.gives()` |
-| `RandomTerms` | It no longer draws a taker that names only the maker | Draw it, and expect `TAKER_UNNAMED` where that applies |
-| `TwoDesksTest` | A row that resembles the desk's own loses its allegement, as the manual says. Nothing demands that any row keeps one | Demand how many do |
-| `UpgradeTest` | Its full ledger must use 512 KiB of 1 MiB, not 800 | A larger sample |
-| `mailbox.pml` | After a rebuild of either side, a repeated call may deliver a body again. Only the receiver's rebuild justifies that | Keep a flag for each side |
-| The searches of rules 3 and 15 | A cut-off that is used twice no longer breaks the model, [for a sound reason](who-decides-a-trade.md). Both now claim to hold, among the large searches that CI leaves out | Record a run of both |
-| `Score.best` | Stricter, since the last note is judged again. But it is still left out for `NOTES`, where sales would pass and purchases score 0.50 | Leave it out only for `PROMPT`, and expect those purchases to fail |
 
 These are accepted. Any that is not named follows a new signature or format, or demands more.
 
@@ -320,7 +311,25 @@ Four bugs are said to have no fix:
 
 | Argument | Verdict |
 |---|---|
-| [cut-quantity-instructed](bugs/cut-quantity-instructed.md) | Sound, since the two files have the same bytes. **"It cannot settle" is too strong:** a counterparty that has not instructed can accept the allegement, cut figure and all |
+| [cut-quantity-instructed](bugs/cut-quantity-instructed.md) | Sound, since the two files have the same bytes. "It cannot settle" was too strong, and is gone: a counterparty that has not instructed can accept the allegement, cut figure and all |
 | [takers-date-unknown](bugs/takers-date-unknown.md) | The answer is missing, and no longer wrong. **"No fix" is shown only for `tw1.` tickets.** The page's own sealed note would serve new tickets between institutions. It has since been built |
 | [old-directories-unnoticed](bugs/old-directories-unnoticed.md) | Sound if nothing may leave before an answer. **It is a choice of speed,** since waiting for the next tag would close it while the referee is up. `Retractions` also leaves out a revoked card, an amendment, a rejected approval and a suspension, each of which withdraws something. Since mended: everything waits for the next tag |
-| [notes-show-lateness](bugs/notes-show-lateness.md) | Sound for prompt trades, and promise 6 already stated that limit. **It does not cover the 0.50 of purchases that wait for the counterparty,** where both kinds are late and the parent still tells them apart |
+| [notes-show-lateness](bugs/notes-show-lateness.md) | Sound for prompt trades, and promise 6 already stated that limit. It did not cover the 0.50 of purchases that wait for the counterparty. That [proved to be 1.00](bugs/notes-show-lateness.md#which-side-was-late), and now has its own argument and expected failures |
+
+### Restored
+
+These were found weaker above, and have been restored. Each was seen to fail on a planted fault. No checker has read the changes yet.
+
+| Check | It now demands | The fault that it caught |
+|---|---|---|
+| `ShortOfMemoryTest`, at 5 MiB | Connections use up the direct memory, every process halts, and nothing acknowledged is lost | A process that logs the error and runs on |
+| The audit of a link that was cut | An export says how far back either end went. Up to there the two positions must agree, unless the settlement was sent again after a cut | Any position will do |
+| The audit of debits in suspense | A false amount or hash fails. Forging more lists found [three bugs](bugs/audit-trusts-suspense.md) | The amount and the hash are not compared |
+| `RandomTerms` | It draws a taker that names only the maker. That must get `TAKER_UNNAMED` where the rule applies, and settle elsewhere | `take-a-ticket-unnamed`, at seed 3 |
+| `LateCopies` | No time to recover, in the rounds that follow no fault | A root that cannot hear the other in the second round |
+| `TwoDesksTest` | 15 rows of one desk's 20 keep their allegements, and all of the other's | Every allegement resembles the desk's own |
+| `UpgradeTest` | Over 800 KiB of 1 MiB, with 12,500 accounts that 0.1.0 wrote | The old sample |
+| `RightOfWayTest` | The block does not lock at once | Blocks never give way |
+| `mailbox.pml` | Only the side that was rebuilt may hear a body again | The other side takes a repeated call's body. The old model passed it |
+| `Score.best` | The last note is left out only for `PROMPT` | The product's own 0.50, which is an expected failure |
+| The searches of rules 3 and 15 | [Both hold](who-decides-a-trade.md#the-large-searches-of-040) | None was planted |

@@ -1,6 +1,6 @@
 # Pauses where funds must turn over
 
-**Decision: a pause is shorter where a long line needs its proceeds within 30 s, and there is none where locks left the whole ledger short.**
+**Decision: an urgent instruction's pause is shorter where a long line needs its proceeds within 30 s, and there is none where locks left the whole ledger short.**
 
 The figures are from `BareReplay`, on seed 7 and by name unless marked. It had only been run at 3 ms a hop. Real processes behave like 10 to 12 ms, and at that it shows the same misses as `bench`.
 
@@ -16,10 +16,24 @@ Each dealer must buy and sell twenty times over in 18 s. Every one of those fort
 | The quarter is divided by how many times its proceeds the line needs, up to 8; up to 32 | 12 | 100%; 100% |
 | Up to 16; up to 64; with no bound. The worse of seeds 7 and 8 | 15 | 97.9; 98.9; 98.6% |
 
-We took 64. It applies only when one in that line has under 30 s left, where a pause is already a [known limit](bugs/pause-hides-little.md). There it now hides almost nothing.
+We took 64. It applies only when the instruction and one in that line both have under 30 s left, where a pause is already a [known limit](bugs/pause-hides-little.md). There it now hides almost nothing.
 On real processes and a busy machine, with 16, single runs by name gave 100% on eight cores and 99.94% on four, and `dealer` gave 99.62%.
 An idle machine gave 93.7% and 98.68% at `7188875b`, which also had a bug in its balances.
 At 20 ms a hop no rule would do: the forty settlements alone take too long.
+
+## Can the pause come back?
+
+At first only the waiter had to be urgent. That gave away the credit of an instruction with hours left, for no gain on `backlog`, whose deadlines are all alike. We then tried longer pauses for the urgent ones, on seeds 5 to 8:
+
+| The window behind a long line | Worst share at 12 ms a hop | Mean | p99 wait at 3 ms a hop |
+|---|---|---|---|
+| As shipped | 100% | 100% | 7.9 s |
+| Four times as long | 100% | 100% | 7.8 s |
+| At least four gaps between credits | 93.58% | 96.78% | 14.6 s |
+| The whole pause | 94.74% | 97.22% | 14.8 s |
+
+A window must span several credits to hide one. But in such a line each pause puts off the next credit, so the gaps grow with the window until the time is gone.
+Four times the window is still at most half a second for the longest lines. We did not measure what it hides, and did not take it, since its slowest trade came a second nearer to expiry.
 
 ## With tight cash, the large trade waited for seconds
 

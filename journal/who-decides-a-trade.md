@@ -111,3 +111,28 @@ the secret.
 | 10 | Roots remember a cut-off that a lock has matched | C never repeats one. Safety needs that or this. |
 | 10 | Roots refuse a past cut-off | Its claim is late, so the lock is refunded anyway. |
 | 11 | M asks C | A party is told "settled" once both legs are booked, so M has booked by then. If it is told on the first leg, the search finds a stale read. |
+
+## The large searches of 0.4.0
+
+These are the lines of `searches.txt` that only `model/check --large` runs, with the models of `6eee28dd`. They ran three at a time on a busy machine, with 8,000 MB each where the script allows 16,000, and took 24 minutes.
+
+| Search | Result | States | Seconds | MB |
+|---|---|---|---|---|
+| third party, one custodian and one bank | **Out of memory,** with no fault found | 102,428,780 | 1,459 | 7,999 |
+| bids: honest, one custodian and one bank | Holds | 10,500,836 | 94 | 910 |
+| bids: cheating seller's branch, two bids | Holds | 11,582,432 | 142 | 1,009 |
+| cheating buyer's branch, three cut-offs | Holds | 6,715,332 | 75 | 642 |
+| cheating seller's branch, three cut-offs, WANTED | Holds | 3,930,795 | 40 | 517 |
+| rule 7: WITHDRAW ends a relay's EXPECT | `half_done`, as it must | 8,693,943 | 80 | 749 |
+| not caught: C opens an attempt beside a lock | Holds | 11,277,754 | 130 | 977 |
+| bids: cheating buyer's branch, any terms | Holds | 22,228,174 | 414 | 2,349 |
+| not caught: the seller claims with no live lock | Holds | 6,356,038 | 70 | 625 |
+| not caught: C uses a cut-off twice | Holds | 349,639 | 16 | 200 |
+| not caught: a bid takes a used cut-off | Holds | 1,481,553 | 28 | 303 |
+| not caught: roots forget a matched cut-off | Holds | 16,534,307 | 182 | 1,267 |
+| not caught: M never asks C | Holds | 8,128,668 | 80 | 787 |
+| not caught: roots take a past cut-off | Holds | 22,414,070 | 251 | 1,699 |
+| rejoin: every majority, one restart | Holds | 9,966,692 | 74 | 1,238 |
+| rebuild: any three | Holds | 8,050,193 | 35 | 1,279 |
+| rebuild after READY: any three | Holds | 7,197,413 | 29 | 1,161 |
+| switch: three replicas, four terms | Holds | 16,887,442 | 79 | 1,978 |

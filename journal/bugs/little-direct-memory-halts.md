@@ -20,7 +20,7 @@ Below 48 MiB the halt remains, and the node warns of it at its start. We first h
 
 ## Test
 
-`ShortOfMemoryTest` demands at 5 MiB that the nodes warn, serve or halt, and lose nothing. Its index case, which allows no halt, runs at 48 MiB.
+`ShortOfMemoryTest` demands at 5 MiB that the nodes warn, halt once connections have used it up, and lose nothing. Its index case, which allows no halt, runs at 48 MiB.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Notes show which trades waited
 
-**This is promise 6's stated limit, that a late trade suggests a shortage. The notes show nothing more, and `timing-leak` now judges that.**
+**Open, with no affordable fix. A parent that times notes sees that a trade was late, and which side was. It does not see why, or which credit funded it.**
 
 ## Found by
 
@@ -28,6 +28,21 @@ So a parent that sees a match, and no lock within a second, knows that a trade i
 
 These were argued, and not built.
 
+## Which side was late
+
+The 0.50 looked like a fault of the bid, which a funded buyer sends at its match. So we tried a buyer that never bids once notes have matched it: `row.dropTag()` in `Naming.paired`.
+The score fell, but only because the attacker timed locks alone. A side that is ready also sends an EXPECT, and a buyer's goes to the custodian that carries its notes. These are 20 rounds of seed 1:
+
+| The parent times | Sales | Purchases | Purchases that never bid |
+|---|---|---|---|
+| The lock, from the last note | 0.04 | 0.50 | 0.04 |
+| The EXPECT, from the last note | 1.00 | 0.99 | 1.00 |
+
+So that change passes the check, hides nothing, and makes every such trade wait for READY. It was not kept, and the stronger attack was. For a sale, that attack needs the custodian and the bank together.
+
+No order of messages does better. Only the side that becomes ready last knows when that is. So after a silence the first message leaves that side and reaches the other, and each one's parents see its direction.
+Only messages at a steady rate for every waiting trade would leave no silence.
+
 ## What is judged
 
 | Attacker | Sales | Purchases |
@@ -36,4 +51,5 @@ These were argued, and not built.
 | It is told which locks are late, and times them after each credit to find the credits that funded a desk | 0.02 | 0.04 |
 | The same with the pause off, as a control | 0.99 | 1.00 |
 
-The column is back in the verdict, but for the two attacks in which being late and being short are the same thing. `TimingLeakTest` has each row, and measures the limit.
+The column is in the verdict, but for the rows that `timing-leak` marks as this limit. `TimingLeakTest` has each row.
+`norFromBuyersThatWaitedForTheirSellers` and `norFromSellersThatWaitedForTheirBuyers` demand 0.25 of the 0.50 and the 1.00, and are expected to fail.

@@ -18,6 +18,11 @@ There is none in general. A funded trade must start within the time T that it ha
 
 The measured cases are short of that bound. What limits them is that a pause takes at most a quarter of the time left. [A longer one was tried](../timing-leak.md#the-cap): a third, until a second before expiry, brought the advantage at 30 s only from 0.75 to 0.61. It also let funded trades in chains expire, so that `backlog` settled 98.66% of its ideal count instead of all.
 
+## Behind a long line
+
+A pause is [cut to almost nothing](../pauses-and-turnover.md) if urgent instructions wait for many times its proceeds. At first that applied to an instruction with any deadline, so one with hours left could follow its credit at once.
+That part is fixed: it must now have under 30 s to spare itself. The rest is open, since [every longer pause that hid anything](../pauses-and-turnover.md#can-the-pause-come-back) let funded trades expire.
+
 ## Test
 
-`TimingLeakTest.norWhenDeadlinesAreNear`. It is expected to fail.
+`TimingLeakTest.norWhenDeadlinesAreNear` and `PauseTest.anUrgentOneStillPausesWhileALongLineNeedsItsProceeds`. Both are expected to fail.
