@@ -38,4 +38,4 @@ Each is a missing answer, and not a wrong one. State the date on the issuer's si
 
 ## Test
 
-`TakersDateTest`, and on real processes `AgreedTermsTest`. The simulator's tickets are too short to bear a key.
+`TakersDateTest`, and on real processes `AgreedTermsTest`. The simulator's `DatedTrades` has one such ticket, under any fault.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ApprovalRule;
@@ -39,6 +40,7 @@ import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
@@ -57,8 +59,9 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Dated trades by name in a listed fund, across a cut-off, under any fault. Some are held or wait
- * for a second person until the next day, and the depository changes its calendar meanwhile. It has
- * a network of its own, because the other judges take an instruction's deadline as final.
+ * for a second person until the next day, and the depository changes its calendar meanwhile. One
+ * ticket is dated only by its taker. It has a network of its own, because the other judges take an
+ * instruction's deadline as final.
  */
 final class DatedTrades {
   private static final int BUSY_MILLIS = 2 * ClientTraffic.BUSY_MILLIS;
@@ -123,6 +126,8 @@ final class DatedTrades {
       }
     }
     perhapsLater(() -> endTheDayIn(dice.between(-5, 9)));
+    Half issuer = new Half(simulation.ledger(SELLER), trades + 1);
+    later(dice.nextInt(BUSY_MILLIS), () -> issueAnUndatedTicket(issuer));
     FaultSchedule faults = new FaultSchedule(simulation, dice.fork("nemesis"));
     simulation.runFor(faults.strikeAnything(BUSY_MILLIS, BUSY_MILLIS + 10_000, Optional.empty()));
     simulation.faults().healAll();
@@ -136,6 +141,7 @@ final class DatedTrades {
     simulation.runUntil(
         "every trade has ended",
         () -> halves.stream().allMatch(one -> stateOf(one).status().isFinal()));
+    cancelOnceItsIssuerHasHeard(issuer);
     simulation.heal();
     judge(trades);
   }
@@ -172,44 +178,83 @@ final class DatedTrades {
     for (Side side : Side.values()) {
       boolean sells = side == Side.DELIVER;
       Half half = new Half(simulation.ledger(sells ? SELLER : BUYER), number);
-      AccountPath account = Simulation.mainAccount(half.ledger());
       long cash = cashOf(number) + (!sells && dice.percent(30) ? 900 : 0);
       SettlementDate date = SettlementDate.ofDay(day);
       Order.Settle order =
-          new Order.Settle(
-                  side,
-                  Split.of(FUND, new Amount(number), account),
-                  Split.of(TopologyBuilder.CASH, new Amount(cash), account),
-                  date.nominalDeadline(),
-                  Scope.NETWORK,
-                  0,
-                  null)
+          orderOf(half, side, cash, date.nominalDeadline())
               .deferred(date, dice.percent(25))
               .named(
                   new PartyNames(
                       null,
                       Introductions.nameOf(simulation.ledger(sells ? BUYER : SELLER)),
                       new ByName(id, 0, 0, 0)));
-      Secret secret =
-          new Secret(dice.nextLong(), dice.nextLong(), dice.nextLong(), dice.nextLong());
-      Command.Instruct request =
-          new Command.Instruct(
-              half.client(),
-              half.reference(),
-              order,
-              secret,
-              dice.nextLong(),
-              new Tag(dice.nextLong()));
+      Command.Instruct request = requestOf(half, order);
       halves.add(half);
       if (order.held()) {
         held.add(half);
       }
-      Runnable then =
+      Consumer<Result> then =
           order.held() && dice.nextBoolean()
-              ? () -> later(dice.anyScale(1, BUSY_MILLIS), () -> releaseIfApproved(half))
-              : () -> {};
+              ? _ -> later(dice.anyScale(1, BUSY_MILLIS), () -> releaseIfApproved(half))
+              : _ -> {};
       later(startMillis + dice.anyScale(1, 7_000), () -> send(half.ledger(), request, then));
     }
+  }
+
+  private static Order.Settle orderOf(Half half, Side side, long cash, Deadline deadline) {
+    AccountPath account = Simulation.mainAccount(half.ledger());
+    return new Order.Settle(
+        side,
+        Split.of(FUND, new Amount(half.number()), account),
+        Split.of(TopologyBuilder.CASH, new Amount(cash), account),
+        deadline,
+        Scope.NETWORK,
+        0,
+        null);
+  }
+
+  private Command.Instruct requestOf(Half half, Order.Settle order) {
+    Secret secret = new Secret(dice.nextLong(), dice.nextLong(), dice.nextLong(), dice.nextLong());
+    return new Command.Instruct(
+        half.client(), half.reference(), order, secret, dice.nextLong(), new Tag(dice.nextLong()));
+  }
+
+  private SettlementDate takersDate() {
+    return SettlementDate.ofDay(day + 3L);
+  }
+
+  private Half takerFrom(Half issuer) {
+    return new Half(simulation.ledger(BUYER), issuer.number());
+  }
+
+  private void issueAnUndatedTicket(Half issuer) {
+    Deadline deadline = takersDate().nominalDeadline();
+    Half taker = takerFrom(issuer);
+    Order.Settle purchase = orderOf(taker, Side.RECEIVE, 1, deadline).deferred(takersDate(), false);
+    Consumer<Result> take =
+        sale ->
+            send(
+                taker.ledger(),
+                requestOf(
+                    taker, purchase.withTicket(((Result.Accepted) sale).instruction().ticket())));
+    send(issuer.ledger(), requestOf(issuer, orderOf(issuer, Side.DELIVER, 1, deadline)), take);
+  }
+
+  private void cancelOnceItsIssuerHasHeard(Half issuer) {
+    SettlementDate stated = takersDate();
+    simulation.runUntil("an issuer has heard its taker's date", () -> hasHeard(issuer, stated));
+    cancel(takerFrom(issuer));
+    simulation.runUntil("it has heard of the cancel", () -> hasHeard(issuer, SettlementDate.NONE));
+    cancel(issuer);
+  }
+
+  private boolean hasHeard(Half issuer, SettlementDate date) {
+    return stateOf(issuer).takersDate().equals(date);
+  }
+
+  private void cancel(Half half) {
+    send(half.ledger(), new Command.Cancel(half.client(), half.reference()));
+    awaitAnswers();
   }
 
   private static long cashOf(int number) {
@@ -312,10 +357,10 @@ final class DatedTrades {
   }
 
   private void send(LedgerName ledger, Command.Request request) {
-    send(ledger, request, () -> {});
+    send(ledger, request, _ -> {});
   }
 
-  private void send(LedgerName ledger, Command.Request request, Runnable then) {
+  private void send(LedgerName ledger, Command.Request request, Consumer<Result> then) {
     AtomicBoolean answered = new AtomicBoolean();
     pending++;
     simulation
@@ -329,7 +374,7 @@ final class DatedTrades {
               }
               pending--;
               if (!(results.getFirst() instanceof Result.Refused refused)) {
-                then.run();
+                then.accept(results.getFirst());
               } else if (refused.reason().putsOff()
                   || refused.reason() == Refusal.RELEASE_UNAPPROVED) {
                 later(RETRY_MILLIS, () -> send(ledger, request, then));
