@@ -127,6 +127,45 @@ class ConsoleMatchingTest extends ConsoleFixture {
   }
 
   @Test
+  void theDepositorySetsAToleranceAndADeskSeesIt() throws Exception {
+    signIn(LiveNetwork.MERIDIAN, live.network().profile(LiveNetwork.MERIDIAN).token());
+    browser.click("header", "Tolerances");
+    browser.sees("#tolerances tbody", "Any", "25", "100,000");
+    live.succeed("tolerances --ledger meridian --set CHF=3");
+    browser.fill(
+        "#tolerances",
+        "currency",
+        "jpy",
+        "small",
+        "300",
+        "large",
+        "4000",
+        "large_above",
+        "15000000");
+    browser.click("#tolerances", "Publish");
+    browser.sees("#tolerances", "CHF", "another change has come since");
+    publishTolerance("0.5");
+    browser.sees("#tolerances .problem", "Tolerance: JPY has no decimals");
+    publishTolerance("300");
+    browser.sees("#tolerances tbody", "CHF", "3.00", "JPY", "4,000", "Any other");
+    browser.photograph("tolerances");
+
+    LiveNetwork.await(
+        "alder has heard", () -> live.succeed("tolerances --ledger alder").contains("JPY"));
+    signIn(ALDER, live.network().profile(ALDER).token());
+    browser.click("header", "Tolerances");
+    browser.sees("#tolerances tbody", "JPY", "300", "15,000,000");
+    assertThat(browser.find("#tolerance-fields").isDisplayed()).isFalse();
+  }
+
+  private static void publishTolerance(String small) {
+    browser.eventually(
+        () -> assertThat(browser.button("#tolerances", "Publish").isEnabled()).isTrue());
+    browser.fill("#tolerances", "small", small);
+    browser.click("#tolerances", "Publish");
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void anOperatorRotatesAndRevokes() {
     introduce();

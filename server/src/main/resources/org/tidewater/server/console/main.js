@@ -13,7 +13,7 @@ import { watchSuspense } from './suspense.js';
 import { offerInstructForm } from './instruct.js';
 import { Instructions } from './instructions.js';
 import { offerOversight } from './oversight.js';
-import { offerCalendar, offerInstruments } from './rulebook.js';
+import { offerCalendar, offerInstruments, offerTolerances } from './rulebook.js';
 import { offerUploadForm } from './upload.js';
 
 const MAX_PROFILE_BYTES = 64 * 1024;
@@ -77,6 +77,7 @@ function openDesk(ledger, me) {
   offerOversight(session);
   offerCalendar(session);
   offerInstruments(session);
+  offerTolerances(session);
   offerUploadForm(session);
   session.changed();
 
