@@ -76,6 +76,12 @@ All of these passed the model, which has no own accounts, no second hub and no o
 | A posting with no seal is a lie | A rebuilt child has lost its seals. If the payer owns up it settles, and otherwise it is held |
 | The old books cannot have ended an attempt that a grandchild has open | They can, so the attempts that they had used are kept until every child has answered |
 | An audit can walk both journals in the link's order | Not after a rebuild. It pairs what is out of order |
+| A child can echo a debit by sending its `RESTATED` back | A late word goes up as the same message. A root took one for an echo and never booked that payment, so `ECHO` is a type of its own |
+| All that a lost depository calls undecided must be held | Not what the cash root's old books have ended. Its operator was asked to rule on a trade that it had settled |
+| A hash and an asset name one leg | A bank that pays its own client has both sides, and `allocate` passed both down. It now needs `--side` there |
+| Every claimed debit can be paid | Not if a lost internal trade had funded it. It waits for funds, so the simulator's operator now sends them |
+
+The outside check found that settlements were booked in order of hash, so a statement gave balances that the omnibus never had. They now follow the links. A ledger's own legs are still booked as they are claimed, and a root does not know how its transfers interleaved across children.
 
 ## What is left
 

@@ -47,7 +47,7 @@ Version 4 is the last that everybody must take together. Type numbers are never 
 | `BOX` and `NOTE` | Matching | An address of 8; and 152 sealed |
 | LOCK and LOCKED gain a proof of the buyer, which is noise where unused | Matching | 8 |
 | Vias, seals and memos, each as a type of its own | [Rebuilding](rebuilding.md#what-was-built) | 4, 8 and 24 |
-| `HOLD`, `RELEASE`, `RESUMED`, `RESTATED`, `SEEK` and `UNSEEN` | Rebuilding | |
+| `HOLD`, `RELEASE`, `RESUMED`, `RESTATED`, `ECHO`, `SEEK` and `UNSEEN` | Rebuilding | |
 | `LEAVE` | Changing custodian | |
 
 The sizes are estimates, and no cost has been measured. A `tw2.` ticket bears the level of its route, the settlement day and digests of the named parties, and no account.

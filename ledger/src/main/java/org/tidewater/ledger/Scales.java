@@ -71,6 +71,7 @@ public final class Scales {
           Message.Restated _,
           Message.Seek _,
           Message.Unseen _,
+          Message.Echo _,
           Message.Speaks _,
           Message.Published _,
           Message.Probe _,

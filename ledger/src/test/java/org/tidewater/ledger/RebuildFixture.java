@@ -98,15 +98,25 @@ abstract class RebuildFixture {
     net.run();
   }
 
-  void rebuildTogether(List<String> lost) {
+  void rebuildTogether(List<String> lost, String... gone) {
+    rebuildAsFarAsPossible(lost, gone);
+    assertThat(lost).allMatch(one -> net.ledgers.get(one).recovery().isServing());
+  }
+
+  /** One whose parent holds a record of its is not answered yet. */
+  void rebuildAsFarAsPossible(List<String> lost, String... gone) {
     lost.forEach(this::begin);
+    for (String child : gone) {
+      lost.forEach(one -> net.apply(one, new Command.Excused(new LedgerName(child))));
+    }
     for (int round = 0; round < 2 * lost.size(); round++) {
       for (String one : lost) {
-        net.ledgers.get(one).rebuild().absent().forEach(witness -> hearIfReady(one, witness));
+        net.ledgers.get(one).rebuild().absent().stream()
+            .filter(witness -> !List.of(gone).contains(witness.value()))
+            .forEach(witness -> hearIfReady(one, witness));
       }
       net.pass(1_000);
     }
-    assertThat(lost).allMatch(one -> net.ledgers.get(one).recovery().isServing());
   }
 
   private void hearIfReady(String lost, LedgerName witness) {

@@ -3,19 +3,28 @@ package org.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Testimony;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Via;
 
-/** A fund that is lost with its institution, so that neither knows whose a leg is. */
+/** A ledger that is lost with its parent, so that neither knows whose a leg is. */
 class RebuildSearchesTest extends RebuildFixture {
   @Test
   void aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided() {
@@ -72,6 +81,34 @@ class RebuildSearchesTest extends RebuildFixture {
     goOn("alpha");
     goOn("fund1");
     net.assertEverythingEnds();
+  }
+
+  @Test
+  void theTwoSidesOfOnePaymentAreAllocatedApart() {
+    net.fund("bank2", EURO, 50);
+    backUp();
+    Handle receipt = net.expect("beta", EURO, 50);
+    net.run();
+    net.buy("bank2", receipt);
+    net.run();
+    lies.put("C", items -> items.stream().map(RebuildSearchesTest::withoutVia).toList());
+    rebuildTogether(List.of("bank2", "beta"));
+    HashLock hash = receipt.first.hash();
+    AccountPath child = AccountPath.omnibusOf(new LedgerName("beta"));
+
+    assertThat(net.apply("bank2", new Clearing.Allocate(hash, EURO, child)))
+        .isEqualTo(new Result.Refused(Refusal.BOTH_SIDES, Field.SIDE));
+    net.apply("bank2", new Clearing.Allocate(hash, null, Direction.IN, child));
+    net.apply("bank2", new Clearing.Allocate(hash, null, Direction.OUT, MAIN));
+
+    assertThat(List.of(omnibus("bank2", "beta", EURO), net.balance("bank2", EURO)))
+        .containsExactly(1_050L, 0L);
+  }
+
+  /** As from a parent that has been rebuilt itself. */
+  private static Testimony.Item withoutVia(Testimony.Item item) {
+    Testimony.Posted posted = (Testimony.Posted) item;
+    return new Testimony.Posted(posted.position(), posted.settlement(), Via.NONE, posted.seal());
   }
 
   private Handle loseAPurchaseWithAFundAndItsInstitution() {

@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,11 @@ import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -168,6 +173,82 @@ class RebuildTest extends RebuildFixture {
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(net.balance("beta", EURO)).isEqualTo(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cust1", "bank1", "M", "C"})
+  void eachOmnibusIsBookedInTheOrderOfItsLink(String lost) {
+    net.fund("beta", SHARE, 1);
+    backUp();
+    for (int shares = 1; shares <= 8; shares++) {
+      trade(shares % 2 == 0 ? "beta" : "gamma", shares, 10L * shares);
+    }
+    List<String> statement = statementOf(lost);
+
+    rebuild(lost);
+
+    assertThat(statementOf(lost)).isEqualTo(statement);
+  }
+
+  private List<String> statementOf(String ledger) {
+    Postings postings = net.ledgers.get(ledger).postings();
+    List<String> rows = new ArrayList<>();
+    new JournalLines(postings.tape(), postings.checkpoints().getFirst())
+        .forEachRemaining(line -> {
+          if (line instanceof JournalLine.Posting one) {
+            rows.add(
+                one.account() + " has " + one.balance() + " at " + one.cause().childPosition());
+          }
+        });
+    return rows;
+  }
+
+  @Test
+  void aRootHearsEveryPaymentThatALateGrandchildShows() {
+    for (long cents : List.of(10L, 20L, 40L)) {
+      Handle receipt = net.expect("C", EURO, cents);
+      net.run();
+      net.buy("beta", receipt);
+      net.run();
+    }
+    rebuildTogether(List.of("C", "bank2"), "beta");
+
+    hear("bank2", "beta");
+    net.run();
+
+    assertThat(List.of(omnibus("C", "bank2", EURO), omnibus("bank2", "beta", EURO)))
+        .containsOnly(930L);
+    assertThat(net.health("C").alarms()).doesNotContainKey(Alarm.NEIGHBOUR_MISBEHAVED);
+  }
+
+  @Test
+  void theCashRootHoldsNoTradeThatItsOldBooksHaveDecided() {
+    trade("beta", 40, 400);
+    net.acknowledgeAll();
+    backups.put("C", net.ledgers.get("C").snapshot());
+
+    rebuildTogether(List.of("M", "C", "cust1", "cust2"));
+
+    assertThat(net.ledgers.get("C").rebuild().held()).isEmpty();
+    assertThat(omnibus("M", "cust2", SHARE)).isEqualTo(40);
+    assertThat(net.hops).noneMatch(hop -> hop.toString().equals("M>C Decided"));
+  }
+
+  @Test
+  void anOperatorsWordMayCrossTheDepositorysProof() {
+    Handle purchase = trade("beta", 40, 400);
+    rebuildAsFarAsPossible(List.of("M", "C", "cust1", "bank1", "bank2"), "cust2");
+    net.hold(hop -> hop.message() instanceof Message.Decided);
+    assertThat(net.apply("C", new Clearing.Decide(purchase.first.hash(), true)))
+        .isEqualTo(Result.DONE);
+    hear("M", "cust2");
+
+    net.release();
+
+    assertThat(List.of(omnibus("M", "cust2", SHARE), omnibus("C", "bank2", EURO)))
+        .containsExactly(40L, 600L);
+    assertThat(List.of("M", "C"))
+        .noneMatch(root -> net.health(root).alarms().containsKey(Alarm.NEIGHBOUR_MISBEHAVED));
   }
 
   @Test

@@ -156,7 +156,12 @@ public final class OperatorClient {
    * {@code @child}.
    */
   public CompletableFuture<Done> allocate(String hash, @Nullable String asset, String account) {
-    return ledger.post("suspense/allocate", new Suspense.Assignment(hash, asset, account), DONE);
+    return allocate(new Suspense.Assignment(hash, asset, null, account));
+  }
+
+  /** The same, for a request that may name a side. */
+  public CompletableFuture<Done> allocate(Suspense.Assignment request) {
+    return ledger.post("suspense/allocate", request, DONE);
   }
 
   /** Ends an attempt that is held because nobody can show its outcome. */

@@ -53,9 +53,16 @@ public record Suspense(
       boolean saidSettled,
       boolean sought) {}
 
-  /** A request to book the legs with this hash, or only the one in this asset, to an account. */
+  /**
+   * A request to book the legs with this hash, or only those in this asset, to an account.
+   *
+   * @param side {@code debit} or {@code credit}, for only that one
+   */
   public record Assignment(
-      @Nullable String hash, @Nullable String asset, @Nullable String account) {}
+      @Nullable String hash,
+      @Nullable String asset,
+      @Nullable String side,
+      @Nullable String account) {}
 
   /** An operator's word on an attempt that is held. */
   public record Ruling(@Nullable String hash, @Nullable Boolean settled) {}

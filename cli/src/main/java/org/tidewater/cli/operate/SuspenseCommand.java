@@ -111,11 +111,20 @@ public final class SuspenseCommand {
     @Option(names = "--asset", paramLabel = "ASSET", description = "Only the leg in this asset.")
     private @Nullable String asset;
 
+    @Option(
+        names = "--side",
+        paramLabel = "SIDE",
+        description = "Only the debit, or only the credit.")
+    private @Nullable String side;
+
     @Override
     protected boolean run(LedgerClient client) {
       hashes.forEach(hash ->
           print(
-              client.operator().allocate(hash, asset, account).join(),
+              client
+                  .operator()
+                  .allocate(new Suspense.Assignment(hash, asset, side, account))
+                  .join(),
               hash + " is allocated to " + account));
       return true;
     }

@@ -57,7 +57,11 @@ class RebuildRunbookTest {
               .collect(Collectors.joining(" "));
       assertThat(live.fail("suspense allocate --ledger alder --to nowhere " + hashes))
           .contains("no such account");
-      live.succeed("suspense allocate --ledger alder --to " + LiveNetwork.ACCOUNT + " " + hashes);
+      String allocate =
+          "suspense allocate --ledger alder --to " + LiveNetwork.ACCOUNT + " " + hashes;
+      live.succeed(allocate + " --side credit");
+      assertThat(live.fail(balances)).contains("in suspense");
+      live.succeed(allocate);
       live.succeed("clear-alarms --ledger alder");
       assertThat(live.succeed(balances)).isEqualTo(before);
       trade(live);

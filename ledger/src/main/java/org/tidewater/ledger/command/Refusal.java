@@ -103,6 +103,7 @@ public enum Refusal {
       "this ledger was rebuilt without that child, whose omnibus may lack transfers until it answers"),
   SUSPENSE_ACCOUNT(
       "this account holds what a rebuild could not place, which leaves it only by being allocated"),
+  BOTH_SIDES("this hash has a debit and a credit of one asset; name the side to allocate"),
   NOT_IN_SUSPENSE("nothing with this hash is in suspense or held"),
   SETTLED_OTHERWISE(
       "an instruction with this reference and other terms settled before the ledger was rebuilt; send that one again, as it was last amended"),

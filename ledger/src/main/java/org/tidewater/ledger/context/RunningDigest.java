@@ -88,6 +88,7 @@ public final class RunningDigest {
               case Message.Note m -> 32 + m.address().bits() + m.envelope().hashCode();
               case Message.Reopen _ -> 33;
               case Message.Seek m -> 64 + m.leg().amount().units();
+              case Message.Echo m -> 66 + m.asset().packed();
               case Message.Unseen m -> 65 + m.sought().leg().amount().units();
               case Message.Published m ->
                   45 + (m.edition() + m.piece()) * ODD + m.words().hashCode();

@@ -21,6 +21,7 @@ import org.tidewater.ledger.posting.Action.Verb;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.Direction;
 
 /** How each request reads in the record of who did what. */
 public final class Actions {
@@ -75,9 +76,14 @@ public final class Actions {
           plain(Verb.SET_PAUSE, name(subtree), policy == null ? "inherit" : lower(policy));
       case Command.RequireTotals rule ->
           plain(Verb.SET_TOTALS_RULE, "", rule.required() ? "required" : "waived");
-      case Clearing.Allocate(var hash, var asset, var account) ->
+      case Clearing.Allocate(var hash, var asset, var side, var account) ->
           plain(
-              Verb.ALLOCATE, hash.toString(), (asset == null ? "" : asset + " ") + "to " + account);
+              Verb.ALLOCATE,
+              hash.toString(),
+              (asset == null ? "" : asset + " ")
+                  + (side == null ? "" : side == Direction.OUT ? "debit " : "credit ")
+                  + "to "
+                  + account);
       case Clearing.Decide(var hash, var settled) ->
           plain(Verb.DECIDE_HELD, hash.toString(), settled ? "settled" : "refunded");
       case Command.Publish change -> publish(change.bulletin());

@@ -214,15 +214,17 @@ final class LooseEnds {
     } else if (message
         instanceof Message.Restated(var attempt, var secret, var kind, var direction, var leg)) {
       Settlement settlement = new Settlement(attempt, secret, kind, direction, leg);
-      return takeFromParent(sender, settlement)
-          || suspense.takeEcho(sender.neighbour(), settlement)
-          || takeFromChild(sender, settlement);
+      return takeFromParent(sender, settlement) || takeFromChild(sender, settlement);
+    } else if (message instanceof Message.Echo(var asset)) {
+      return suspense.takeEcho(sender.neighbour(), asset);
     } else if (message instanceof Message.Seek seek) {
       return searches.fromChild(sender, seek);
     } else if (message instanceof Message.Unseen answer) {
       boolean isFromParent = searches.fromParent(sender, answer);
       hearOutLateChildren();
       return isFromParent;
+    } else if (message instanceof Message.Decided proof && bearsOutRuling(sender, proof)) {
+      return true;
     } else if (evidence.undecided.isEmpty()
         || !sender.neighbour().equals(context.config().otherRoot())) {
       return false;
@@ -239,6 +241,14 @@ final class LooseEnds {
     }
     restate(List.of(), false);
     return true;
+  }
+
+  /** The depository's proof may cross the word of this ledger's operator. */
+  private boolean bearsOutRuling(Link sender, Message.Decided proof) {
+    return context.config().role() == Role.CENTRAL_BANK
+        && sender.neighbour().equals(context.config().otherRoot())
+        && evidence.rulings.getOrDefault(proof.attempt().hash(), false)
+        && !evidence.undecided.contains(proof.attempt());
   }
 
   /** Every ledger below this child has now answered. */
@@ -259,9 +269,7 @@ final class LooseEnds {
       return false;
     }
     if (leg.isDebit()) {
-      sender.send(
-          new Message.Restated(
-              leg.attempt(), leg.secret(), leg.kind(), leg.direction(), leg.leg()));
+      sender.send(new Message.Echo(leg.leg().asset()));
     }
     if (evidence.assertions.containsKey(leg.attempt().hash())) {
       evidence.due(leg, false).abovePosition = context.messagePosition();

@@ -182,7 +182,9 @@ final class Restatement {
         .forEach(one -> evidence.undecided.add(one.attempt()));
     for (Attempt attempt : List.copyOf(evidence.undecided)) {
       Testimony.Decided decided = evidence.decided.get(attempt);
-      if (decided == null && inference.mayHaveSettled(attempt, Kind.TRADE)) {
+      if (decided == null
+          && !evidence.ended.contains(attempt)
+          && inference.mayHaveSettled(attempt, Kind.TRADE)) {
         roots.send(new Message.Hold(attempt));
       } else {
         roots.send(decided == null ? new Message.Release(attempt) : decided.decision());
@@ -256,7 +258,8 @@ final class Restatement {
 
   private void book() {
     List<Due> left = new ArrayList<>();
-    for (Due due : evidence.dues.values()) {
+    for (Due due :
+        evidence.dues.values().stream().sorted(Comparator.comparingLong(this::rankOf)).toList()) {
       Witness child = witnesses.childWith(due.holder);
       if (child == null && due.stage == Due.Stage.NEW) {
         suspense.add(new SuspenseEntry(due.settlement, due.placing(), false, null));
@@ -269,7 +272,8 @@ final class Restatement {
         renumbering.add(child.name(), due.bookedPosition, due.shownPosition);
       }
     }
-    // Their order is lost. Two rounds do, unless nearly 2^63 units are in issue.
+    sortByLinks(left);
+    // Where the order is lost, a debit may have to wait a round for its credit.
     for (boolean moved = true; moved; ) {
       moved = false;
       List<Due> round = left;
@@ -288,6 +292,30 @@ final class Restatement {
           new SuspenseEntry(
               due.settlement, due.placing(), false, new SuspenseEntry.Owner(omnibus, null)));
     }
+  }
+
+  /** Its place on the link above, or 0. At a root, only the debit bears that of the DECIDED. */
+  private long rankOf(Due due) {
+    Due debit =
+        due.local && !due.settlement.isDebit()
+            ? evidence.dues.get(Due.Key.of(due.settlement.opposite(), true))
+            : null;
+    return (debit == null ? due : debit).abovePosition;
+  }
+
+  /**
+   * So that a statement gives only balances that the omnibus has had. Each child's link decides the
+   * order of its own, and the link above how they interleave.
+   */
+  private void sortByLinks(List<Due> placed) {
+    placed.sort(Comparator.comparingLong(due -> due.bookedPosition));
+    Map<Integer, Long> reached = new TreeMap<>();
+    Map<Due, Long> places = new LinkedHashMap<>();
+    for (Due due : placed) {
+      long place = 2 * rankOf(due) + (due.settlement.isDebit() ? 0 : 1);
+      places.put(due, reached.merge(due.holder, place, Math::max));
+    }
+    placed.sort(Comparator.comparing(due -> requireNonNull(places.get(due))));
   }
 
   private void place(Due due, Witness child) {

@@ -12,7 +12,6 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
@@ -62,10 +61,7 @@ public final class Suspense {
   private final Allocations allocated = new Allocations();
   private final MarkIndex marks;
 
-  /**
-   * How many debits each child has been handed and has yet to send back, which says that it has
-   * them.
-   */
+  /** How many debits each child has been handed and has yet to echo. */
   private final Map<Pocket, Integer> unechoed =
       new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
 
@@ -321,22 +317,28 @@ public final class Suspense {
     if (unusable != null) {
       return new Result.Refused(unusable, Field.ACCOUNT);
     }
-    Predicate<Asset> named = asset -> request.asset() == null || request.asset().equals(asset);
-    for (SuspenseEntry entry : under(request.hash())) {
+    List<SuspenseEntry> named =
+        under(request.hash()).stream()
+            .filter(entry -> request.names(entry.settlement()))
+            .filter(
+                entry -> child == null ? entry.posting().childPosition() == 0 : !isClaimed(entry))
+            .toList();
+    List<Settlement> legs = named.stream().map(SuspenseEntry::settlement).toList();
+    if (legs.stream().map(Settlement::opposite).anyMatch(legs::contains)) {
+      return new Result.Refused(Refusal.BOTH_SIDES, Field.SIDE);
+    }
+    for (SuspenseEntry entry : named) {
       Leg leg = entry.settlement().leg();
-      if (named.test(leg.asset())
-          && (child == null ? entry.posting().childPosition() == 0 : !isClaimed(entry))) {
-        Split split = Split.of(leg.asset(), leg.amount(), request.account());
-        give(
-            child == null ? entry : handDown(entry, child),
-            new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
-        remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
-      }
+      Split split = Split.of(leg.asset(), leg.amount(), request.account());
+      give(
+          child == null ? entry : handDown(entry, child),
+          new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
+      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
     }
     boolean done =
         allocated.under(request.hash()).stream()
-            .anyMatch(said ->
-                named.test(said.leg().leg().asset()) && said.account().equals(request.account()));
+            .anyMatch(
+                said -> request.names(said.leg()) && said.account().equals(request.account()));
     return done ? Result.DONE : new Result.Refused(Refusal.NOT_IN_SUSPENSE, Field.HASH);
   }
 
@@ -358,11 +360,10 @@ public final class Suspense {
   }
 
   /** False unless it was awaited. */
-  public boolean takeEcho(LedgerName child, Settlement leg) {
-    boolean awaited = leg.isDebit() && awaitsEcho(child, leg.leg().asset());
+  public boolean takeEcho(LedgerName child, Asset asset) {
+    boolean awaited = awaitsEcho(child, asset);
     if (awaited) {
-      unechoed.computeIfPresent(
-          omnibus(child, leg.leg().asset()), (_, count) -> count == 1 ? null : count - 1);
+      unechoed.computeIfPresent(omnibus(child, asset), (_, count) -> count == 1 ? null : count - 1);
     }
     return awaited;
   }

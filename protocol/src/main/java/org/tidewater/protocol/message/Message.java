@@ -3,6 +3,7 @@ package org.tidewater.protocol.message;
 import java.util.List;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Dialect;
@@ -208,6 +209,9 @@ public sealed interface Message {
   /** A leg that was in suspense at a rebuilt parent, and is now in this child's omnibus. */
   record Restated(Attempt attempt, Secret secret, Kind kind, Direction direction, Leg leg)
       implements Message {}
+
+  /** The child has taken in one more restated debit, so its later locks of this asset are sound. */
+  record Echo(Asset asset) implements Message {}
 
   /**
    * From a rebuilt child, whose parent has legs that it could not place: is this one of them?

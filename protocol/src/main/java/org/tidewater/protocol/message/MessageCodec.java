@@ -17,6 +17,7 @@ import org.tidewater.protocol.message.Message.Wanted;
 import org.tidewater.protocol.message.Message.Watermark;
 import org.tidewater.protocol.message.Message.Withdraw;
 import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -43,7 +44,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81
+    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
@@ -142,6 +143,7 @@ public final class MessageCodec {
         m.leg().write(out.writeEnum(m.kind()).writeEnum(m.direction()));
       }
       case Message.Seek m -> writeSeek(m, out.writeByte(39));
+      case Message.Echo m -> m.asset().write(out.writeByte(46));
       case Message.Unseen m -> writeSeek(m.sought(), out.writeByte(40).writeBoolean(m.isLast()));
       case Message.Resumed _ -> out.writeByte(37);
       case Message.Hold m -> m.attempt().write(out.writeByte(35));
@@ -292,6 +294,7 @@ public final class MessageCodec {
             Direction.read(in),
             Leg.read(in));
       }
+      case 46 -> new Message.Echo(Asset.read(in));
       case 39 -> readSeek(in);
       case 40 -> {
         boolean isLast = in.readBoolean();

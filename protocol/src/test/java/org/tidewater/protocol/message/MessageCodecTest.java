@@ -131,10 +131,11 @@ class MessageCodecTest {
             new Message.Hold(attempt),
             new Message.Release(attempt),
             seek,
+            new Message.Echo(seek.leg().asset()),
             new Message.Unseen(seek, false));
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(71, 87, 58, 59, 73, 65, 41, 41, 53, 54);
+        .containsExactly(71, 87, 58, 59, 73, 65, 41, 41, 53, 9, 54);
   }
 
   private static Terms terms(Kind kind, Scope scope, String asset) {

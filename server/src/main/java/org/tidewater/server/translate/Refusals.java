@@ -164,7 +164,12 @@ public final class Refusals {
       case TOO_MANY_CARDS -> ErrorCode.TOO_MANY_COUNTERPARTIES;
       case CARDS_CHANGED -> ErrorCode.REVISION_CONFLICT;
       case IN_SUSPENSE, CHILD_UNHEARD, HALF_FOUND, SETTLED_OTHERWISE -> ErrorCode.IN_SUSPENSE;
-      case NOT_BEHIND, NO_SEAL_KEY, NOT_IN_SUSPENSE, DECIDED_ELSEWHERE, NOBODY_SAW_IT_SETTLE ->
+      case NOT_BEHIND,
+          NO_SEAL_KEY,
+          BOTH_SIDES,
+          NOT_IN_SUSPENSE,
+          DECIDED_ELSEWHERE,
+          NOBODY_SAW_IT_SETTLE ->
           ErrorCode.REBUILD_CONFLICT;
       case SUSPENSE_ACCOUNT -> ErrorCode.INVALID_VALUE;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;

@@ -18,8 +18,8 @@ export function watchSuspense(session) {
     say(byId('suspense-span'), span(page));
     redraw(root.querySelector('tbody'), page.held.map(heldRow), page.legs.map(legRow), pages && el('tr', {}, el('td', { colspan: 4 }, pages)));
   });
-  onSubmit(root.querySelector('form'), async ({ hash, asset, account }) => {
-    await session.ledger.post('suspense/allocate', {}, { hash, asset: asset || undefined, account });
+  onSubmit(root.querySelector('form'), async ({ hash, asset, side, account }) => {
+    await session.ledger.post('suspense/allocate', {}, { hash, asset: asset || undefined, side: side || undefined, account });
     session.changed();
   });
   onSubmit(byId('suspense-decide'), async ({ hash, outcome }) => {

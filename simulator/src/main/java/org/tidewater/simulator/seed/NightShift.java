@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
@@ -20,7 +21,9 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
@@ -191,7 +194,8 @@ final class NightShift {
         simulation.faults().count(FaultKind.LEG_HANDED_DOWN);
         clients.call(
             route.get(up),
-            new Clearing.Allocate(hash, leg.asset(), AccountPath.omnibusOf(route.get(up - 1))),
+            new Clearing.Allocate(
+                hash, leg.asset(), direction, AccountPath.omnibusOf(route.get(up - 1))),
             _ -> {});
         return true;
       }
@@ -213,9 +217,30 @@ final class NightShift {
                         .map(entry ->
                             ledger + " has " + entry.settlement() + " for " + entry.owner()))
                 .toList();
-    if (!cluster.pollUntil(() -> cluster.isWhole() && left.get().isEmpty(), PATIENCE_MILLIS)) {
+    BooleanSupplier isEmpty = () -> cluster.isWhole() && left.get().isEmpty();
+    if (!cluster.pollUntil(isEmpty, PATIENCE_MILLIS)
+        && !(fundWhatWaits() && cluster.pollUntil(isEmpty, PATIENCE_MILLIS))) {
       throw Promise.NEVER_ONE_LEG.broken("nobody claims what is in suspense: " + left.get());
     }
+  }
+
+  /**
+   * An instruction may have paid with what an internal trade brought in, which was lost for good.
+   * Returns false unless an institution has such a debit.
+   */
+  private boolean fundWhatWaits() {
+    int papers = clients.papers().size();
+    for (LedgerName ledger : cluster.topology().names(LedgerKind.INSTITUTION)) {
+      cluster
+          .books(ledger)
+          .rebuild()
+          .suspense()
+          .after(null)
+          .map(SuspenseEntry::owner)
+          .filter(owner -> owner != null && owner.origin() != null)
+          .forEach(owner -> clients.topUp(ledger, requireNonNull(owner).split()));
+    }
+    return clients.papers().size() > papers;
   }
 
   private void reopen(LedgerName ledger) {

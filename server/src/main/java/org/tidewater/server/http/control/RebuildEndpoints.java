@@ -79,8 +79,17 @@ public final class RebuildEndpoints {
         new Clearing.Allocate(
             Fields.required("hash", asked.hash(), RebuildEndpoints::hash),
             Fields.optional("asset", asked.asset(), caller::asset),
+            Fields.optional("side", asked.side(), RebuildEndpoints::side),
             Fields.required("account", asked.account(), AccountPath::new)),
         reply);
+  }
+
+  private static Direction side(String word) {
+    return switch (word) {
+      case "debit" -> Direction.OUT;
+      case "credit" -> Direction.IN;
+      default -> throw new IllegalArgumentException("must be debit or credit");
+    };
   }
 
   public static void decide(Caller caller, ByteBuf body, Reply reply) {
