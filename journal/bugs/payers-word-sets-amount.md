@@ -12,7 +12,7 @@ The custodians prove that it settled, but no ledger remembers the cash leg, and 
 ## Fix
 
 `SEEK` says whether its amount is certain. Only a buyer that was matched by notes, and has found its hash again, is not. The cash root books a payer's word if the receiver says the same, or is silent and the payer is certain.
-Otherwise it holds the trade, and `suspense list` shows each side's amount. An operator's `settled` takes the seller's, or the buyer's if the seller has given none.
+Otherwise it holds the trade, and `suspense list` shows each side's amount. An operator's `settled` takes the seller's, or the buyer's if the seller has given none. It covers only the amounts that are shown when it is given: at first an earlier ruling on the outcome counted too, and the bug came back that way.
 
 | Option | Why not |
 |---|---|

@@ -229,6 +229,32 @@ class RebuildByNameTest extends RebuildFixture {
     assertPaid(400, orders);
   }
 
+  @Test
+  void aRulingOnTheOutcomeIsNoneOnAnAmountThatIsClaimedLater() {
+    Map<String, Command.Instruct> orders =
+        Map.of(
+            "alpha", order("alpha", "sale", 40, 400, 0), "beta", order("beta", "one", 40, 390, 0));
+    List.of("alpha", "beta").forEach(one -> net.apply(one, orders.get(one)));
+    net.pass(10_000);
+    // It keeps its posting, and loses the seal that would prove it.
+    lies.put("M", RebuildFixture::withoutMarks);
+    rebuild("cust1");
+    lies.clear();
+    net.acknowledgeAll();
+    backups.put("cust1", net.ledgers.get("cust1").snapshot());
+    List<String> lost = List.of("beta", "bank2", "C", "M", "bank1", "alpha", "cust2", "cust1");
+    rebuildAsFarAsPossible(lost);
+    decideThatItSettled();
+    askAgain(lost);
+
+    sendAgain("beta", orders);
+
+    assertThat(omnibus("C", "bank2", EURO)).isEqualTo(1_000);
+    sendAgain("alpha", orders);
+    decideThatItSettled();
+    assertPaid(400, orders);
+  }
+
   private Map<String, Command.Instruct> settleAndForgetTheCash(long buyersCents, String alsoLost) {
     Command.Instruct sale = order("alpha", "sale", 40, 400, 0);
     Command.Instruct purchase = order("beta", "one", 40, buyersCents, 0);

@@ -24,7 +24,9 @@ import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tolerance;
+import org.tidewater.protocol.value.Via;
 
 /** A funded network with a backup of each ledger, any of which a test can lose and rebuild. */
 abstract class RebuildFixture {
@@ -109,6 +111,10 @@ abstract class RebuildFixture {
     for (String child : gone) {
       lost.forEach(one -> net.apply(one, new Command.Excused(new LedgerName(child))));
     }
+    askAgain(lost, gone);
+  }
+
+  void askAgain(List<String> lost, String... gone) {
     for (int round = 0; round < 2 * lost.size(); round++) {
       for (String one : lost) {
         net.ledgers.get(one).rebuild().absent().stream()
@@ -154,6 +160,15 @@ abstract class RebuildFixture {
     Testimony truth = deposition.nextPage();
     return new Testimony(
         lies.getOrDefault(witness, UnaryOperator.identity()).apply(truth.items()), truth.end());
+  }
+
+  /** Postings with no via or seal, as an earlier rebuild can leave them. */
+  static List<Testimony.Item> withoutMarks(List<Testimony.Item> postings) {
+    return postings.stream()
+        .map(Testimony.Posted.class::cast)
+        .<Testimony.Item>map(
+            one -> new Testimony.Posted(one.position(), one.settlement(), Via.NONE, Seal.NONE))
+        .toList();
   }
 
   /** Once no attempt of the lost books can be tried again. */

@@ -17,12 +17,10 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Testimony;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Via;
 
 /** A ledger that is lost with its parent, so that neither knows whose a leg is. */
 class RebuildSearchesTest extends RebuildFixture {
@@ -91,7 +89,7 @@ class RebuildSearchesTest extends RebuildFixture {
     net.run();
     net.buy("bank2", receipt);
     net.run();
-    lies.put("C", items -> items.stream().map(RebuildSearchesTest::withoutVia).toList());
+    lies.put("C", RebuildFixture::withoutMarks);
     rebuildTogether(List.of("bank2", "beta"));
     HashLock hash = receipt.first.hash();
     AccountPath child = AccountPath.omnibusOf(new LedgerName("beta"));
@@ -103,12 +101,6 @@ class RebuildSearchesTest extends RebuildFixture {
 
     assertThat(List.of(omnibus("bank2", "beta", EURO), net.balance("bank2", EURO)))
         .containsExactly(1_050L, 0L);
-  }
-
-  /** As from a parent that has been rebuilt itself. */
-  private static Testimony.Item withoutVia(Testimony.Item item) {
-    Testimony.Posted posted = (Testimony.Posted) item;
-    return new Testimony.Posted(posted.position(), posted.settlement(), Via.NONE, posted.seal());
   }
 
   private Handle loseAPurchaseWithAFundAndItsInstitution() {

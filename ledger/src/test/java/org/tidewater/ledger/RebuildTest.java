@@ -252,6 +252,17 @@ class RebuildTest extends RebuildFixture {
   }
 
   @Test
+  void aTradeThatIsRuledSettledCreditsTheSellerThatHadBookedIt() {
+    Handle purchase = trade("beta", 40, 400);
+    rebuildAsFarAsPossible(List.of("M", "C", "cust1", "cust2", "bank1", "bank2", "beta"));
+
+    assertThat(net.apply("C", new Clearing.Decide(purchase.first.hash(), true)))
+        .isEqualTo(Result.DONE);
+
+    assertThat(omnibus("C", "bank1", EURO)).isEqualTo(1_400);
+  }
+
+  @Test
   void booksThatNothingDoubtsAreNotRebuilt() {
     net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
 

@@ -68,7 +68,7 @@ final class Inference {
         var _ = settle(lock, secret);
       }
     }
-    evidence.legless.values().forEach(trade -> findLeg(trade, searches));
+    evidence.legless.values().forEach(trade -> findLeg(trade, searches, false));
     evidence.dues.values().forEach(this::attribute);
     for (Testimony.Decided trade : evidence.decided.values()) {
       Attempt attempt = trade.decision().attempt();
@@ -85,17 +85,16 @@ final class Inference {
    * A payer's word is enough if the receiver says the same, or is silent and the payer is certain.
    * Otherwise an operator must rule, and the amount is the receiver's if that has given one.
    */
-  private void findLeg(Testimony.Decided trade, Searches searches) {
+  void findLeg(Testimony.Decided trade, Searches searches, boolean isRuled) {
     HashLock hash = trade.decision().attempt().hash();
-    boolean isRuled = evidence.rulings.getOrDefault(hash, false);
-    List<Seeker> receivers = searches.seekers(hash, Direction.IN);
-    List<Leg> owed =
+    List<Seeker> receivers =
         Stream.concat(
-                receivers.stream().map(Seeker::leg),
+                searches.seekers(hash, Direction.IN).stream(),
                 evidence.assertedOf(hash).stream()
                     .filter(one -> !one.pays() && isLegless(one))
-                    .map(Assertion::leg))
+                    .map(one -> new Seeker(one.code(), one.leg(), true)))
             .toList();
+    List<Leg> owed = receivers.stream().map(Seeker::leg).toList();
     for (Seeker payer : searches.seekers(hash, Direction.OUT)) {
       if ((owed.isEmpty() ? payer.knowsAmount() || isRuled : owed.contains(payer.leg()))
           && !hasLeg(trade)
@@ -366,10 +365,12 @@ final class Inference {
       return Refusal.DECIDED_ELSEWHERE;
     }
     Testimony.Hearsay hearsay = evidence.hearsay.remove(word.hash());
+    boolean isShown =
+        word.settled() && !said.stream().filter(this::settleOnTrust).toList().isEmpty();
     if (word.settled() && hearsay != null) {
       evidence.take(
           new Testimony.Decided(0, new Message.Decided(hearsay.attempt(), hearsay.secret())));
-    } else if (word.settled() && said.stream().filter(this::settleOnTrust).toList().isEmpty()) {
+    } else if (word.settled() && !isShown) {
       return Refusal.NOBODY_SAW_IT_SETTLE;
     }
     if (!word.settled()) {

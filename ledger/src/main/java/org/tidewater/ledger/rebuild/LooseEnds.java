@@ -330,15 +330,22 @@ final class LooseEnds {
 
   private Result decide(Clearing.Decide word) {
     Boolean earlier = evidence.rulings.get(word.hash());
-    if (earlier != null && earlier == word.settled()) {
+    Inference inference = new Inference(context.config(), book, witnesses, evidence);
+    Testimony.Decided legless = word.settled() ? evidence.legless.get(word.hash()) : null;
+    if (earlier == null || earlier != word.settled()) {
+      Refusal refusal =
+          evidence.holds(word.hash()) && !searches.awaitsParent(word.hash())
+              ? inference.rule(word)
+              : ruleOut(word);
+      if (refusal != null) {
+        return new Result.Refused(refusal, Field.HASH);
+      }
+    } else if (legless == null) {
       return Result.DONE;
     }
-    Refusal refusal =
-        evidence.holds(word.hash()) && !searches.awaitsParent(word.hash())
-            ? new Inference(context.config(), book, witnesses, evidence).rule(word)
-            : ruleOut(word);
-    if (refusal != null) {
-      return new Result.Refused(refusal, Field.HASH);
+    if (legless != null) {
+      // The word covers only the amounts that the operator could see.
+      inference.findLeg(legless, searches, true);
     }
     restate(List.of(), false);
     return Result.DONE;

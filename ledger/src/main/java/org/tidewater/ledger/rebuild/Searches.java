@@ -284,9 +284,11 @@ public final class Searches {
   }
 
   private boolean mayYetBeShown(Message.Seek seek) {
+    if (evidence.legless.containsKey(seek.hash())) {
+      return evidence.rulings.getOrDefault(seek.hash(), true);
+    }
     return !evidence.rulings.containsKey(seek.hash())
         && (evidence.holds(seek.hash())
-            || evidence.legless.containsKey(seek.hash())
             || (isDecidedHere(seek) && seek.isPatient() && witnesses.lacksSome()));
   }
 
