@@ -92,9 +92,10 @@ final class NodeFigures implements Consumer<String>, AutoCloseable {
   }
 
   private String describe(long endNanos) {
+    long startNanos = System.nanoTime();
     List<Sample> heard =
-        Parallel.map(sources, CALLS_AT_ONCE, source -> ask(source, endNanos)).stream()
-            .flatMap(Optional::stream)
+        Parallel.map(sources, CALLS_AT_ONCE, source -> ask(source, startNanos, endNanos)).stream()
+            .flatMap(answer -> answer.join().stream())
             .toList();
     List<Sample> processes = heard.stream().filter(s -> s.source.speaksForProcess()).toList();
     List<String> parts = new ArrayList<>();
@@ -112,18 +113,22 @@ final class NodeFigures implements Consumer<String>, AutoCloseable {
     return String.join("; ", parts);
   }
 
-  private static Optional<Sample> ask(Source source, long endNanos) {
+  /** Waits only so long that every source is asked in time, however many are silent. */
+  private CompletableFuture<Optional<Sample>> ask(Source source, long startNanos, long endNanos) {
     long leftNanos = endNanos - System.nanoTime();
     if (leftNanos <= 0) {
-      return Optional.empty();
+      return CompletableFuture.completedFuture(Optional.empty());
     }
-    return source
-        .client
-        .processFigures()
-        .thenApply(figures -> Optional.of(new Sample(source, figures, System.nanoTime())))
-        .exceptionally(_ -> Optional.empty())
-        .completeOnTimeout(Optional.empty(), leftNanos, TimeUnit.NANOSECONDS)
-        .join();
+    CompletableFuture<Optional<Sample>> answer =
+        source
+            .client
+            .processFigures()
+            .thenApply(figures -> Optional.of(new Sample(source, figures, System.nanoTime())))
+            .exceptionally(_ -> Optional.empty())
+            .completeOnTimeout(Optional.empty(), leftNanos, TimeUnit.NANOSECONDS);
+    long turnNanos = (endNanos - startNanos) / 2 / Math.ceilDiv(sources.size(), CALLS_AT_ONCE);
+    answer.copy().completeOnTimeout(Optional.empty(), turnNanos, TimeUnit.NANOSECONDS).join();
+    return answer;
   }
 
   /** By how much the ledgers' terms have risen since they were last asked. */
