@@ -73,6 +73,6 @@ A step reads three flat arrays in place of every link. Children that have never 
 ## A distant third site
 
 A commit waits for one follower and the keeper, so `provision` puts leaders and keepers in the first two sites that are listed. When the near follower is lost, the leader now takes the shorter beats of a distant group after a second.
-The price is that losing both near sites takes the keeper too, and needs a [rebuild](rebuilding.md). A leader that an election has put in the third site stays there until an operator hands over.
+The price is that losing both near sites takes the keeper too, and needs a [rebuild](rebuilding.md). A leader that an election has put in the third site stayed there until an operator handed over. [Both that and the shorter beats proved wrong](three-sites.md) on the full network.
 
 Six ledgers on local processes, with no delay between sites, traded by name at 300 a second while the first site's processes were frozen. p99 was 827 ms in those four seconds, and 318 in the next.

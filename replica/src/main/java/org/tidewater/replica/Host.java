@@ -98,7 +98,10 @@ public final class Host implements AutoCloseable {
       HostedReplica replica = new HostedReplica(loop, number);
       replicas.add(replica);
       served.add(new ServedReplica(loop, replica));
-      gathering.add(config.replicas().get(number).members(), replica);
+      // Where leaders are listed, the list gathers them.
+      if (config.replicas().get(number).leaders().isEmpty()) {
+        gathering.add(config.replicas().get(number).members(), replica);
+      }
       byName.put(replica.name(), replica);
     }
     switchover = new Switchover(loop, replicas);

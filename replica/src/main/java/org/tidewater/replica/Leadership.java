@@ -139,7 +139,12 @@ final class Leadership {
     this.barriers =
         new Barriers(ledger, raft, confirmation, gate, cover::confirm, links, uplink::noncesFor);
     this.pace =
-        new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis, loop.beat());
+        new Pace(
+            place(ledger, loop),
+            depth(ledger.config()),
+            raft::distanceMillis,
+            loop.clock()::busyPercent,
+            loop.beat());
     this.descent = new DescentGauge(ledger, loop.nowMillis());
     this.neighbourClocks =
         new NeighbourClocks(
@@ -203,11 +208,11 @@ final class Leadership {
 
   /** Not soon after its election, whose cause may not be over. */
   boolean mayYieldTo(int follower, long nowMillis) {
-    return nowMillis - electedMillis >= SETTLED_MILLIS && handover.isFit(follower);
+    return nowMillis - electedMillis >= SETTLED_MILLIS && handover.isFit(follower, nowMillis);
   }
 
   void handOver(int successor, long nowMillis) {
-    handover.begin(successor, nowMillis);
+    handover.begin(successor, true, nowMillis);
   }
 
   void vouch() {

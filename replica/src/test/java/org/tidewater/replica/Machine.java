@@ -36,6 +36,7 @@ final class Machine implements Background, Clock, Observer {
   long suspendedMillis;
 
   int stolenPercent;
+  int busyPercent;
   boolean paused;
   boolean backgroundHeld;
 
@@ -184,6 +185,11 @@ final class Machine implements Background, Clock, Observer {
   @Override
   public int stolenPercent() {
     return stolenPercent;
+  }
+
+  @Override
+  public int busyPercent() {
+    return busyPercent;
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class MachinePlacement {
   private final long sites;
   private final List<String> nearSites;
   private final Map<String, String> siteOfOperator = new HashMap<>();
+  private final Map<String, List<Integer>> leaders = new HashMap<>();
 
   /** Each machine's ports will count up from {@code firstPort}. */
   public MachinePlacement(Packing packing, Traffic traffic, List<Machine> machines, int firstPort) {
@@ -151,6 +152,27 @@ public final class MachinePlacement {
                 .thenComparingDouble(each -> each.ledWork / each.machine.cores()));
     leader.ledWork += work(operator);
     Collections.swap(own, own.indexOf(leader), packing.firstLeader(operator));
+    if (inSameSite(leader, own) < own.size()) {
+      leaders.put(operator.name(), succession(leader, own));
+    }
+  }
+
+  private List<Integer> succession(Filling leader, List<Filling> own) {
+    return own.stream()
+        .filter(each -> each.equals(leader) || nearSites.contains(each.machine.site()))
+        .sorted(
+            comparing((Filling each) -> !each.equals(leader))
+                .thenComparing(each -> !each.machine.site().equals(leader.machine.site())))
+        .map(own::indexOf)
+        .toList();
+  }
+
+  /**
+   * For each operator that has been placed in several sites, the replicas that should lead: its
+   * first leader, and then the others in the near sites.
+   */
+  public Map<String, List<Integer>> leaders() {
+    return Map.copyOf(leaders);
   }
 
   /**

@@ -47,7 +47,8 @@ public record NodeFolder(Path path) {
         loops,
         settings.ladder(),
         settings.limits(),
-        settings.tuning());
+        settings.tuning(),
+        null);
   }
 
   public static OperatorConfig trusting(String operator, Map<HostId, Address> hosts) {

@@ -37,6 +37,7 @@ public final class Provisioner {
   private final Map<LedgerName, Credential> credentials = new HashMap<>();
 
   private Map<LedgerName, LedgerSize> sizes = Map.of();
+  private Map<String, List<Integer>> leaders = Map.of();
 
   /** Each process will listen on {@code listenHost} or, if that is null, on its machine's name. */
   public Provisioner(
@@ -54,6 +55,12 @@ public final class Provisioner {
   /** For ledgers that have their processes to themselves. */
   public Provisioner sizing(Map<LedgerName, LedgerSize> told) {
     sizes = told;
+    return this;
+  }
+
+  /** By operator, the replicas that should lead. */
+  public Provisioner leading(Map<String, List<Integer>> planned) {
+    leaders = planned;
     return this;
   }
 
@@ -100,7 +107,11 @@ public final class Provisioner {
   }
 
   private void writeNode(ProcessPlan process, int memoryMib) throws IOException {
-    NodeConfig config = configs.of(process).withMemoryAtLeast(memoryMib);
+    NodeConfig config =
+        configs
+            .of(process)
+            .withMemoryAtLeast(memoryMib)
+            .withLeaders(leaders.get(process.operator()));
     LedgerSize size = sizes.get(process.ledgers().getFirst());
     new NodeFolder(folder.node(process))
         .write(

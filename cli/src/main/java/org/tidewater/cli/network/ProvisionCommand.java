@@ -158,7 +158,7 @@ public final class ProvisionCommand extends Subcommand {
       placing.keepNeighboursApart(topology);
     }
     Plan plan = placing.place();
-    write(topology, plan, machines, traffic);
+    write(topology, plan, machines, traffic, placing.leaders());
     System.out.println(plan.describe());
     System.out.println("Copy to each HOST what hosts/HOST.files lists, and run there:");
     System.out.println("  tidewater host start HOST --dir FOLDER");
@@ -187,7 +187,12 @@ public final class ProvisionCommand extends Subcommand {
         : hosts.stream().map(name -> Machine.of(name, hostCores, hostMemoryGb, "")).toList();
   }
 
-  private void write(Topology topology, Plan plan, List<Machine> machines, Traffic traffic)
+  private void write(
+      Topology topology,
+      Plan plan,
+      List<Machine> machines,
+      Traffic traffic,
+      Map<String, List<Integer>> leaders)
       throws IOException {
     Map<String, List<ProcessPlan>> placed =
         plan.processes().stream().collect(groupingBy(ProcessPlan::machine));
@@ -214,6 +219,7 @@ public final class ProvisionCommand extends Subcommand {
     KeeperPlacement keepers = new KeeperPlacement(plan, sites, firstPort);
     new Provisioner(folder, topology, plan, settings(), listen)
         .sizing(sizes)
+        .leading(leaders)
         .write(
             process -> requireNonNull(options.get(process)),
             () -> keepers.placeAll(folder, listen));

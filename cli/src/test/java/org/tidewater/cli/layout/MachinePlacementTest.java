@@ -64,6 +64,22 @@ class MachinePlacementTest {
     assertThat(leaders).allMatch(process -> isNear(process.machine()));
   }
 
+  @Test
+  void theLeadPassesToTheOtherNearSiteAndNotToTheThird() {
+    MachinePlacement placing = machines(FLEET);
+
+    placing
+        .place()
+        .byOperator()
+        .forEach((operator, group) ->
+            assertThat(placing.leaders().get(operator))
+                .map(group::get)
+                .hasSize(2)
+                .allMatch(process -> isNear(process.machine()))
+                .first()
+                .matches(MachinePlacementTest::leadsFirst));
+  }
+
   private static boolean isNear(String machine) {
     return FLEET.stream().map(Machine::site).distinct().limit(2).anyMatch(machine::startsWith);
   }

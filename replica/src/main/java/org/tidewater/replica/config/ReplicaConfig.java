@@ -17,23 +17,27 @@ import org.tidewater.replica.port.HostId;
  *
  * @param members the hosts of this ledger's three or five replicas, this one included
  * @param neighbours the same list for each of the ledger's neighbours
+ * @param leaders the numbers of the replicas that should lead, best first, or none if any may
  * @param keeper the same at each of its replicas, as is {@code store}
  */
 public record ReplicaConfig(
     LedgerConfig ledger,
     List<HostId> members,
     Map<LedgerName, List<HostId>> neighbours,
+    List<Integer> leaders,
     @Nullable KeeperConfig keeper,
     @Nullable StoreConfig store) {
   public ReplicaConfig(
       LedgerConfig ledger, List<HostId> members, Map<LedgerName, List<HostId>> neighbours) {
-    this(ledger, members, neighbours, null, null);
+    this(ledger, members, neighbours, List.of(), null, null);
   }
 
   public ReplicaConfig {
     members = List.copyOf(members);
     neighbours = Collections.unmodifiableMap(new TreeMap<>(neighbours));
     checkGroup(ledger.name(), members);
+    leaders = List.copyOf(leaders);
+    checkLeaders(leaders, members.size());
     neighbours.forEach(ReplicaConfig::checkGroup);
     if (!neighbours.keySet().equals(ledger.neighbours())) {
       throw new IllegalArgumentException(
@@ -41,16 +45,20 @@ public record ReplicaConfig(
     }
   }
 
+  public ReplicaConfig ledBy(List<Integer> others) {
+    return new ReplicaConfig(ledger, members, neighbours, others, keeper, store);
+  }
+
   public ReplicaConfig keptBy(KeeperConfig other) {
-    return new ReplicaConfig(ledger, members, neighbours, other, store);
+    return new ReplicaConfig(ledger, members, neighbours, leaders, other, store);
   }
 
   public ReplicaConfig shippingTo(StoreConfig other) {
-    return new ReplicaConfig(ledger, members, neighbours, keeper, other);
+    return new ReplicaConfig(ledger, members, neighbours, leaders, keeper, other);
   }
 
   ReplicaConfig under(Rules rules) {
-    return new ReplicaConfig(ledger.under(rules), members, neighbours, keeper, store);
+    return new ReplicaConfig(ledger.under(rules), members, neighbours, leaders, keeper, store);
   }
 
   public LedgerName name() {
@@ -62,12 +70,23 @@ public record ReplicaConfig(
    * share all their hosts lead together, so that one packet and one sync there commit for them all.
    */
   public int preferredLeader() {
-    return preferredLeader(members.getFirst(), members.size());
+    return leaders.isEmpty()
+        ? preferredLeader(members.getFirst(), members.size())
+        : leaders.getFirst();
   }
 
   /** The same, for whoever is still choosing the machines of a group that has this first host. */
   public static int preferredLeader(HostId first, int replicas) {
     return Math.floorMod(first.value().hashCode(), replicas);
+  }
+
+  private static void checkLeaders(List<Integer> leaders, int replicas) {
+    if (leaders.stream().filter(n -> n >= 0 && n < replicas).distinct().count() < leaders.size()) {
+      throw new IllegalArgumentException(
+          "leaders: list replicas by their numbers, from 0 to "
+              + (replicas - 1)
+              + ", and none twice");
+    }
   }
 
   private static void checkGroup(LedgerName name, List<HostId> hosts) {

@@ -11,6 +11,7 @@ public final class Handover {
 
   private final RaftGroup raft;
   private int successor = Vote.NOBODY;
+  private boolean byOperator;
   private boolean invited;
   private long endsMillis;
 
@@ -19,16 +20,18 @@ public final class Handover {
   }
 
   /** Does nothing during an attempt or just after, so repeated calls cannot stop the log. */
-  public void begin(int follower, long nowMillis) {
+  public void begin(int follower, boolean forOperator, long nowMillis) {
     if (endsMillis == 0 || nowMillis >= endsMillis + LONGEST_MILLIS) {
       successor = follower;
+      byOperator = forOperator;
       invited = false;
+      raft.successors().tried(follower);
       endsMillis = nowMillis + LONGEST_MILLIS;
     }
   }
 
-  public boolean isFit(int follower) {
-    return raft.slowDiskHandover().isFit(follower);
+  public boolean isFit(int follower, long nowMillis) {
+    return raft.successors().isFit(follower, nowMillis);
   }
 
   public boolean isUnderWay() {
@@ -37,15 +40,15 @@ public final class Handover {
 
   /** Begins one unasked if a follower would do better. Returns when it is next due. */
   public long step(long nowMillis) {
-    int quicker = raft.slowDiskHandover().successor();
+    int quicker = raft.successors().choose(nowMillis);
     if (quicker != Vote.NOBODY) {
-      begin(quicker, nowMillis);
+      begin(quicker, false, nowMillis);
     }
     if (!isUnderWay() || nowMillis >= endsMillis) {
       successor = Vote.NOBODY;
       return Long.MAX_VALUE;
     }
-    invited = invited || raft.invite(successor);
+    invited = invited || raft.invite(successor, byOperator);
     return endsMillis;
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.consensus;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tidewater.protocol.value.LedgerName;
@@ -10,12 +11,14 @@ import org.tidewater.replica.wire.PeerSender;
  * What a replica's Raft node is built on, and what outlasts it when a copy replaces the log.
  *
  * @param self this replica's number among {@code size}
+ * @param leaders the replicas that should lead, best first, or none if any may
  * @param sharesHost whether other ledgers have replicas on its host
  */
 public record RaftContext(
     LedgerName ledger,
     int self,
     int size,
+    List<Integer> leaders,
     int retainedEntries,
     long retainedBytes,
     boolean sharesHost,

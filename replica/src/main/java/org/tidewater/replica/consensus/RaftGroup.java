@@ -34,7 +34,7 @@ public final class RaftGroup {
   private final LeaderWatch leaderWatch;
   private final Election election;
   private final LogClock logClock;
-  private final SlowDiskHandover slowDiskHandover;
+  private final Successors successors;
   private final HeldLog held;
   private final FollowerCommit followerCommit;
   private final Currency currency = new Currency();
@@ -52,7 +52,7 @@ public final class RaftGroup {
     leaderWatch = new LeaderWatch(context);
     election = new Election(context, log, leaderWatch);
     logClock = new LogClock(context.clock(), context.store(), context.size());
-    slowDiskHandover = new SlowDiskHandover(context);
+    successors = new Successors(context);
     held = new HeldLog(context, log, retention, applied);
     followerCommit = new FollowerCommit(context);
   }
@@ -82,7 +82,7 @@ public final class RaftGroup {
       case PeerMessage.Appended reply -> {
         if (current && leading != null) {
           logClock.report(from, reply.wallMillis(), reply.echo().sentMillis());
-          slowDiskHandover.report(from, reply.quickDisk(), reply.stolenPercent());
+          successors.report(leading.follower(from), reply, log.lastIndex(), now);
           leading.receive(from, reply, now);
           held.commitThrough(leading.committed());
         }
@@ -100,10 +100,11 @@ public final class RaftGroup {
         election.count(from, reply, now);
         leadIfElected(now);
       }
-      case PeerMessage.Invitation _ -> {
+      case PeerMessage.Invitation invitation -> {
         if (current && from == leader()) {
           leaderWatch.giveUp();
           election.stand(now);
+          successors.invited(term(), invitation.byOperator());
         }
       }
     }
@@ -150,7 +151,8 @@ public final class RaftGroup {
                   quick,
                   hasClient(),
                   currency.isAssured(),
-                  stolen));
+                  stolen,
+                  successors.busyPercent()));
     }
   }
 
@@ -201,6 +203,7 @@ public final class RaftGroup {
       follower.roundTrip.expect(election.allowanceMillis());
     }
     election.leaderKnown();
+    successors.elected(term(), nowMillis);
     // Clients at any replica may have been waiting for this election.
     context.others().forEach(this::attend);
     // Until an entry of its own term commits, a leader cannot know what else has.
@@ -250,16 +253,16 @@ public final class RaftGroup {
     held.append(new EntryRun(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
   }
 
-  SlowDiskHandover slowDiskHandover() {
-    return slowDiskHandover;
+  Successors successors() {
+    return successors;
   }
 
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
-  boolean invite(int peer) {
+  boolean invite(int peer, boolean byOperator) {
     attend(peer);
     boolean level = leading != null && leading.follower(peer).match == log.lastIndex();
     if (level) {
-      context.peers().send(peer, new PeerMessage.Invitation(term()));
+      context.peers().send(peer, new PeerMessage.Invitation(term(), byOperator));
     }
     return level;
   }

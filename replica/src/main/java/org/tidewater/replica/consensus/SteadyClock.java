@@ -128,4 +128,9 @@ public final class SteadyClock implements Clock {
   public int stolenPercent() {
     return machine.stolenPercent();
   }
+
+  @Override
+  public int busyPercent() {
+    return machine.busyPercent();
+  }
 }

@@ -115,6 +115,7 @@ public final class GroupMember {
             config.name(),
             self,
             size,
+            config.leaders(),
             retained,
             retainedBytes,
             shared,

@@ -17,4 +17,11 @@ public interface Clock {
   default int stolenPercent() {
     return 0;
   }
+
+  /**
+   * How much of the last second or two the machine's processors were not idle, whoever used them.
+   */
+  default int busyPercent() {
+    return 0;
+  }
 }

@@ -100,7 +100,8 @@ final class PeerCodec {
                 (m.quickDisk() ? QUICK_DISK : 0)
                     | (m.hasClient() ? HAS_CLIENT : 0)
                     | (m.assured() ? ASSURED : 0))
-            .writeByte(m.stolenPercent());
+            .writeByte(m.stolenPercent())
+            .writeByte(m.busyPercent());
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
@@ -112,7 +113,8 @@ final class PeerCodec {
         m.last().write(out.writeByte(4).writeBoolean(m.trial()).writeInt(m.term()));
         out.writeLong(m.sentMillis()).writeInt(m.tripMillis());
       }
-      case PeerMessage.Invitation m -> out.writeByte(20).writeInt(m.term());
+      case PeerMessage.Invitation m ->
+          out.writeByte(20).writeInt(m.term()).writeBoolean(m.byOperator());
       case PeerMessage.VoteReply m ->
           out.writeByte(5)
               .writeBoolean(m.trial())
@@ -203,7 +205,7 @@ final class PeerCodec {
       case 13 ->
           new PeerMessage.Inward(LedgerName.read(in), in.readByte(), LinkCodec.readDetoured(in));
       case 14 -> new PeerMessage.Doubt(in.readInt());
-      case 20 -> new PeerMessage.Invitation(in.readInt());
+      case 20 -> new PeerMessage.Invitation(in.readInt(), in.readBoolean());
       case 21 -> new PeerMessage.Gap(in.readInt());
       case 70 -> new PeerMessage.StopWanted(in.readLong());
       case 30 -> new PeerMessage.PageRequest(Extent.read(in));
@@ -242,6 +244,7 @@ final class PeerCodec {
         (flags & QUICK_DISK) != 0,
         (flags & HAS_CLIENT) != 0,
         (flags & ASSURED) != 0,
+        in.readByte(),
         in.readByte());
   }
 

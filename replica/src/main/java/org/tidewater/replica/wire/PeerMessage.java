@@ -101,7 +101,8 @@ public sealed interface PeerMessage {
       boolean quickDisk,
       boolean hasClient,
       boolean assured,
-      int stolenPercent)
+      int stolenPercent,
+      int busyPercent)
       implements Raft {}
 
   /** The follower lacks the entry before {@code refused}; the one at {@code hint} may match. */
@@ -126,7 +127,7 @@ public sealed interface PeerMessage {
   }
 
   /** The leader of this term asks a follower that has its whole log to stand at once. */
-  record Invitation(int term) implements Raft {}
+  record Invitation(int term, boolean byOperator) implements Raft {}
 
   /** {@code term} is the one asked about if the vote is granted, and otherwise the sender's. */
   record VoteReply(boolean trial, int term, boolean granted, long askedMillis) implements Raft {

@@ -1,5 +1,6 @@
 package org.tidewater.replica.write;
 
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -57,6 +58,14 @@ public final class Pace {
 
   private static final int DISTANT_SPEED_UP = 4;
 
+  /** On a busier machine than this, a distant leader's beat doubles with every so many points. */
+  private static final int ROOMY_PERCENT = 55;
+
+  private static final double PERCENT_A_DOUBLING = 12;
+
+  /** Where a machine is nearly full, its institutions make room by holding this much longer. */
+  private static final int MOST_SLOW_DOWN = 2;
+
   /** How many beats may be borrowed for work that was held, so that a short lull frees none. */
   private static final int OVERDRAFT = 2;
 
@@ -70,6 +79,7 @@ public final class Pace {
   private final Place place;
   private final int nearHoldMillis;
   private final LongSupplier distanceMillis;
+  private final IntSupplier busyPercent;
   private final SharedBeat host;
   private long beatMillis;
 
@@ -82,14 +92,23 @@ public final class Pace {
   private boolean leftSomeOut;
   private boolean hadPlenty;
 
-  /** {@code distanceMillis} gives the least time that a commit can take. */
-  public Pace(Place place, int depth, LongSupplier distanceMillis, SharedBeat host) {
+  /**
+   * {@code distanceMillis} gives the least time that a commit can take, and {@code busyPercent} how
+   * full the machine is.
+   */
+  public Pace(
+      Place place,
+      int depth,
+      LongSupplier distanceMillis,
+      IntSupplier busyPercent,
+      SharedBeat host) {
     this.host = host;
     this.beatMillis = place.beatMillis;
     this.place = place;
     int extraLevels = place == Place.LEAF ? Math.max(0, depth - USUAL_DEPTH) : 0;
     this.nearHoldMillis = place.holdMillis - extraLevels * HOLD_MILLIS_A_LEVEL;
     this.distanceMillis = distanceMillis;
+    this.busyPercent = busyPercent;
   }
 
   /** When work that has waited since then may be proposed, if no commit comes first. */
@@ -146,10 +165,27 @@ public final class Pace {
     return Math.clamp(host.isBusy(nowMillis) ? 0 : queuedMillis, nowMillis - holdMillis, nowMillis);
   }
 
+  /**
+   * A distant leader makes up for its slow commits with shorter beats, but only with processor time
+   * that is spare. When a site is lost, all leaders become distant just as they crowd onto the
+   * machines that are left. See journal/three-sites.md.
+   */
+  private double stretch() {
+    if (distanceMillis.getAsLong() < DISTANT_MILLIS) {
+      return 1;
+    }
+    double doublings = Math.max(0, busyPercent.getAsInt() - ROOMY_PERCENT) / PERCENT_A_DOUBLING;
+    return Math.min(Math.pow(2, doublings) / DISTANT_SPEED_UP, place.holds() ? MOST_SLOW_DOWN : 1);
+  }
+
   public void proposed(long messages, boolean full, long nowMillis) {
-    int speedUp = distanceMillis.getAsLong() < DISTANT_MILLIS ? 1 : DISTANT_SPEED_UP;
-    long beat = Math.max(1, place.beatMillis / speedUp);
-    holdMillis = Math.max(1, nearHoldMillis / speedUp);
+    double stretch = stretch();
+    long beat = Math.max(1, (long) (place.beatMillis * stretch));
+    holdMillis = Math.max(1, (int) (nearHoldMillis * stretch));
+    if (freeMillis > nowMillis) {
+      // As many beats stay used, or each change would free a burst.
+      freeMillis = nowMillis + (freeMillis - nowMillis) * beat / beatMillis;
+    }
     nextBeatMillis = nowMillis + beat - nowMillis % beat;
     beatMillis = beat;
     leftSomeOut = full;

@@ -109,7 +109,18 @@ class SpareTest {
     LedgerName name = new LedgerName("csd");
     RaftContext context =
         new RaftContext(
-            name, 0, 3, 8192, 64 << 20, sharesHost, null, new Stalls(), null, null, peers);
+            name,
+            0,
+            3,
+            List.of(),
+            8192,
+            64 << 20,
+            sharesHost,
+            null,
+            new Stalls(),
+            null,
+            null,
+            peers);
     return new Replication(
         context, log, 1, 0, new LogClock(new SteadyClock(STOPPED), context.store(), 3), 1_000);
   }
@@ -141,7 +152,7 @@ class SpareTest {
     PeerMessage.Echo echo = new PeerMessage.Echo(0, sentMillis);
     leader.receive(
         peer,
-        new PeerMessage.Appended(1, log.lastIndex(), echo, 0, 0, false, hasClient, false, 0),
+        new PeerMessage.Appended(1, log.lastIndex(), echo, 0, 0, false, hasClient, false, 0, 0),
         atMillis);
   }
 }

@@ -43,14 +43,14 @@ class PaceTest {
   void aLeaderFarFromItsFollowersWaitsLess() {
     assertThat(
             entriesInThreeSeconds(
-                new Pace(Pace.Place.HUB, 2, () -> 20, new SharedBeat()), 1, false))
+                new Pace(Pace.Place.HUB, 2, () -> 20, () -> 0, new SharedBeat()), 1, false))
         .isEqualTo(3_000 / 4 + 7);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 65", "3, 65", "4, 55", "6, 35"})
   void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile(int depth, int holdMillis) {
-    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1, new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1, () -> 0, new SharedBeat());
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
@@ -62,7 +62,7 @@ class PaceTest {
 
   @Test
   void aLeafWithAFewEntriesASecondNeverWaits() {
-    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1, new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1, () -> 0, new SharedBeat());
     for (long nowMillis = 3_000; nowMillis < 60_000; nowMillis += 130) {
       assertThat(pace.dueMillis(0, 1, nowMillis)).isLessThanOrEqualTo(nowMillis);
       pace.proposed(1, false, nowMillis);
@@ -72,7 +72,9 @@ class PaceTest {
   @ParameterizedTest
   @EnumSource
   void everyPlaceHasABeatWhenItIsFarFromItsFollowers(Pace.Place place) {
-    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20, new SharedBeat()), 1, false))
+    assertThat(
+            entriesInThreeSeconds(
+                new Pace(place, 6, () -> 20, () -> 0, new SharedBeat()), 1, false))
         .isBetween(90, 3_000);
   }
 
@@ -81,7 +83,7 @@ class PaceTest {
   void smallLedgersKeepToOneBeatOnlyWhileTheirHostIsBusy(int gapMillis, int turnsWithEntries) {
     SharedBeat host = new SharedBeat();
     Pace[] paces = new Pace[100];
-    Arrays.setAll(paces, _ -> new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, host));
+    Arrays.setAll(paces, _ -> new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, () -> 0, host));
     Map<Pace, Long> queued = new LinkedHashMap<>();
     Set<Long> turns = new HashSet<>();
     for (long now = 3_000; now < 7_000; now++) {
@@ -100,8 +102,42 @@ class PaceTest {
     assertThat(turns).filteredOn(at -> at >= 4_000).hasSize(turnsWithEntries);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "LEAF, 20, 55, 16",
+    "LEAF, 20, 67, 32",
+    "LEAF, 20, 79, 65",
+    "LEAF, 20, 100, 130",
+    "HUB, 20, 55, 4",
+    "HUB, 20, 100, 16",
+    "LEAF, 1, 100, 65"
+  })
+  void aDistantLeaderHurriesOnlyAsFarAsItsMachineHasRoom(
+      Pace.Place place, int distanceMillis, int busyPercent, int holdMillis) {
+    Pace pace = new Pace(place, 3, () -> distanceMillis, () -> busyPercent, new SharedBeat());
+    for (int entry = 0; entry < 70; entry++) {
+      pace.proposed(1, false, 3_200);
+    }
+
+    assertThat(pace.dueMillis(0, 1, 3_200)).isEqualTo(3_200 + holdMillis);
+  }
+
+  @Test
+  void aLongerBeatFreesNoBurst() {
+    int[] busyPercent = {0};
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 20, () -> busyPercent[0], new SharedBeat());
+    for (int entry = 0; entry < 70; entry++) {
+      pace.proposed(1, false, 3_000);
+    }
+
+    busyPercent[0] = 79;
+    pace.proposed(1, false, 3_000);
+
+    assertThat(pace.dueMillis(0, 1, 3_000)).isEqualTo(3_065);
+  }
+
   private static Pace near() {
-    return new Pace(Pace.Place.HUB, 2, () -> 1, new SharedBeat());
+    return new Pace(Pace.Place.HUB, 2, () -> 1, () -> 0, new SharedBeat());
   }
 
   private static int entriesInThreeSeconds(Pace pace, int messages, boolean full) {

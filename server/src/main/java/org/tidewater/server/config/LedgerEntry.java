@@ -45,10 +45,11 @@ public record LedgerEntry(
         .filter(Objects::nonNull);
   }
 
-  ReplicaConfig toReplicaConfig(Ladder ladder, Limits limits) {
+  ReplicaConfig toReplicaConfig(Ladder ladder, Limits limits, @Nullable List<Integer> leaders) {
     LedgerConfig ledger =
         new LedgerConfig(
             name, role, securities, cash, otherRoot, ladder, limits, RunningRules.RULES);
-    return new ReplicaConfig(ledger, replicas, neighbours);
+    return new ReplicaConfig(ledger, replicas, neighbours)
+        .ledBy(leaders == null ? List.of() : leaders);
   }
 }

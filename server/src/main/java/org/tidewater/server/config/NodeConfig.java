@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
@@ -18,6 +19,8 @@ import org.tidewater.replica.config.Tuning;
  * @param credentials the file that lists who may call the API
  * @param ladder the same across the network
  * @param limits the same on every replica of a ledger
+ * @param leaders the numbers of the replicas that should lead its ledgers, best first; the same on
+ *     every replica
  */
 public record NodeConfig(
     int version,
@@ -30,7 +33,8 @@ public record NodeConfig(
     List<LoopConfig> loops,
     Ladder ladder,
     Limits limits,
-    Tuning tuning) {
+    Tuning tuning,
+    @Nullable List<Integer> leaders) {
   public static final int VERSION = 1;
 
   public NodeConfig {
@@ -38,7 +42,7 @@ public record NodeConfig(
     loops = List.copyOf(loops);
     new PlacementRules(operator, operators).check(loops);
     for (LoopConfig loop : loops) {
-      loop.ledgers().forEach(ledger -> ledger.toReplicaConfig(ladder, limits));
+      loop.ledgers().forEach(ledger -> ledger.toReplicaConfig(ladder, limits, leaders));
     }
   }
 
@@ -54,7 +58,24 @@ public record NodeConfig(
         others,
         ladder,
         limits,
-        tuning);
+        tuning,
+        leaders);
+  }
+
+  public NodeConfig withLeaders(@Nullable List<Integer> others) {
+    return new NodeConfig(
+        version,
+        operator,
+        certificate,
+        privateKey,
+        credentials,
+        dataDirectory,
+        operators,
+        loops,
+        ladder,
+        limits,
+        tuning,
+        others);
   }
 
   public NodeConfig withMemoryAtLeast(int mib) {
@@ -73,13 +94,16 @@ public record NodeConfig(
         loops,
         ladder,
         limits.atLeast(floors),
-        tuning);
+        tuning,
+        leaders);
   }
 
   public HostConfig hostConfig(LoopConfig loop) {
     return new HostConfig(
         loop.host(),
-        loop.ledgers().stream().map(ledger -> ledger.toReplicaConfig(ladder, limits)).toList(),
+        loop.ledgers().stream()
+            .map(ledger -> ledger.toReplicaConfig(ladder, limits, leaders))
+            .toList(),
         tuning);
   }
 

@@ -27,7 +27,7 @@ public final class SystemClock implements Clock {
               FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
 
   private final long originNanos = System.nanoTime();
-  private final StolenTime stolen = new StolenTime(Path.of("/proc/stat"));
+  private final ProcessorTime processors = new ProcessorTime(Path.of("/proc/stat"));
 
   @Override
   public long monotonicMillis() {
@@ -62,6 +62,12 @@ public final class SystemClock implements Clock {
   /** Only for the thread of the host that has this clock. */
   @Override
   public int stolenPercent() {
-    return stolen.percent(monotonicMillis());
+    return processors.stolenPercent(monotonicMillis());
+  }
+
+  /** Only for that thread too. */
+  @Override
+  public int busyPercent() {
+    return processors.busyPercent(monotonicMillis());
   }
 }

@@ -8,9 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.StringTokenizer;
 
-/** The share of the processor time that this machine wanted which went to other tenants. */
-final class StolenTime {
+/** Where this machine's processor time has lately gone. */
+final class ProcessorTime {
   private static final int PERIOD_MILLIS = 5_000;
+  private static final int BUSY_PERIOD_MILLIS = 500;
+
+  /** Leaders slow down as the machine fills, and with a shorter memory they would swing. */
+  private static final double BUSY_MEMORY_MILLIS = 1_500;
+
   private static final int FIRST_LINE_BYTES = 256;
 
   // Places in the first line of Linux's /proc/stat.
@@ -27,20 +32,44 @@ final class StolenTime {
   private Ticks last = new Ticks(0, 0, 0);
   private long dueMillis;
   private int percent;
+  private Ticks lastForBusy;
+  private long busyReadMillis;
+  private double busyPercent;
 
-  /** A system without that file counts no stolen time. */
-  StolenTime(Path counters) {
+  /** A system without that file seems idle, and never robbed. */
+  ProcessorTime(Path counters) {
     this.counters = counters;
     if (Files.isReadable(counters)) {
       last = read();
       dueMillis = PERIOD_MILLIS;
     } else {
       dueMillis = Long.MAX_VALUE;
+      busyReadMillis = Long.MAX_VALUE;
     }
+    lastForBusy = last;
   }
 
-  /** Each period counts twice as much as the one before. */
-  int percent(long nowMillis) {
+  /** The share of all its time that it wanted, whether it got it or not. */
+  int busyPercent(long nowMillis) {
+    long passedMillis = nowMillis - busyReadMillis;
+    if (passedMillis >= BUSY_PERIOD_MILLIS) {
+      busyReadMillis = nowMillis;
+      Ticks now = read();
+      if (now.all > lastForBusy.all) {
+        double latest = 100.0 * (now.wanted - lastForBusy.wanted) / (now.all - lastForBusy.all);
+        double weight = Math.min(1, passedMillis / BUSY_MEMORY_MILLIS);
+        busyPercent += weight * (Math.clamp(latest, 0, 100) - busyPercent);
+        lastForBusy = now;
+      }
+    }
+    return (int) Math.round(busyPercent);
+  }
+
+  /**
+   * The share of what it wanted that went to other tenants. Each period counts twice as much as the
+   * one before.
+   */
+  int stolenPercent(long nowMillis) {
     if (nowMillis >= dueMillis) {
       dueMillis = nowMillis + PERIOD_MILLIS;
       Ticks now = read();

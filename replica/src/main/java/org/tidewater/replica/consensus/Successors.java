@@ -1,0 +1,220 @@
+package org.tidewater.replica.consensus;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.wire.PeerMessage;
+
+/**
+ * Finds a follower that would lead better than this replica. A leader whose disk is slow, whose
+ * machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
+ * depose it, yet every commit waits for it. Nothing here bears on safety. See
+ * journal/three-sites.md.
+ */
+final class Successors {
+  /** A live follower answers more often than this. */
+  private static final int FRESH_MILLIS = 500;
+
+  /** About one rented machine in ten loses this much at a time, and mostly for minutes. */
+  private static final int ROBBED_PERCENT = 20;
+
+  /** A machine that was robbed takes its leaders back once it loses less than this. */
+  private static final int SOUND_PERCENT = 15;
+
+  /** A successor must lose this many times less, so that replicas which all suffer stay put. */
+  private static final int LESS_ROBBED = 3;
+
+  // A full machine sheds leaders to one with room, and takes its own back unless it is crowded.
+  private static final int FULL_PERCENT = 93;
+  private static final int CROWDED_PERCENT = 85;
+  private static final int ROOMY_PERCENT = 75;
+
+  /** No more than this are in flight to a follower that keeps up. */
+  private static final int LEVEL_ENTRIES = 32;
+
+  /** Longer than a spike. The leaders on a full machine leave one by one, until it has room. */
+  private static final int SHED_MILLIS = 2_000;
+
+  /** For an election's winner in a distant site, whose near follower was there all along. */
+  private static final int CORRECT_MILLIS = 1_000;
+
+  /** A replica that has come back may still be applying, or fetching its history. */
+  private static final int RETURN_MILLIS = 15_000;
+
+  /** Each leader takes up to this many times those waits, so that few hand over at once. */
+  private static final int MOST_STAGGER = 4;
+
+  /** Time enough to stop the machine from which an operator has moved the lead. */
+  private static final int OPERATORS_CHOICE_MILLIS = 600_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** What a follower last reported. */
+  private static final class Candidate {
+    final int replica;
+    long heardMillis = Long.MIN_VALUE;
+    boolean quickDisk;
+    int stolenPercent;
+    int busyPercent;
+
+    /** Since when it has kept up in this term, on a sound machine. */
+    long steadyMillis = NEVER;
+
+    Candidate(int replica) {
+      this.replica = replica;
+    }
+  }
+
+  private final RaftContext context;
+  private final List<Candidate> candidates;
+  private int invitedTerm;
+  private int operatorsTerm;
+  private boolean wasInvited;
+  private long electedMillis;
+  private long staysUntilMillis;
+  private long fullSinceMillis = NEVER;
+  private double stagger = 1;
+
+  Successors(RaftContext context) {
+    this.context = context;
+    this.candidates = IntStream.range(0, context.size()).mapToObj(Candidate::new).toList();
+  }
+
+  /** This replica stands in that term because its leader asked it to. */
+  void invited(int term, boolean byOperator) {
+    invitedTerm = term;
+    operatorsTerm = byOperator ? term : 0;
+  }
+
+  void elected(int term, long nowMillis) {
+    wasInvited = term == invitedTerm;
+    electedMillis = nowMillis;
+    staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
+    fullSinceMillis = NEVER;
+    candidates.forEach(each -> each.steadyMillis = NEVER);
+    if (isPlanned()) {
+      stagger = context.random().nextDouble(1, MOST_STAGGER);
+    }
+  }
+
+  /** Zero where no leaders are listed, since nothing would bring a leader that was shed back. */
+  int busyPercent() {
+    return isPlanned() ? context.clock().busyPercent() : 0;
+  }
+
+  /** Call it before the reply is counted as an answer. */
+  void report(Progress follower, PeerMessage.Appended reply, long lastIndex, long nowMillis) {
+    Candidate it = candidates.get(follower.peer);
+    boolean steady =
+        reply.quickDisk()
+            && reply.stolenPercent() < SOUND_PERCENT
+            && lastIndex - reply.index() <= LEVEL_ENTRIES
+            && nowMillis - Math.min(follower.askedMillis, reply.echo().sentMillis())
+                <= FRESH_MILLIS;
+    it.steadyMillis = steady ? Math.min(it.steadyMillis, nowMillis) : NEVER;
+    it.heardMillis = nowMillis;
+    it.quickDisk = reply.quickDisk();
+    it.stolenPercent = reply.stolenPercent();
+    it.busyPercent = reply.busyPercent();
+  }
+
+  /** Whether it is following, and would have no cause to hand over in its turn. */
+  boolean isFit(int follower, long nowMillis) {
+    return withQuickDisks(nowMillis)
+        .anyMatch(each -> each.replica == follower && each.stolenPercent < ROBBED_PERCENT);
+  }
+
+  /** A follower that would do better, or {@link Vote#NOBODY} if this leader stays. */
+  int choose(long nowMillis) {
+    if (context.store().health().isSlow()) {
+      // Unless a majority's disks are quick, any leader would wait.
+      return withQuickDisks(nowMillis).count() >= context.majority()
+          ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
+          : Vote.NOBODY;
+    }
+    fullSinceMillis = busyPercent() < FULL_PERCENT ? NEVER : Math.min(fullSinceMillis, nowMillis);
+    if (hasLasted(fullSinceMillis, SHED_MILLIS, nowMillis)) {
+      return best(
+          withQuickDisks(nowMillis)
+              .filter(each -> each.busyPercent < ROOMY_PERCENT)
+              .filter(each -> each.stolenPercent < ROBBED_PERCENT),
+          comparingInt(each -> each.busyPercent));
+    }
+    int stolen = context.clock().stolenPercent();
+    int lessRobbed = stolen < ROBBED_PERCENT ? Vote.NOBODY : lessRobbedThan(stolen, nowMillis);
+    return lessRobbed != Vote.NOBODY || rank(context.self()) == 0 || nowMillis < staysUntilMillis
+        ? lessRobbed
+        : earlierInTheList(nowMillis);
+  }
+
+  /** Only one that is listed, since a distant site costs more than stolen time does. */
+  private int lessRobbedThan(int stolenPercent, long nowMillis) {
+    return best(
+        withQuickDisks(nowMillis)
+            .filter(each -> isListed(each.replica))
+            .filter(each -> LESS_ROBBED * each.stolenPercent <= stolenPercent)
+            .filter(each -> each.busyPercent < CROWDED_PERCENT),
+        comparingInt(each -> each.stolenPercent));
+  }
+
+  private int earlierInTheList(long nowMillis) {
+    boolean strayed = !wasInvited && !isListed(context.self());
+    for (int place = 0; place < rank(context.self()); place++) {
+      Candidate it = candidates.get(context.leaders().get(place));
+      boolean corrects = strayed && it.steadyMillis <= electedMillis + CORRECT_MILLIS;
+      int waitMillis = corrects ? CORRECT_MILLIS : RETURN_MILLIS;
+      if (hasLasted(it.steadyMillis, waitMillis, nowMillis) && isFresh(it, nowMillis)) {
+        if (it.busyPercent < CROWDED_PERCENT) {
+          return it.replica;
+        }
+        if (!corrects) {
+          it.steadyMillis = NEVER; // Or its first lull would bring all its leaders back at once.
+        }
+      }
+    }
+    return Vote.NOBODY;
+  }
+
+  /** Each attempt stops the log, so a follower that does not take the lead must earn another. */
+  void tried(int follower) {
+    candidates.get(follower).steadyMillis = NEVER;
+    fullSinceMillis = NEVER;
+  }
+
+  private boolean hasLasted(long sinceMillis, int leastMillis, long nowMillis) {
+    return sinceMillis <= nowMillis - (long) (stagger * leastMillis);
+  }
+
+  private int best(Stream<Candidate> able, Comparator<Candidate> amongEquals) {
+    return able.min(comparingInt((Candidate each) -> rank(each.replica)).thenComparing(amongEquals))
+        .map(each -> each.replica)
+        .orElse(Vote.NOBODY);
+  }
+
+  private Stream<Candidate> withQuickDisks(long nowMillis) {
+    return candidates.stream().filter(each -> each.quickDisk && isFresh(each, nowMillis));
+  }
+
+  private static boolean isFresh(Candidate candidate, long nowMillis) {
+    return candidate.heardMillis > nowMillis - FRESH_MILLIS;
+  }
+
+  private boolean isPlanned() {
+    return !context.leaders().isEmpty();
+  }
+
+  private boolean isListed(int replica) {
+    return !isPlanned() || context.leaders().contains(replica);
+  }
+
+  /** Those that are not listed come last, together. */
+  private int rank(int replica) {
+    int place = context.leaders().indexOf(replica);
+    return place < 0 ? context.leaders().size() : place;
+  }
+}

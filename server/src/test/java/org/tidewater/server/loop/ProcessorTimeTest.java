@@ -1,0 +1,60 @@
+package org.tidewater.server.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProcessorTimeTest {
+  @TempDir Path folder;
+
+  @Test
+  void itFollowsTheShareOfWantedTimeThatWasStolen() throws IOException {
+    ProcessorTime time = new ProcessorTime(count(7_000, 9_000, 8_000));
+
+    count(7_300, 9_400, 8_300);
+    assertThat(time.stolenPercent(4_999)).isZero();
+    assertThat(time.stolenPercent(5_000)).isEqualTo(25);
+    count(7_600, 9_800, 8_600);
+    assertThat(time.stolenPercent(10_000)).isEqualTo(37);
+    count(8_200, 10_200, 8_600);
+    assertThat(time.stolenPercent(15_000)).isEqualTo(18);
+  }
+
+  @Test
+  void anIdleMachineLosesLittle() throws IOException {
+    ProcessorTime time = new ProcessorTime(count(0, 0, 0));
+
+    count(10, 980, 10);
+
+    assertThat(time.stolenPercent(5_000)).isEqualTo(2);
+  }
+
+  @Test
+  void aSystemThatDoesNotCountLosesNothing() {
+    assertThat(new ProcessorTime(folder.resolve("absent")).stolenPercent(60_000)).isZero();
+  }
+
+  @Test
+  void itFollowsHowBusyTheMachineIsWithinASecondOrTwo() throws IOException {
+    ProcessorTime time = new ProcessorTime(count(7_000, 9_000, 0));
+
+    count(7_060, 9_010, 30);
+    assertThat(time.busyPercent(499)).isZero();
+    assertThat(time.busyPercent(500)).isEqualTo(30);
+    count(7_120, 9_020, 60);
+    assertThat(time.busyPercent(1_000)).isEqualTo(50);
+    count(7_160, 9_380, 60);
+    assertThat(time.busyPercent(3_000)).isEqualTo(10);
+    assertThat(new ProcessorTime(folder.resolve("absent")).busyPercent(60_000)).isZero();
+  }
+
+  private Path count(long used, long idle, long stolen) throws IOException {
+    return Files.writeString(
+        folder.resolve("stat"),
+        "cpu  %d 0 0 %d 0 0 0 %d 0 0\ncpu0 1 2 3 4 5 6 7 8 0 0\n".formatted(used, idle, stolen));
+  }
+}
