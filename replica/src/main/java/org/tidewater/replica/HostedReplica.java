@@ -113,7 +113,7 @@ final class HostedReplica {
     int peer = config.members().indexOf(host);
     if (peer >= 0) {
       wake();
-      member.replaced(peer);
+      member.admission().replaced(peer);
     }
   }
 
@@ -222,7 +222,7 @@ final class HostedReplica {
     if (leading != null && uplink.hostsOf(neighbour) != null) {
       leading.receive(neighbour, path, speaker, frame, loop.nowMillis());
     } else if (frame instanceof LinkFrame.Swapped answer) {
-      member.receive(neighbour, answer);
+      member.admission().receive(neighbour, answer);
     } else if (leading == null) {
       // A neighbour turns to followers only when it has no leader here that answers.
       member.raft().wantLeader();

@@ -161,7 +161,7 @@ final class Leadership {
     this.hearing = new Hearing(member, links, uplink, this::log, loop.ports().observer());
     this.stand = new WitnessStand(member, links, uplink, this::log, loop.ports(), wake);
     uplink.carriers().keySet().forEach(this::watch);
-    if (ledger.recovery().isServing() && member.lacksMarkedWork()) {
+    if (ledger.recovery().isServing() && member.admission().lacksMarkedWork()) {
       haltIndex = log(new Protecting.Halted(Protecting.Cause.GIVEN_UP));
     }
   }

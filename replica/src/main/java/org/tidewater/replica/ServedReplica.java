@@ -165,7 +165,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
   @Override
   public boolean vouchForDisk() {
     hosted.wake();
-    if (isHalted() || !member.vouching().vouch()) {
+    if (isHalted() || !member.admission().vouching().vouch()) {
       return false;
     }
     Leadership leading = hosted.leadership();
@@ -185,7 +185,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
     hosted.wake();
     Leadership leading = hosted.leadership();
     if (leading == null) {
-      return member.vouching().giveUpMarkedWork();
+      return member.admission().vouching().giveUpMarkedWork();
     } else if (!isHalted()) {
       return leading.giveUpMissingFunds();
     } else if (!leading.mayAcceptLoss()) {
@@ -216,7 +216,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
 
   @Override
   public KeeperStatus keeper() {
-    KeeperStatus starting = member.comebackStatus();
+    KeeperStatus starting = member.admission().comebackStatus();
     if (starting != null) {
       return starting;
     }

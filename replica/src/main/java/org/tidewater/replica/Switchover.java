@@ -43,7 +43,7 @@ public final class Switchover {
   /** Writes snapshots to rehearse on. Little history or log is then left for the switch itself. */
   public void prepare() {
     replicas.forEach((name, replica) -> {
-      if (replica.member().isEstablished() && !store.of(name).isWritingSnapshot()) {
+      if (replica.member().admission().isEstablished() && !store.of(name).isWritingSnapshot()) {
         store.of(name).snapshot(() -> {});
       }
     });
@@ -116,7 +116,7 @@ public final class Switchover {
     Set<LedgerName> unbroken = new TreeSet<>();
     replicas.forEach((name, replica) -> {
       stops.put(name, requireNonNull(replica.member().departure().stop()));
-      if (replica.member().isEstablished()) {
+      if (replica.member().admission().isEstablished()) {
         unbroken.add(name);
       }
     });

@@ -325,7 +325,7 @@ public final class Turns {
 
   /** The run that these books came back from, if they did at this start. */
   private @Nullable KeptRun reloadedFrom() {
-    KeptRun run = member.reachedRun();
+    KeptRun run = member.admission().reachedRun();
     run = run == null && feed != null ? feed.found() : run;
     return start == Start.UNTURNED
             && !protection.isAdrift()
@@ -468,7 +468,7 @@ public final class Turns {
 
   private void turn(CoverTag tag, boolean covers, long nowMillis) {
     if (start == Start.UNTURNED) {
-      KeptRun run = member.reachedRun();
+      KeptRun run = member.admission().reachedRun();
       proved =
           referee != null
               && run != null

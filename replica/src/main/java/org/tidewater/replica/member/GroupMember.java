@@ -6,10 +6,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
-import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Fitness;
-import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftContext;
@@ -17,7 +15,6 @@ import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.kept.Books;
-import org.tidewater.replica.kept.Comeback;
 import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.LedgerImage;
@@ -27,30 +24,17 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.FitnessMachine.Event;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
-import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
-import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
-import org.tidewater.replica.rejoin.TermSkip;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.KeeperFrame;
-import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.ReplicaStanding;
 import org.tidewater.replica.wire.Route;
 
 /** One replica's place in its group: it rejoins, follows or leads, and stops if it diverges. */
 public final class GroupMember {
-  private static final int PROBE_MILLIS = 200;
-
-  /** After a start, the others give the preferred leader this long to stand alone. */
-  private static final int HEAD_START_MILLIS = 750;
-
-  /** Clients are waiting after a switch, and the replicas start nearly together. */
-  private static final int SHORT_HEAD_START_MILLIS = 150;
-
   /** The most of its log that a replica keeps in memory for one that lags. */
   private static final long RETAINED_BYTES = 64 << 20;
 
@@ -66,27 +50,17 @@ public final class GroupMember {
   private final Observer observer;
   private final RaftContext context;
   private final Sessions sessions;
-  private final Rejoin rejoin;
   private final CrossCheck crossCheck;
   private final AppliedLog log;
   private final Confirmation confirmation;
   private final Copies copies;
   private final Gate gate;
   private final Departure departure;
-  private final int headStartMillis;
   private final Books books;
   private final @Nullable KeeperLine keeper;
-  private final @Nullable Comeback comeback;
-  private final Vouching vouching;
-
+  private final Admission admission;
+  private final CatchUp catchUp;
   private final FitnessMachine fitness;
-
-  private boolean awaitsOwnDisk;
-  private boolean warnedOfOldDisks;
-
-  private long standsFromMillis;
-  private long nextProbeMillis;
-  private long comebackDueMillis = Long.MAX_VALUE;
 
   public GroupMember(
       HostConfig host,
@@ -124,46 +98,24 @@ public final class GroupMember {
             random,
             store,
             this::send);
-    sessions = new Sessions(self, route, clock, random, new Greetings());
-    rejoin = new Rejoin(size, this::standing, new TermSkip(clock, random), keeper != null);
     crossCheck = new CrossCheck(context, observer, this::diverge);
     Position mark = host.marks().getOrDefault(config.name(), Position.START);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
-    copies =
-        new Copies(
-            context, sessions, log, crossCheck, confirmation, keeper, observer, this::install);
     gate = new Gate(context, log, confirmation, keeper != null, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
     departure = new Departure(context, log, gate, host.arrival(), observer, wake);
-    boolean unbroken = host.arrival().unbroken().contains(config.name()) && !store.isDoubted();
-    headStartMillis = unbroken ? SHORT_HEAD_START_MILLIS : HEAD_START_MILLIS;
-    if (unbroken) {
-      rejoin.carryOn();
-      log.raft().carryOn();
-    }
     this.keeper = keeper;
     if (keeper != null) {
       keeper.follow(() -> log.ledger().lastStop());
     }
-    var loader =
-        new FromKeeper(
-            context, log, rejoin, sessions, host.firstStart(), this::diverge, neighbours, wake);
-    comeback =
-        keeper == null
-            ? null
-            : new Comeback(config.name(), keeper, loader, store.shelf(), observer);
-    fitness = new FitnessMachine(log, rejoin, crossCheck, comeback);
-    vouching =
-        new Vouching(
-            context,
-            log,
-            rejoin,
-            comeback,
-            observer,
-            fitness::isProbing,
-            this::goOnByOperatorsWord);
+    var parts = new MemberParts(context, log, crossCheck, keeper, observer, this::diverge, wake);
+    admission = new Admission(parts, host, config.preferredLeader(), route, departure, neighbours);
+    sessions = admission.sessions();
+    fitness = admission.fitness();
+    catchUp = new CatchUp(parts, admission, confirmation);
+    copies = catchUp.copies();
   }
 
   private LedgerImage freeze() {
@@ -173,7 +125,7 @@ public final class GroupMember {
   public void receive(int peer, Frame.Hello hello) {
     if (!isDiverged()) {
       sessions.receive(peer, hello);
-      reviewRejoin();
+      admission.review();
     }
   }
 
@@ -203,7 +155,7 @@ public final class GroupMember {
 
   private void handle(int peer, PeerMessage.Raft message) {
     if (!fitness.isRunning()
-        || (message instanceof PeerMessage.VoteRequest && !rejoin.isVoting())) {
+        || (message instanceof PeerMessage.VoteRequest && !admission.rejoin().isVoting())) {
       return;
     }
     if (message instanceof PeerMessage.Invitation && !fitness.isLevel()) {
@@ -223,7 +175,7 @@ public final class GroupMember {
     if (message instanceof PeerMessage.Append append && append.trimmed()) {
       log.applyCommitted();
       if (append.term() == raft().term() && append.committed() > applied().index()) {
-        startFetch(peer);
+        catchUp.startFetch(peer);
       }
     } else if (!isFollowing()) {
       log.applyCommitted();
@@ -233,20 +185,12 @@ public final class GroupMember {
   public void receive(KeeperFrame.Reply reply) {
     if (keeper != null && reply instanceof KeeperFrame.Holdings holdings) {
       keeper.hearTime(holdings.wallMillis(), now());
-      if (fitness.isProbing() && !standing().restored()) {
+      if (fitness.isProbing() && !admission.standing().restored()) {
         Optional.ofNullable(holdings.named()).map(keeper::stopBefore).ifPresent(departure::hear);
       }
     }
     copies.receive(reply);
-    if (comeback != null && mayLoad()) {
-      comeback.receive(reply, now());
-    }
-  }
-
-  public void receive(LedgerName neighbour, LinkFrame.Swapped answer) {
-    if (comeback != null && neighbour.equals(ledger().recovery().protection().holder())) {
-      comeback.receive(answer);
-    }
+    admission.receive(reply);
   }
 
   /** Someone may be waiting on the books here, for as long as a call can last. */
@@ -280,14 +224,13 @@ public final class GroupMember {
     }
     copies.beginTurn(nowMillis);
     departure.beginTurn();
-    comebackDueMillis = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
-    reviewRejoin();
+    admission.beginTurn(nowMillis);
     if (!fitness.isRunning()) {
       confirmation.expire(nowMillis); // A copy may be waiting.
       gate.step(nowMillis, Vote.NOBODY);
       return;
     }
-    raft().runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
+    raft().runTimers(nowMillis, admission.mayStand(nowMillis));
     if (!isFollowing()) {
       log.applyCommitted();
     }
@@ -301,32 +244,9 @@ public final class GroupMember {
       return;
     }
     if (readyLeader() != Vote.NOBODY) {
-      standsFromMillis = 0;
+      admission.endHeadStart();
     }
-    if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY && !isGroupOld()) {
-      startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
-    }
-    if (!fitness.isLevel() && !awaitsOwnDisk && holdsAllCommitted(nowMillis)) {
-      // An operator takes "caught up" to mean that another replica may go, so it must be durable.
-      awaitsOwnDisk = true;
-      long index = applied().index();
-      context.store().afterSync(() -> syncedThrough(index));
-    }
-  }
-
-  private boolean holdsAllCommitted(long nowMillis) {
-    return rejoin.isVoting()
-        && !copies.isAwaited(nowMillis)
-        && readyLeader() != Vote.NOBODY
-        && applied().index() >= raft().leaderCommitted();
-  }
-
-  private void syncedThrough(long index) {
-    awaitsOwnDisk = false;
-    if (fitness.isRunning() && !copies.isAwaited(now())) {
-      fitness.on(Event.LEVEL);
-      observer.notice(config.name() + ": caught up at index " + index);
-    }
+    catchUp.step(nowMillis, readyLeader());
   }
 
   /** Ends it, and returns when the next is due. */
@@ -344,49 +264,10 @@ public final class GroupMember {
     long due =
         fitness.isRunning()
             ? Math.min(raft().flush(nowMillis), confirmation.dueMillis())
-            : nowMillis + PROBE_MILLIS;
-    if (!rejoin.isVoting()) {
-      if (nowMillis >= nextProbeMillis) {
-        nextProbeMillis = nowMillis + PROBE_MILLIS;
-        sessions.greetAll();
-      }
-      due = Math.min(due, nextProbeMillis);
-    }
-    due = Math.min(due, Math.min(gate.dueMillis(), comebackDueMillis));
+            : nowMillis + Admission.PROBE_MILLIS;
+    due = Math.min(due, Math.min(admission.endTurn(nowMillis), gate.dueMillis()));
     due = Math.min(due, departure.step(nowMillis));
-    due = nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
     return Math.min(due, Math.min(log.dueMillis(nowMillis), copies.endTurn(nowMillis)));
-  }
-
-  /** A peer's answer can show this, and so can the end of the keeper's run. */
-  private void warnIfGroupIsOld() {
-    Position lacked = rejoin.lacked();
-    if (lacked != null && !warnedOfOldDisks) {
-      observer.warn(
-          "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/operate/disaster.md"
-              .formatted(config.name(), lacked.index()));
-    }
-    warnedOfOldDisks = lacked != null;
-  }
-
-  private void reviewRejoin() {
-    warnIfGroupIsOld();
-    if (comeback != null && comeback.isLoading()) {
-      return;
-    }
-    rejoin.review(raft().last());
-    if (rejoin.isVoting()) {
-      context.store().endDoubt();
-    }
-    if (fitness.isProbing() && rejoin.heardEnough()) {
-      fitness.on(Event.HEARD_ENOUGH);
-      if (comeback != null) {
-        comeback.end();
-      }
-      standsFromMillis = context.self() == config.preferredLeader() ? 0 : now() + headStartMillis;
-
-      raft().start(rejoin.highestTerm());
-    }
   }
 
   /** Such a replica acknowledges first and applies afterwards, since a commit waits for that. */
@@ -403,54 +284,6 @@ public final class GroupMember {
   /** Stops after the entry that brings their size to {@code enoughBytes}, and returns that size. */
   public long applyCommitted(long enoughBytes) {
     return log.applyCommitted(enoughBytes);
-  }
-
-  private void startFetch(int peer) {
-    if (copies.startFetch(peer)) {
-      fitness.on(Event.NEEDS_A_COPY);
-    }
-  }
-
-  /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
-  private void install(Copy copy) {
-    LedgerImage image = copy.image();
-    if (Fork.isShownBy(image.position(), image.lineage(), applied())) {
-      diverge(Fork.REASON);
-      return;
-    }
-    if (!image.tail().last().isAfter(raft().last())) {
-      return;
-    }
-    if (Fork.isShownBy(image.tail(), applied())) {
-      // An entry from before the term of this commit may be one that never committed itself.
-      if (image.tail().last().term() >= log.commitTerm()) {
-        diverge(Fork.REASON);
-      } else {
-        copies.rest();
-      }
-      return;
-    }
-    log.applyIncludedIn(image);
-    fitness.on(Event.COPY_ARRIVED);
-    raft().recount(); // Or a sync that is under way could end in a commit.
-    confirmation.reset();
-    if (image.position().index() <= applied().index()) {
-      resume(log.books(), copy);
-    } else {
-      context.store().install(image, replay -> resume(replay, copy));
-    }
-  }
-
-  private void resume(LogReplay replay, Copy copy) {
-    if (isDiverged()) {
-      return;
-    }
-    log.continueWith(replay, copy);
-    confirmation.reset();
-    fitness.on(Event.COPY_INSTALLED);
-    sessions.renew();
-    raft().start(Math.max(copy.term(), rejoin.highestTerm()));
-    sessions.greetAll();
   }
 
   /** Stops this replica until its process ends. To its peers it is as good as down. */
@@ -472,27 +305,11 @@ public final class GroupMember {
     return fitness.isDiverged();
   }
 
-  public void replaced(int peer) {
-    rejoin.discard(peer);
-  }
-
   /** A peer's connection has closed, as it does at once when its process ends. */
   public void lost(int peer) {
     if (fitness.isRunning() && peer != context.self() && raft().leader() == peer) {
       raft().giveUpOnLeader();
     }
-  }
-
-  private void goOnByOperatorsWord() {
-    reviewRejoin(); // No peer may hear that it votes before it is in its new term.
-    if (fitness.isRunning()) {
-      raft().start(rejoin.highestTerm());
-    }
-  }
-
-  /** For a new leader: whether work has been given up, and the log does not say so yet. */
-  public boolean lacksMarkedWork() {
-    return rejoin.latestMark().isAfter(log.lastFilled());
   }
 
   /** The leader, once an entry of its term is applied here; until then {@link Vote#NOBODY}. */
@@ -508,8 +325,8 @@ public final class GroupMember {
     return fitness.now();
   }
 
-  public Vouching vouching() {
-    return vouching;
+  public Admission admission() {
+    return admission;
   }
 
   public CrossCheck crossCheck() {
@@ -528,15 +345,6 @@ public final class GroupMember {
     return departure;
   }
 
-  private boolean mayLoad() {
-    return fitness.isProbing() && !departure.isUnderWay();
-  }
-
-  /** Whether it votes, and knows that its group has not gone back to old disks. */
-  public boolean isEstablished() {
-    return fitness.isRunning() && rejoin.isVoting() && raft().isAssured();
-  }
-
   public Gate gate() {
     return gate;
   }
@@ -550,30 +358,12 @@ public final class GroupMember {
     return keeper;
   }
 
-  /** The keeper's run that this start closed, and whose end the group's best log reached. */
-  public @Nullable KeptRun reachedRun() {
-    return comeback == null ? null : comeback.reached();
-  }
-
-  /** Null unless this start is waiting for the keeper. */
-  public @Nullable KeeperStatus comebackStatus() {
-    if (isGroupOld()) {
-      return new KeeperStatus(KeeperStatus.State.HALTED, 0, KeeperStatus.Obstacle.DISKS_OLD);
-    }
-    return comeback == null ? null : comeback.status();
-  }
-
   public long nextTimerMillis() {
     return log.nextTimerMillis();
   }
 
   public Position mark() {
     return log.mark();
-  }
-
-  /** Whether every disk of the group is known to lack a request that was once applied. */
-  private boolean isGroupOld() {
-    return rejoin.lacked() != null;
   }
 
   /** A copy replaces it, as it does the {@link #ledger}, but never under a leader. */
@@ -595,47 +385,6 @@ public final class GroupMember {
 
   private long now() {
     return context.clock().monotonicMillis();
-  }
-
-  private ReplicaStanding standing() {
-    // Halted books go on only if an operator gives up what came later, as with a backup.
-    Recovery.Stage recovery = ledger().recovery().stage();
-    boolean restored = recovery == Recovery.Stage.FROM_BACKUP || recovery == Recovery.Stage.HALTED;
-    return new ReplicaStanding(
-        raft().term(),
-        raft().last(),
-        raft().leader(),
-        rejoin.isVoting(),
-        log.mark(),
-        restored,
-        context.store().timeMillis(),
-        log.runAtEnd());
-  }
-
-  private final class Greetings implements Sessions.Listener {
-    @Override
-    public ReplicaStanding standing() {
-      return GroupMember.this.standing();
-    }
-
-    @Override
-    public void restarted(int peer, ReplicaStanding standing) {
-      raft().forget(peer, standing.last().index());
-      crossCheck.restarted(peer, standing.last().index());
-    }
-
-    @Override
-    public void recount() {
-      raft().recount();
-    }
-
-    @Override
-    public void answered(int peer, int round, ReplicaStanding standing) {
-      rejoin.report(peer, round, standing, now());
-      raft().clock().reportSaved(peer, standing.savedMillis());
-      raft().locate(peer);
-      crossCheck.reportSoon();
-    }
   }
 
   public boolean lacksHistory() {
