@@ -4,7 +4,7 @@ import asyncio
 from datetime import timedelta, timezone
 
 from ..record import now
-from .market import Market, required
+from .market import Desk, Market, required
 from .naming import HELD_ONCE, NamedDeal
 
 _WEEK = "monday tuesday wednesday thursday friday saturday sunday".split()
@@ -21,8 +21,22 @@ async def _publish(market: Market, cut_off: float) -> None:
     required(await depository.insist("set-up", "calendar", days, {"edition": "0"}))
 
 
+async def _turn_off_pauses(market: Market, ledger: str) -> None:
+    """Only for the accounts that are short here. With a day in hand, a pause could outlast the run."""
+    operator = market.operators[ledger]
+    for revision, desk in enumerate(market.desks[ledger]):
+        required(await operator.insist("set-up", "accounts", {"account": f"{_short_group(desk)}/0"}))
+        setting = {"account": _short_group(desk), "policy": "off"}
+        required(await operator.insist("set-up", "pause", setting, {"pause_revision": str(revision)}))
+
+
+def _short_group(desk: Desk) -> str:
+    return f"{desk.empty}-overnight"
+
+
 async def end_a_day(market: Market, cut_off: float) -> None:
     await _publish(market, cut_off)
+    await asyncio.gather(*(_turn_off_pauses(market, ledger) for ledger in market.desks))
     await asyncio.sleep(cut_off - _LEAD - now())
     depository = market.operators[market.network.root("securities")]
     today = required(await depository.insist("calendar", "calendar")).reply["business_day"]
@@ -41,12 +55,12 @@ async def _fail(market: Market, today: str, cut_off: float) -> None:
     if cause == "hold":
         failing.request["hold"] = True
     elif cause == "short":
-        failing.use(f"{failing.desk.empty}{market.unique_count()}")
+        failing.use(f"{_short_group(failing.desk)}/{market.unique_count()}")
         await failing.client.insist("set-up", "accounts", {"account": failing.request["cash_account"]})
     present = [ready] if cause == "missing" else [ready, failing]
     await asyncio.gather(*(side.instruct("recycled") for side in present))
     await asyncio.sleep(cut_off + draw.uniform(5, _NIGHT + 5) - now())
-    await asyncio.gather(*(side.look_up({"consistency": "as_it_stands"}) for side in present))
+    await asyncio.gather(*(side.look_as_it_stands() for side in present))
     if cause == "hold":
         await failing.control("release", query=HELD_ONCE)
     elif cause == "missing":

@@ -192,7 +192,7 @@ async def await_match(side: Side) -> bool:
 async def _look_until(side: Side, shows: Callable[[Json], bool]) -> bool:
     for seconds in _LOOKS:
         await asyncio.sleep(seconds)
-        seen = await side.look_up({"consistency": "as_it_stands"})
+        seen = await side.look_as_it_stands()
         if not seen.ok or side.outcome.done():
             break
         if shows(seen.reply):
