@@ -41,7 +41,8 @@ async def read_everything(market: Market) -> None:
 
 
 async def _read_ledger(operator: Client) -> None:
-    await operator.insist("closing", "statement", timeout=60)
+    if not (await operator.insist("closing", "statement", timeout=60)).ok:
+        return  # The checker will miss every replica, so there is no use in waiting a minute for each.
     await asyncio.gather(*(operator.once("closing", r, "status", query={"hash": "true"}) for r in operator.replicas))
     for replica in operator.replicas:
         await operator.once("closing", replica, "balances", query={"levels": "5"}, timeout=30)

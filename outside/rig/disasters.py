@@ -31,7 +31,9 @@ class Disasters:
         network, draw, half = self._network, self._random, (now() + until) / 2
         roots = [network.root(tree) for tree in TREES]
         agent = draw.choice([name for name in network.ledgers if name not in (*roots, *network.institutions)])
-        wiped, dark = draw.sample(network.institutions, 2)
+        # Neighbours that are lost together must both be rebuilt, and the wipe is to need no command.
+        wiped = draw.choice([name for name in network.institutions if name not in network.neighbours(agent)])
+        dark = draw.choice([name for name in network.institutions if name != wiped])
         for ledger in (*roots, wiped):
             self.lose_the_keeper(ledger)
             if power_loss:
