@@ -60,3 +60,6 @@ The measure is the whole machine's, from `/proc/stat`. A process that is held to
 | Placing for the loss of a site | After a loss nearly every replica in the other near site leads, and `provision` already evens out all replicas' work there. Its estimate is steeper than the table above, and calm leaders are uneven (0 to 9 on a machine), which is worth a run |
 | Elections that favour the near site | The far replica may have the longer log, and any head start slows the failovers that only it can win |
 | Slower dialling of a site that has been gone for long | It would also slow the healing of a link on which outcomes wait |
+## After those changes
+
+**The question.** On the same machines, is anybody still told late when north is cut off at 50,000 a second? One machine cannot fill 156 hosts unevenly.
