@@ -54,3 +54,6 @@ One small write in each turn that applies a request, and up to one sync a second
 
 While a ledger is uncovered, each write takes up to 200 ms and a round trip to the referee longer. The ledger logs ten small entries a second, and its referee five.
 If the referee is out too, clients get no answer, even once the keeper is back. They used to, but old disks start without the keeper, so its copy would not have saved them.
+
+In one run of four real ledgers on a busy machine, a move took 52 ms at the median while covered. With every keeper killed, the first took 321 ms, which was the worst of 40, and the median was 151.
+The cost to a large network under load has not been measured.

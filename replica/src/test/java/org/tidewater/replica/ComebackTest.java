@@ -437,6 +437,23 @@ class ComebackTest extends KeptNetwork {
     assertHas(SELLER, "local");
   }
 
+  @Test
+  void loadedBooksWhoseRefereeIsRebuiltAreRebuiltTooAndKeepTheirWork() {
+    open(SELLER, "local");
+    rig.group(RESERVE).forEach(Machine::kill);
+    wipe(SELLER);
+    rig.run(5_000);
+    wipe(RESERVE);
+    awaitBlocked(RESERVE, Obstacle.NO_REFEREE);
+    acceptLoss(RESERVE);
+    rig.runUntil(() -> rig.leader(RESERVE).replica().rebuild());
+    rig.run(5_000);
+    assertServesNobody(SELLER);
+
+    rig.runUntil(() -> rig.leader(SELLER).replica().rebuild());
+    assertHas(SELLER, "local");
+  }
+
   private void assertShutOutRootTakesNoWrite() {
     keeper.cutOff.add(RESERVE);
     rig.drop =

@@ -138,7 +138,7 @@ public final class ConditionCommand extends LedgerCommand {
           case REBUILDING ->
               " is being rebuilt, and waits to hear from " + String.join(", ", now.unheard());
           case BEHIND ->
-              " is frozen: its books are from %s, and it has lost messages since. Look for a later disk, or run 'tidewater rebuild'; see docs/operate/disaster.md"
+              " is frozen: its books are from %s, and it has lost messages since, or cannot prove that it has not. Look for a later disk, or run 'tidewater rebuild'; see docs/operate/disaster.md"
                   .formatted(now.booksAt());
         };
   }
