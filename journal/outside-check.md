@@ -204,6 +204,32 @@ Each is a single run with keepers, at ordinary priority, on eight cores that bui
 | `2f4281ab`, with the rig of `52623bfa` | Groups of three, 275 s, seed 123818697, at a load average of 30 to 65 | **All 54 checks passed,** with no stall. Keepers were struck four times. The failovers took 2.96 s of their 3, against 2.4 s in 0.3.0, and we have not shown whether the keeper is why |
 | `33edee37` | Groups of five, seed 805771632, at about 120 | **The failovers took 8.3 s,** and the relays stalled 13 times. Its 78 JVMs starved each other and the work beside them, so we stopped it after about 100 s of load, and nothing else was judged |
 
+### With trades by name, disasters and upgrades
+
+The check grew from 54 checks to 81. Each run below had 24 cores that builds and tests shared, at ordinary priority, so lateness may be the machine's. All but the first had power cuts and wrong clocks.
+In no run that was judged did a trade have one leg, or the main record lose an acknowledged instruction or move.
+
+| Commit | Run; load average | Result |
+|---|---|---|
+| `5dfc8be4` | Five, the old 54 checks, seed 222295355; 50 to 97 | 52 passed. **The failovers took 3.62 s.** The checker wrongly took a replica for sound |
+| `5dfc8be4` | Three, upgraded, at half the rate, seed 47759575; about 70 | 68 passed. **A rebuild booked out of link order.** 34 look-ups as they stand waited for a referee, one allegement was late, and the failovers took 3.36 s. The rest were the new rig's own mistakes |
+| `eb73a78b` | Five, seed 480643149; about 65 | 65 passed, with some of those mistakes still in. **72 of 634 funded trades by name expired,** 71 of them with a common id. The failovers took 4.57 s |
+| `9952fb63` | Three, upgraded, seed 256182431; 30 to 85 | 74 passed. **68 of 1,235 expired,** all with an id. The rebuild's order again, 14 reads as they stand, and our mistake about the pause. The failovers took 2.2 s |
+| `12d1a3a5` | Five, seed 414136835; about 35 | **A wiped ledger froze,** since its referee was lost 4 s later. Stopped, and not judged |
+| `1b91de6b` | Five, the same seed; 25 to 150 | 74 of 79 passed. **39 of 1,344 expired,** all with an id, though guesses now end sooner. Late allegements, the rebuild's order, and failovers of 3.61 s |
+
+On six healthy ledgers, 5 of 20 trades with 10 s in hand also expired, if one side had an id and the amounts were a cent apart.
+
+What we chose, and what we got wrong:
+
+- **Pairing.** Trades by name have no ticket. Pairing them by their terms would assume what is to be checked, so those that settled are paired by the hash in the two statements.
+- **Privacy.** A ledger knows its counterparties, which the old check forbade. Allowing their names would have blinded it, so each card bears a marker of its own.
+- **Rebuilds.** An institution's loses acknowledged writes by design. Excusing that would have touched a dozen checks, so it has its own record. An agent's runs under all the old checks, which allow it only `frozen` and a forgotten credential.
+- **A day's end.** The calendar's zone is whichever offset puts midnight in the run. Short trades then settled up to 107 s after the opening. That was the random pause, which is now off for those accounts.
+- **Power.** A preloaded library notes what each write replaces, and the rig undoes those that no sync covered.
+- **A sound replica.** One counted as sound from the moment at which its first good status was asked for. That reply took 1.9 s, and the replica caught up only meanwhile. It now counts from the first reply that shows it serving, a write's included. Outages are dated as before.
+- **A wipe beside a rebuild.** Books from a keeper are proved only by the referee's tag, so that ledger must be rebuilt too. The run no longer wipes a neighbour of the ledger that it rebuilds, and so does not cover that case.
+
 ## Runs of 0.3.0
 
 Each is a single run on one machine, whose 32 cores were shared with builds and tests.
