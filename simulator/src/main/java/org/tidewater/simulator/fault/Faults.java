@@ -2,10 +2,10 @@ package org.tidewater.simulator.fault;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.protocol.value.LedgerName;
@@ -25,7 +25,7 @@ public final class Faults {
   private final World world;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<FaultKind, Long> counts = new EnumMap<>(FaultKind.class);
-  private final Set<SimulatedMachine> recovering = new HashSet<>();
+  private final Map<SimulatedMachine, BooleanSupplier> recovering = new HashMap<>();
   private long clockMendedMillis;
 
   public Faults(Cluster cluster) {
@@ -35,9 +35,9 @@ public final class Faults {
         new SimulatedMachine.Watcher() {
           @Override
           public void turned(SimulatedMachine machine, Host host) {
-            if (recovering.contains(machine)
+            if (recovering.containsKey(machine)
                 && machine.isServing()
-                && !cluster.needsCopy(machine)) {
+                && recovering.get(machine).getAsBoolean()) {
               recovering.remove(machine);
             }
           }
@@ -253,7 +253,7 @@ public final class Faults {
    * product, since a bug can leave unharmed machines behind too.
    */
   public boolean isHarmed(SimulatedMachine machine) {
-    return isAfflicted(machine) || (recovering.contains(machine) && !machine.isServing());
+    return isAfflicted(machine) || (recovering.containsKey(machine) && !machine.isServing());
   }
 
   private boolean isAfflicted(SimulatedMachine machine) {
@@ -305,7 +305,7 @@ public final class Faults {
             victims,
             () -> {
               world.trace().note(() -> "HEALED " + what);
-              recovering.addAll(victims);
+              victims.forEach(victim -> recovering.put(victim, cluster.catchingUp(victim)));
               cure.run();
             }));
     return faults.getLast();

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Bucket;
@@ -124,15 +126,21 @@ public final class Cluster {
             group -> group.stream().filter(failed.or(machine::equals)).count() <= group.size() / 2);
   }
 
-  /** Whether it lacks entries that no peer need keep. Just after a cut, it does not know that. */
-  public boolean needsCopy(SimulatedMachine machine) {
-    return statusesAt(machine)
-        .anyMatch(own ->
-            group(own.ledger()).stream()
-                .flatMap(Cluster::statusesAt)
-                .filter(peer -> peer.ledger().equals(own.ledger()))
-                .anyMatch(peer ->
-                    peer.appliedIndex() - own.lastIndex() > layout.tuning().retainedEntries()));
+  /**
+   * Tells, later, whether a machine has applied all that its peers have by now. Just after a cut it
+   * calls itself caught up, though it may be about to need a copy.
+   */
+  public BooleanSupplier catchingUp(SimulatedMachine machine) {
+    Map<LedgerName, Long> goals = new TreeMap<>();
+    machines.stream()
+        .flatMap(Cluster::statusesAt)
+        .forEach(status -> goals.merge(status.ledger(), status.appliedIndex(), Math::max));
+    Optional<Host> process = machine.host();
+    // A new process finds out for itself, and its group may have gone back meanwhile.
+    return () ->
+        !machine.host().equals(process)
+            || statusesAt(machine)
+                .allMatch(own -> own.appliedIndex() >= goals.getOrDefault(own.ledger(), 0L));
   }
 
   private static Stream<ReplicaStatus> statusesAt(SimulatedMachine machine) {
