@@ -281,9 +281,9 @@ A third checker, who wrote none of them, read the changes from `e1188496` to `7d
 
 | Check | What it lets through | What would restore it |
 |---|---|---|
-| `PacingTest`, time | After a queue, an urgent sale may be refused for 16 s, not 0.5. Pacing may wear off in 18 s, not 3. Bids for absent sellers have 5 s, not 1.5. A buyer and an internal trade have 3 s, where they settled at once | The old waits, which need a quicker product. Judge the internal trade before the wait |
-| `PacingTest`, workload | Two cases put 600 absentees ahead of a buyer, not 1,000. Sales whose buyers stay away have no upper bound on their room | Offer 1,000, and let the excess be refused. Add the bound |
-| `OverloadTest` | Eight seconds' work may be open, not three, though the root is still held to three. The new cases by name demand 60 or 75% of capacity at three bottlenecks, where tickets must reach 90% | The first is [the new design](one-line.md). The second needs an expected failure at 90% |
+| `PacingTest`, time | After a queue, an urgent sale may be refused for 16 s, not 0.5. Pacing may wear off in 18 s, not 3. Bids for absent sellers have 5 s, not 1.5. A buyer and an internal trade have 3 s, where they settled at once | **Restored.** The old waits are back, and the product now meets all but the 1.5 s, which is [expected to fail](bugs/overload-waits-longer.md) |
+| `PacingTest`, workload | Two cases put 600 absentees ahead of a buyer, not 1,000. Sales whose buyers stay away have no upper bound on their room | **Restored.** Both offer 1,000, and the old bound of 64 is back. That all 1,000 and the buyer are taken at once is [expected to fail](bugs/overload-waits-longer.md) |
+| `OverloadTest` | Eight seconds' work may be open, not three, though the root is still held to three. The new cases by name demand 60 or 75% of capacity at three bottlenecks, where tickets must reach 90% | **Restored.** Three seconds and 90% are both [expected to fail](bugs/overload-waits-longer.md) |
 | `RebuildTest`, by name | No case releases a held look-alike and sees it settle, or shows that the opposite side is not held | Restored: both are in `RebuildByNameTest` |
 | `RebuildJudge` | It takes what a party paid from that party's ledger, and not from its order | Restored: it uses `order.gives()` |
 

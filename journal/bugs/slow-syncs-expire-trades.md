@@ -1,4 +1,4 @@
-# A spell of slow syncs expires trades that were taken
+# A spell of slow syncs expired trades that were taken
 
 ## Found by
 
@@ -6,21 +6,24 @@
 
 ## How it showed
 
-Of 510,596 trades that could have settled, 17,611 were taken on both sides and expired. Nobody was told late.
+Of 510,596 trades that could have settled, 17,611 were taken on both sides and expired, and 10,424 still did after a first fix. Nobody was told late.
+Offered 30,000 a second with no spell, 275 trades also expired beside 465,850 that settled.
 
 ## Cause
 
-A trade then takes several seconds however few are open. A [window](../one-line.md) of 1.5 s of the rate shrank until 750 a second settled.
-We think that the rest of the loss is the line that was taken in the spell's first seconds, while the ledgers still went by the earlier rate.
+There were four, which [slow syncs](../slow-syncs.md) has with their figures.
+
+1. A host whose disk had turned slow went back to syncing on its loop, so each commit waited for several syncs.
+2. Those round trips widened the descent, which took over ten seconds from trades that were already open.
+3. Pacing took the disks' time for a queue, and shut its window.
+4. A guess that had waited gave way to notes, just before its counterparty's turn came, and the notes had too little time. In the model this is also what loses trades in a lasting overload.
 
 ## Fix
 
-In part. A window now keeps a second of the best recent rate. Between 1,300 and 3,400 a second then settled, and **10,424 still expired**. With half the cores for 20 s, none did.
+A slow disk is synced beside the loop, and syncs that the ladder has room for widen nothing. Each leader logs its sync time, and pacing leaves that out of the lag. A guess lasts while notes would be too slow.
 
-To start a party sooner before its expiry, by eight lags, failed twelve of the model's cases. Lag alone does not tell slow disks, where more starts would help, from busy processors, where they harm. A ledger that logged its own sync time could.
-
-Offered 30,000 a second, of which about 12,000 settle, 275 trades also expired beside 465,850 that settled. The model loses none there, and we have not found the cause.
+Nothing can promise this for every disk. A trade waits for some fifty syncs in a row, so far slower ones, or a near deadline, can still leave it too little time.
 
 ## Test
 
-`OverloadTest.slowCommitsLoseNoTradeAndDoNotShutTheWindow`. `norDoSlowerOnes` is expected to fail.
+`SyncsTest`, `DescentGaugeTest`, and in `OverloadTest` `syncsOfATenthOfASecondRefuseNothingAndLoseNothing`, `norDoSlowerOnes` and `aLongSpellAtAFifthAmongManyLedgersLosesNoTradeByName`.

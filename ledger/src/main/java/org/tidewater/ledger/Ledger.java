@@ -173,6 +173,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public long syncMillis() {
+    return parts.lag.syncs().millis();
+  }
+
+  @Override
   public long wideningMillis() {
     return parts.context.headroom().extraMillis();
   }

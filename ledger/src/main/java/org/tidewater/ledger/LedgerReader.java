@@ -110,6 +110,9 @@ public interface LedgerReader {
   /** How much longer than the ladder's descent its own parties allow for an outcome. */
   long wideningMillis();
 
+  /** What its leaders last logged as a {@link Command.SyncTime}. */
+  long syncMillis();
+
   Recovery recovery();
 
   Rebuild rebuild();

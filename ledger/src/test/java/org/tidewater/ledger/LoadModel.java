@@ -102,6 +102,7 @@ final class LoadModel {
   private record Request(long sentMillis, Runnable work) {}
 
   private static final int CHUNK = 8;
+  private static final int SYNCS_A_COMMIT = 3;
   private static final long STALL_MILLIS = 2_000;
 
   final List<Trade> trades = new ArrayList<>();
@@ -142,6 +143,9 @@ final class LoadModel {
 
   /** Whether a date's buyers instruct in another order than their sellers. */
   boolean shufflesBuyers;
+
+  /** Whether long commits are the disks' doing, so that leaders log a sync time. */
+  boolean waitsForDisks;
 
   private boolean byName;
   private boolean hasCommonIds;
@@ -517,7 +521,9 @@ final class LoadModel {
     net.ledgers
         .values()
         .forEach(one -> one.links().all().forEach(link -> visible.put(link, link.sent())));
-    running.forEach(name -> apply(name, new Command.Tick()));
+    Command first =
+        waitsForDisks ? new Command.SyncTime(nextBeatMillis / SYNCS_A_COMMIT) : new Command.Tick();
+    running.forEach(name -> apply(name, first));
     Map<String, Integer> turns = new HashMap<>();
     Collections.shuffle(running, random);
     Queue<String> busy = new ArrayDeque<>(running);

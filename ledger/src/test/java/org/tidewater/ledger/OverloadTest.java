@@ -18,6 +18,9 @@ import org.tidewater.ledger.LoadModel.Trade;
 class OverloadTest {
   private static final int CAPACITY = 2_000;
 
+  private static final List<Bottleneck> SHARED =
+      List.of(Bottleneck.CASH_ROOT, Bottleneck.ALL_PROCESSORS, Bottleneck.LONG_TURNS);
+
   private static LoadModel model(Bottleneck bottleneck) {
     return new LoadModel(6, bottleneck, CAPACITY, 15);
   }
@@ -49,6 +52,17 @@ class OverloadTest {
     assertThat(model.openInstructions())
         .as("both sides of eight seconds' work, with those that wait in line")
         .isLessThan(16 * CAPACITY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
+  void andKeepsOnlyThreeSecondsOfWorkOpen() {
+    for (Bottleneck bottleneck : SHARED) {
+      LoadModel model = model(bottleneck);
+      model.offer(3 * CAPACITY, 16_000);
+
+      assertThat(model.openInstructions()).isLessThan(6 * CAPACITY);
+    }
   }
 
   @ParameterizedTest
@@ -278,14 +292,52 @@ class OverloadTest {
   @CsvSource({"CASH_ROOT, 60", "ALL_PROCESSORS, 75", "LONG_TURNS, 75", "BUYERS_BANK, 90"})
   void threeTimesTheCapacityByNameLosesNoTradeThatBothSidesHadEntered(
       Bottleneck bottleneck, int percent) {
-    LoadModel model = new LoadModel(6, bottleneck, 500, 15).byName(true);
-    model.restsTogether = true;
-    model.offer(1_500, 20_000);
+    LoadModel model = floodedByName(bottleneck);
     model.offer(0, 21_000);
 
     assertThat(model.settledASecond(4_000, 20_000)).isGreaterThan(5L * percent);
     assertThat(count(model, OverloadTest::wasLost)).isZero();
     assertThat(count(model, OverloadTest::wasToldLate)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
+  void andSettlesAtCapacity() {
+    for (Bottleneck bottleneck : SHARED) {
+      assertThat(floodedByName(bottleneck).settledASecond(4_000, 20_000)).isGreaterThan(5L * 90);
+    }
+  }
+
+  private static LoadModel floodedByName(Bottleneck bottleneck) {
+    LoadModel model = new LoadModel(6, bottleneck, 500, 15).byName(true);
+    model.restsTogether = true;
+    model.offer(1_500, 20_000);
+    return model;
+  }
+
+  /** Guesses that had waited gave way to notes, just before their counterparties' turns came. */
+  @Test
+  void aLongSpellAtAFifthAmongManyLedgersLosesNoTradeByName() {
+    assertThat(count(afterALongSpellAtAFifth(false), OverloadTest::wasLost)).isZero();
+  }
+
+  /** Their syncs are slow too, but more open trades would only make them slower. */
+  @Test
+  void norDoesOneOfDisksThatAreShortOfBandwidth() {
+    assertThat(count(afterALongSpellAtAFifth(true), OverloadTest::wasLost)).isZero();
+  }
+
+  private static LoadModel afterALongSpellAtAFifth(boolean ofTheDisks) {
+    LoadModel model = new LoadModel(24, Bottleneck.LONG_TURNS, 1_000, 30).byName(true);
+    model.restsTogether = true;
+    model.waitsForDisks = ofTheDisks;
+    model.termMillis = 25_000;
+    model.absentBuyers = 4;
+    model.offer(700, 3_000);
+    model.slowSpell(5, 800, 20_000);
+    model.offer(800, 8_000);
+    model.offer(0, 24_000);
+    return model;
   }
 
   @Test
@@ -318,10 +370,21 @@ class OverloadTest {
     assertThat(model.settledASecond(13_000, 23_000)).isGreaterThan(byName ? 150 : 300);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void syncsOfATenthOfASecondRefuseNothingAndLoseNothing(boolean byName) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 15);
+    model.waitsForDisks = true;
+    afterSlowCommits(byName ? model.byName(true) : model, 20);
+
+    assertThat(model.putOffs()).isZero();
+    assertThat(count(model, trade -> !trade.isSettled())).isZero();
+  }
+
   @Test
-  @ExpectedToFail(value = "slow-syncs-expire-trades", withExceptions = AssertionError.class)
   void norDoSlowerOnes() {
     LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 15).byName(true);
+    model.waitsForDisks = true;
     afterSlowCommits(model, 50);
 
     assertThat(count(model, OverloadTest::wasLost)).isZero();

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
@@ -87,7 +88,6 @@ class PacingTest {
     assertThat(taken("beta", 1_000)).isEqualTo(1_000);
     net.restoreTwin("alpha");
     net.release();
-    net.pass(15_000);
     for (int step = 0; step < 30; step++) {
       net.pass(100);
       assertThat(taken("alpha", 1)).isEqualTo(1);
@@ -130,21 +130,18 @@ class PacingTest {
     Handle seller = net.sell("alpha", 1, 1, Scope.internal(0));
     net.instruct("fund1", TestNetwork.answer(seller.ticket(), Scope.internal(1), 0));
     net.release();
-    net.pass(3_000);
 
     assertThat(List.of(buyer.status(), seller.status())).containsOnly(SETTLED);
   }
 
   @Test
-  void aSaleThatWouldExpireOnItsWayIsPutOffUntilTheLineIsLongGone() {
+  void aSaleThatWouldExpireOnItsWayIsPutOffOnlyWhileTheQueueLasts() {
     lagAlpha(600);
     assertThat(net.submit("alpha", sale(15_000))).isInstanceOf(Result.Accepted.class);
-    taken("alpha", 100);
-    net.pass(20);
     assertThat(net.submit("alpha", sale(10_000))).isInstanceOf(Result.Refused.class);
 
     net.release();
-    net.pass(16_000);
+    net.pass(500);
     Handle buyer = net.buy("beta", net.instruct("alpha", sale(10_000)));
     net.run();
 
@@ -269,6 +266,19 @@ class PacingTest {
   }
 
   @Test
+  void butNoFasterThanTwiceInNineSeconds() {
+    lagAlpha(600);
+    int before = net.health("alpha").expects();
+    for (int second = 0; second < 8; second++) {
+      taken("alpha", 200);
+      net.pass(1_000);
+    }
+    taken("alpha", 200);
+
+    assertThat(net.health("alpha").expects() - before).isBetween(33, 2 * 32);
+  }
+
+  @Test
   void aSaleThatIsDatedOrHeldIsNeverPutOff() {
     lagAlpha(600);
     taken("alpha", 1_000);
@@ -349,9 +359,34 @@ class PacingTest {
 
   @Test
   void buyersWhoseSellersAreAwayDoNotKeepTheLineWaiting() {
+    settlesSoonBehindAbsentees(600);
+  }
+
+  @Test
+  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
+  void norDoAThousand() {
+    settlesSoonBehindAbsentees(1_000);
+  }
+
+  @Test
+  void aBuyerThatAThousandHaveCrowdedOutIsTakenAtItsFirstRetry() {
     net.bids = true;
     lagAlpha(600);
-    buyFromAbsentSellers(600);
+    offerToBuyFromAbsentSellers(1_000);
+    Handle seller = net.sell("beta", 1, 1);
+    net.release();
+    net.pass(1_000);
+
+    Handle last = net.buy("alpha", seller);
+    net.pass(4_000);
+
+    assertThat(last.status()).isEqualTo(SETTLED);
+  }
+
+  private void settlesSoonBehindAbsentees(int absentees) {
+    net.bids = true;
+    lagAlpha(600);
+    buyFromAbsentSellers(absentees);
     Handle last = net.buy("alpha", net.sell("beta", 1, 1));
     assertThat(net.locked("alpha", EURO)).isOne();
     net.restoreTwin("alpha");
@@ -366,7 +401,7 @@ class PacingTest {
   void norAfterALongStall() {
     net.bids = true;
     lagAlpha(600);
-    buyFromAbsentSellers(600);
+    offerToBuyFromAbsentSellers(1_000);
     net.pass(9_000);
     net.release();
     net.pass(3_000);
@@ -379,6 +414,16 @@ class PacingTest {
 
   @Test
   void norWhileTheLagLasts() {
+    assertThat(bidsRefundedInALastingLag(5_000)).isEqualTo(692);
+  }
+
+  @Test
+  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
+  void andThenForOnlyASecondAndAHalf() {
+    assertThat(bidsRefundedInALastingLag(1_500)).isEqualTo(692);
+  }
+
+  private long bidsRefundedInALastingLag(long millis) {
     net.bids = true;
     net.apply("M", new Command.LinkState(new LedgerName("C"), true));
     for (int level = 0; level < 3; level++) {
@@ -388,10 +433,22 @@ class PacingTest {
     buyFromAbsentSellers(500);
     assertThat(net.locked("alpha", EURO)).isLessThan(500);
 
-    net.pass(5_000);
+    net.pass(millis);
 
-    assertThat(net.health("C").refundedLocks()).isEqualTo(692);
+    long refunded = net.health("C").refundedLocks();
     net.apply("M", new Command.LinkState(new LedgerName("C"), false));
+    return refunded;
+  }
+
+  /** Those whose turns would come too late are refused. */
+  private void offerToBuyFromAbsentSellers(int purchases) {
+    long taken =
+        Stream.generate(() -> net.instruct("beta", sale(60_000).deferred(0, true)).ticket())
+            .limit(purchases)
+            .map(ticket -> net.submit("alpha", TestNetwork.answer(ticket, Scope.NETWORK, 0)))
+            .filter(Result.Accepted.class::isInstance)
+            .count();
+    assertThat(taken).isGreaterThan(600);
   }
 
   private void buyFromAbsentSellers(int purchases) {

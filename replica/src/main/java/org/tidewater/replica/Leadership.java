@@ -49,6 +49,7 @@ import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.write.Intake;
 import org.tidewater.replica.write.Pace;
+import org.tidewater.replica.write.SyncGauge;
 
 /** All that a replica does as leader of one term. None of it is needed by the next leader. */
 final class Leadership {
@@ -77,6 +78,7 @@ final class Leadership {
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
   private final DescentGauge descent;
+  private final SyncGauge syncs;
   private final Handover handover;
   private final RollbackGuard guard;
   private final Uplink uplink;
@@ -145,7 +147,9 @@ final class Leadership {
             raft::distanceMillis,
             loop.clock()::busyPercent,
             loop.beat());
-    this.descent = new DescentGauge(ledger, loop.nowMillis());
+    this.descent =
+        new DescentGauge(ledger, loop.store().health()::ceaselessSyncMillis, loop.nowMillis());
+    this.syncs = new SyncGauge(loop.store().health()::usualSyncMillis, ledger.syncMillis());
     this.neighbourClocks =
         new NeighbourClocks(
             ledger,
@@ -529,6 +533,7 @@ final class Leadership {
     if (descent.needsEntry()) {
       body.add(descent.takeEntry());
     }
+    syncs.contribute(body);
     boolean blocksInFlight = member.appliedIndex() < blocksIndex;
     EntryWeight delivered = new EntryWeight(ledger.scales(), blocksInFlight);
     EntryWeight requested = new EntryWeight(ledger.scales(), blocksInFlight);

@@ -43,7 +43,7 @@ import org.tidewater.replica.wire.PeerMessage;
 /** Hosts on an in-memory network, stepped a millisecond at a time. Each hosts one replica. */
 public final class Rig {
   public static final LedgerName CSD = new LedgerName("csd");
-  static final LedgerName RESERVE = new LedgerName("reserve");
+  public static final LedgerName RESERVE = new LedgerName("reserve");
   static final LedgerName SELLER = new LedgerName("seller");
   static final LedgerName BUYER = new LedgerName("buyer");
   static final Tuning SMALL = new Tuning(65_536, 262_144, 64, 200);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.Scripts.funded;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,6 +106,23 @@ class SlowDiskTest {
     assertThat(sim.cluster().replicas(sim.ledger(C)))
         .allSatisfy(replica -> assertThat(replica.status().term()).isEqualTo(term));
     sim.finish();
+  }
+
+  @Test
+  void aLedgerLearnsThatItsSyncsAreSlowAndThatTheyAreQuickAgain() {
+    List<Fault> spell =
+        sim.group(C).stream().map(machine -> sim.faults().slowDisk(machine, 300_000)).toList();
+    payFor(3_000);
+    assertThat(loggedSyncMillis()).isBetween(300L, 310L);
+
+    spell.forEach(Fault::heal);
+    payFor(3_000);
+    assertThat(loggedSyncMillis()).isZero();
+    sim.finish();
+  }
+
+  private long loggedSyncMillis() {
+    return first.replica(sim.ledger(C)).orElseThrow().inspect().syncMillis();
   }
 
   private void payFor(int millis) {

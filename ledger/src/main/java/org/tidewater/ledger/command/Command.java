@@ -243,6 +243,9 @@ public sealed interface Command {
    */
   record Widen(long extraMillis, long leadMillis) implements Command {}
 
+  /** The leader's disk takes this long over each sync, or so little that it counts as nothing. */
+  record SyncTime(long millis) implements Command {}
+
   /**
    * The last entry that the rules {@code from} apply. Only blank ones follow, until the rules
    * {@code to} have taken over the books. Releases tell each other of it, so its layout never

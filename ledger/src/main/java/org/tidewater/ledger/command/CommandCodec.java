@@ -86,6 +86,7 @@ public final class CommandCodec {
           rule.revision().write(out.writeByte(45).writeBoolean(rule.required()));
       case Command.Widen widen ->
           out.writeByte(40).writeLong(widen.extraMillis()).writeLong(widen.leadMillis());
+      case Command.SyncTime sync -> out.writeByte(41).writeVarint(sync.millis());
       case Protecting change -> change.write(out.writeByte(36));
       case Command.SealKey drawn -> drawn.key().write(out.writeByte(61));
       case Rebuilding step -> step.write(out.writeByte(62));
@@ -172,6 +173,7 @@ public final class CommandCodec {
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
       case 40 -> new Command.Widen(in.readLong(), in.readLong());
+      case 41 -> new Command.SyncTime(in.readVarint());
       case 36 -> Protecting.read(in);
       case 45 -> new Command.RequireTotals(in.readBoolean(), Revision.read(in));
       case 35 -> new Command.Unwitnessed(LedgerName.read(in));

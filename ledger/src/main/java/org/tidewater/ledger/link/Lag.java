@@ -41,6 +41,7 @@ public final class Lag {
   private final Context context;
   private final long marginMillis;
   private final List<Hop> hops;
+  private final SlowSyncs syncs = new SlowSyncs();
   private long belowMillis;
   private long belowUntilMillis;
   private final Map<Route, Long> stalledMillis = new EnumMap<>(Route.class);
@@ -88,6 +89,15 @@ public final class Lag {
       millis = Math.max(millis, hop.routes.contains(route) ? hop.millis(route) : 0);
     }
     return millis;
+  }
+
+  /** The part of the lag that less work would shorten. */
+  public long queueMillis(Route route) {
+    return Math.max(0, millis(route) - syncs.lagMillis());
+  }
+
+  public SlowSyncs syncs() {
+    return syncs;
   }
 
   /** When a stall on this route was last known of. */
@@ -177,7 +187,7 @@ public final class Lag {
   }
 
   public List<Section> sections() {
-    return List.of(Section.flat("lag", this::write, this::restore));
+    return List.of(Section.flat("lag", this::write, this::restore), syncs.section());
   }
 
   private void write(ByteWriter out) {

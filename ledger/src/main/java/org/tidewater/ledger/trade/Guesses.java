@@ -16,6 +16,9 @@ final class Guesses {
   private static final long LAGS_A_TRADE = 8;
   private static final long SMOOTHING = 16;
 
+  /** A bid that comes back, and then an attempt by READY, on a deep route. */
+  private static final long LAGS_FOR_A_SECOND_TRY = 30;
+
   /** A bid that fails costs about three times the messages that one saves. */
   private static final int DOUBT_A_REFUND = 3;
 
@@ -55,9 +58,11 @@ final class Guesses {
   private long endMillis(PartyRow row) {
     long sinceMillis = Math.max(row.instructedMillis(), pacer.begunMillis(row));
     long leftMillis = expiryMillis(row) - sinceMillis;
-    long backlogMillis =
-        Math.max(LAGS_A_TRADE * lag.millis(Route.TRADE), 2 * recentScaledMillis() / SMOOTHING);
-    return sinceMillis + Math.min(leastMillis() + backlogMillis, leftMillis / 2);
+    return sinceMillis + Math.min(leastMillis() + backlogMillis(), leftMillis / 2);
+  }
+
+  private long backlogMillis() {
+    return Math.max(LAGS_A_TRADE * lag.millis(Route.TRADE), 2 * recentScaledMillis() / SMOOTHING);
   }
 
   /** When to ask again, since a backlog may end at any time; or now, if the guess is over. */
@@ -70,8 +75,11 @@ final class Guesses {
     return nowMillis + Math.min(waitMillis, leastMillis());
   }
 
+  /** Its counterparty may be about to settle the guess, and notes would start it all again. */
   private boolean isTooLateForNotes(PartyRow row) {
-    return pacer.calmMillis() == 0 && expiryMillis(row) - context.nowMillis() < leastMillis();
+    long notesMillis =
+        leastMillis() + Math.min(backlogMillis(), context.ladder().longestAttemptMillis());
+    return pacer.calmMillis() == 0 && expiryMillis(row) - context.nowMillis() < notesMillis;
   }
 
   /** A queue leaves a crowd of old guesses, whose notes together would bring it straight back. */
@@ -89,7 +97,15 @@ final class Guesses {
   }
 
   boolean mayBid(PartyRow row) {
-    return doubt < DOUBT_TO_ASK || row.hash().word0() % PROBES == 0;
+    return (doubt < DOUBT_TO_ASK || row.hash().word0() % PROBES == 0) && !isReadySafer(row);
+  }
+
+  /** Where there is time for only one attempt. But READY's is twice as long, and may not fit. */
+  private boolean isReadySafer(PartyRow row) {
+    return pacer.calmMillis() == 0
+        && LAGS_FOR_A_SECOND_TRY * lag.millis(Route.TRADE)
+            >= expiryMillis(row) - context.nowMillis()
+        && LAGS_A_TRADE * lag.syncs().lagMillis() < context.ladder().longestAttemptMillis();
   }
 
   /** Before its failure is counted. */

@@ -129,6 +129,8 @@ public final class Pacer {
       return false;
     } else if (!isQueueing(lane, ahead, nowMillis)) {
       return true;
+    } else if (order.ticket() == null && leftMillis < millisOnTheWay(lane, nowMillis)) {
+      return false;
     }
     long dueMillis = dueMillis(nowMillis, order.deadline(), order.holdsSecret());
     long before = ahead.trades() + lane.line().countBefore(dueMillis);
@@ -136,6 +138,13 @@ public final class Pacer {
         before == 0 && (order.byName() == null || !lane.window().isAfterOverload(nowMillis));
     long takesMillis = isFirst ? 0 : lane.window().millisBehind(before);
     return takesMillis * 1_000 < leftMillis * shareOf(order);
+  }
+
+  /** A lag that would make it longer is a stall, which may end at any moment. */
+  private long millisOnTheWay(Lane lane, long nowMillis) {
+    return Math.min(
+        lane.window().millisOnTheWay(nowMillis, lag.queueMillis(lane.route())),
+        context.ladder().longestAttemptMillis() / 2);
   }
 
   private long shareOf(Order.Settle order) {
@@ -167,7 +176,7 @@ public final class Pacer {
       return places.hasBegun(row);
     }
     Lane lane = lane(row.route());
-    if (row.number() == called || (lane.line().isEmpty() && lane.window().hasRoom())) {
+    if (row.number() == called || hasRoom(lane, row)) {
       lane.window().take(context.nowMillis());
       places.noteBegun(row, context.nowMillis());
       return true;
@@ -179,6 +188,16 @@ public final class Pacer {
     places.noteWaiting(row, dueMillis(row.instructedMillis(), row.deadline(), row.holdsSecret()));
     join(row);
     return false;
+  }
+
+  /** A sale whose buyer is away finds out nothing, so a purchase may pass a line of them. */
+  private boolean hasRoom(Lane lane, PartyRow row) {
+    return lane.line().isEmpty()
+        ? lane.window().hasRoom()
+        : !row.holdsSecret()
+            && !row.isByName()
+            && lane.window().hasASecondTry()
+            && table.at(lane.line().first()).holdsSecret();
   }
 
   private void join(PartyRow row) {
@@ -206,7 +225,7 @@ public final class Pacer {
     if (places.hasBegun(row)) {
       lane(row.route()).window().giveBack(places.millis(row), done);
       places.clear(row);
-      if (done && row.isByName() && row.route() == Route.TRADE && calmMillis() == 0) {
+      if (done && row.isByName() && row.route() == Route.TRADE && tradesQueue()) {
         ranks.settled(row.rank());
       }
     }
@@ -217,9 +236,13 @@ public final class Pacer {
     return places.waits(row) ? context.nowMillis() : places.millis(row);
   }
 
-  /** For how long trades have met no queue. */
+  /** For how long trades have met no queue, and no slow syncs. */
   long calmMillis() {
     return lane(Route.TRADE).window().calmMillis();
+  }
+
+  private boolean tradesQueue() {
+    return lane(Route.TRADE).window().hasQueue(advancedMillis);
   }
 
   boolean hasLine(Route route) {
@@ -234,17 +257,29 @@ public final class Pacer {
   /** Before anything else happens to a party at this time. */
   void advance() {
     if (context.nowMillis() > advancedMillis) {
-      if (!hasLine(Route.TRADE) && lane(Route.TRADE).window().isShort(lag.millis(Route.TRADE))) {
-        ranks.fade(context.nowMillis() - advancedMillis);
+      long millis = context.nowMillis() - advancedMillis;
+      if (!hasLine(Route.TRADE)
+          && lane(Route.TRADE).window().isShort(lag.queueMillis(Route.TRADE))) {
+        ranks.fade(millis);
       }
       advancedMillis = context.nowMillis();
       for (Lane lane : lanes) {
-        lane.window().advance(advancedMillis, lag.millis(lane.route()), lane.line().size());
-      }
-      if (calmMillis() == 0 && ranks.cutsMany()) {
-        lane(Route.TRADE).window().noteOverload();
+        lane.window()
+            .advance(
+                advancedMillis,
+                lag.millis(lane.route()),
+                lag.queueMillis(lane.route()),
+                lane.line().size());
+        if (isOverloaded(lane)) {
+          lane.window().noteOverload(millis);
+        }
       }
     }
+  }
+
+  private boolean isOverloaded(Lane lane) {
+    return lane.window().isLong(lane.line().size())
+        || (lane.route() == Route.TRADE && tradesQueue() && ranks.cutsMany());
   }
 
   void callNext(BooleanSupplier hasPace, Consumer<PartyRow> resume) {
@@ -268,7 +303,7 @@ public final class Pacer {
     long leftMillis =
         context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
     return leftMillis < ladder.longestAttemptMillis() / 3
-        && lag.millis(lane.route()) < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
+        && lag.queueMillis(lane.route()) < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
   }
 
   long nextTimerMillis() {

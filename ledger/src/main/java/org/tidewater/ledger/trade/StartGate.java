@@ -68,7 +68,7 @@ final class StartGate {
     this.pacer = new Pacer(context, table, lag);
 
     for (Route route : Route.values()) {
-      crowds.put(route, new Crowd(context, table, () -> lag.millis(route)));
+      crowds.put(route, new Crowd(context, table, () -> lag.queueMillis(route)));
     }
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
     this.noRoomInSecurities = new CrowdedOut(context, table, Tree.SECURITIES);

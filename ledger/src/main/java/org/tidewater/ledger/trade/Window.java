@@ -34,13 +34,21 @@ final class Window {
   /** A window that filled at once would go round the network as one wave. */
   private static final long STEPS_TO_FILL = 4;
 
+  /**
+   * With less than this part of a margin in its queues, a route is idle and fills twice as fast.
+   */
+  private static final long IDLE_PARTS = 10;
+
   /** The rate is a mean of about this long. Peaks would feed on the window's own bursts. */
   private static final long MEAN_MILLIS = 2_000;
 
   /** A low rate that nobody waited for says little of what the route can carry. */
   private static final long IDLE_MEAN_MILLIS = 16_000;
 
-  private static final long MARGINS_OF_AFTERMATH = 60;
+  // The longer an overload has lasted, the more were refused and will come back.
+  private static final long AFTERMATH_TIMES = 3;
+  private static final long MOST_MARGINS_OF_AFTERMATH = 60;
+
   private static final long SECOND_MILLIS = 1_000;
 
   /** The rate is in thousandths, so that a mean can follow a light ledger. */
@@ -55,11 +63,16 @@ final class Window {
   private int open;
   private long advancedMillis;
   private long queueUntilMillis;
+  private long slowUntilMillis;
+  private boolean isIdle;
   private long waitedMillis;
-  private long overloadedMillis;
+  private long aftermathUntilMillis;
 
   /** A long queue is measured seldom, and reads low in between. So its peak fades slowly. */
   private long peakLagMillis;
+
+  /** How much longer slow syncs make a trade take. A queue besides takes from it. */
+  private long syncingMillis;
 
   private long sampledMillis;
   private long doneInSample;
@@ -79,7 +92,8 @@ final class Window {
 
   private long size() {
     long kept = Math.min(bestParts * KEPT_OPEN_MILLIS, partsASecond * MOST_OPEN_MILLIS);
-    return FEW + Math.max(earned(), kept / (SECOND_MILLIS * PARTS)) + spare;
+    long syncing = partsASecond * syncingMillis / (SECOND_MILLIS * PARTS);
+    return FEW + Math.max(earned() + syncing, kept / (SECOND_MILLIS * PARTS)) + spare;
   }
 
   /** The lag may be that of an outage which is over, so one in each step goes to find out. */
@@ -88,6 +102,18 @@ final class Window {
     return !applies(advancedMillis)
         || inThisStep == 0
         || (open < size() && inThisStep < FEW + size() / STEPS_TO_FILL);
+  }
+
+  /** Whether one more may go in this step, beside the one that goes to find out. */
+  boolean hasASecondTry() {
+    return taken[index(advancedMillis)] < 2;
+  }
+
+  /** How long the present queue makes a trade take, if one has already gone to test it. */
+  long millisOnTheWay(long nowMillis, long queueMillis) {
+    boolean isTested =
+        nowMillis / marginMillis == advancedMillis / marginMillis && taken[index(nowMillis)] > 0;
+    return isTested ? LAGS_A_TRADE * queueMillis : 0;
   }
 
   boolean hasQueue(long nowMillis) {
@@ -103,9 +129,9 @@ final class Window {
     return lagMillis < marginMillis;
   }
 
-  /** For how long there has been no queue. */
+  /** For how long there has been no queue, and no lag from slow syncs either. */
   long calmMillis() {
-    return Math.max(0, advancedMillis - queueUntilMillis);
+    return Math.max(0, advancedMillis - Math.max(queueUntilMillis, slowUntilMillis));
   }
 
   boolean applies(long nowMillis) {
@@ -114,17 +140,27 @@ final class Window {
 
   /** Whether some may lately have been refused, and so may come back. */
   boolean isAfterOverload(long nowMillis) {
-    return overloadedMillis != 0
-        && nowMillis < overloadedMillis + MARGINS_OF_AFTERMATH * marginMillis;
+    return nowMillis < aftermathUntilMillis;
   }
 
-  void noteOverload() {
-    overloadedMillis = advancedMillis;
+  boolean isLong(int waiting) {
+    return waiting > 0 && !isIdle && millisBehind(waiting) >= 2 * OPEN_MILLIS;
+  }
+
+  /** It has lasted this much longer. */
+  void noteOverload(long millis) {
+    long leftMillis = Math.max(0, aftermathUntilMillis - advancedMillis + millis);
+    long moreMillis = AFTERMATH_TIMES * Math.min(millis, SECOND_MILLIS);
+    aftermathUntilMillis =
+        advancedMillis
+            + Math.min(leftMillis + moreMillis, MOST_MARGINS_OF_AFTERMATH * marginMillis);
   }
 
   /** How long it would be until one that has so many others waiting before it is done. */
   long millisBehind(long waiting) {
-    return Math.max(0, waiting + open - FEW) * OPEN_MILLIS / Math.max(FEW, earned());
+    // A ledger that has settled next to nothing has only its idle route to go by.
+    long places = Math.max(FEW + (isIdle ? Math.min(spare, FEW) : 0), earned());
+    return Math.max(0, waiting + open - FEW) * OPEN_MILLIS / places;
   }
 
   void take(long takenMillis) {
@@ -147,27 +183,27 @@ final class Window {
   }
 
   /** Before any place is taken at this time. */
-  void advance(long nowMillis, long lagMillis, int waiting) {
+  void advance(long nowMillis, long lagMillis, long queueMillis, int waiting) {
     boolean someWait = waiting > 0;
     peakLagMillis = Math.max(lagMillis, peakLagMillis - (nowMillis / 2 - advancedMillis / 2));
     waitedMillis = someWait ? nowMillis : waitedMillis;
-    if (someWait && millisBehind(waiting) >= 2 * OPEN_MILLIS) {
-      overloadedMillis = nowMillis;
-    }
     endOldPlaces(nowMillis);
     if (nowMillis - sampledMillis >= marginMillis) {
       endSample(nowMillis);
     }
     // The line may be all that keeps the lag short, so it is never let go at once.
-    if (isQueue(lagMillis) || someWait || (hasQueue(nowMillis) && !isShort(lagMillis))) {
+    if (isQueue(queueMillis) || someWait || (hasQueue(nowMillis) && !isShort(queueMillis))) {
       queueUntilMillis = nowMillis + KEPT_MILLIS;
     }
+    isIdle = queueMillis < marginMillis / IDLE_PARTS;
+    slowUntilMillis = isQueue(lagMillis) ? nowMillis + KEPT_MILLIS : slowUntilMillis;
+    syncingMillis = LAGS_A_TRADE * Math.max(0, lagMillis - queueMillis - queueMillis / 2);
     long millis = Math.min(nowMillis - advancedMillis, marginMillis);
-    if (!isShort(lagMillis) || !applies(nowMillis)) {
+    if (!isShort(queueMillis) || !applies(nowMillis)) {
       spare -= Math.ceilDiv(spare * millis, 2 * marginMillis);
     } else if (someWait && !hasRoom()) {
-      long most = Math.ceilDiv(size() * millis, 2 * marginMillis);
-      spare += Math.ceilDiv(most * (marginMillis - lagMillis), marginMillis);
+      long most = Math.ceilDiv(size() * millis, isIdle ? marginMillis : 2 * marginMillis);
+      spare += Math.ceilDiv(most * (marginMillis - queueMillis), marginMillis);
     }
     advancedMillis = nowMillis;
   }
@@ -201,9 +237,10 @@ final class Window {
 
   void write(ByteWriter out) {
     out.writeVarint(advancedMillis).writeVarint(queueUntilMillis).writeVarint(waitedMillis);
-    out.writeVarint(overloadedMillis);
+    out.writeVarint(aftermathUntilMillis).writeVarint(slowUntilMillis).writeVarint(syncingMillis);
     out.writeVarint(peakLagMillis).writeVarint(sampledMillis).writeVarint(doneInSample);
     out.writeVarint(partsASecond).writeVarint(bestParts).writeVarint(spare).writeVarint(firstStep);
+    out.writeBoolean(isIdle);
   }
 
   /** Its places are then to be taken again. */
@@ -211,7 +248,9 @@ final class Window {
     advancedMillis = in.readVarint();
     queueUntilMillis = in.readVarint();
     waitedMillis = in.readVarint();
-    overloadedMillis = in.readVarint();
+    aftermathUntilMillis = in.readVarint();
+    slowUntilMillis = in.readVarint();
+    syncingMillis = in.readVarint();
     peakLagMillis = in.readVarint();
     sampledMillis = in.readVarint();
     doneInSample = in.readVarint();
@@ -219,5 +258,6 @@ final class Window {
     bestParts = in.readVarint();
     spare = in.readVarint();
     firstStep = in.readVarint();
+    isIdle = in.readBoolean();
   }
 }

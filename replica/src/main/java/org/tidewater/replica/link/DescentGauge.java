@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
@@ -30,6 +31,9 @@ public final class DescentGauge {
   /** The outcome is sent, asked for by the new leader, and sent again. */
   private static final int HALF_TRIPS_A_LINK = 3;
 
+  /** A failover takes only two syncs, so seven in turn fit the ladder with syncs this long. */
+  private static final int HARMLESS_SYNC_MILLIS = 120;
+
   private static final int WINDOW_MILLIS = 5_000;
   private static final int LINK_SAMPLES = 3;
 
@@ -40,6 +44,7 @@ public final class DescentGauge {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final LedgerReader ledger;
+  private final LongSupplier syncMillis;
   private final Ladder ladder;
   private final long parents;
   private final Map<LedgerName, Descent> throughParents = new HashMap<>();
@@ -55,9 +60,10 @@ public final class DescentGauge {
   private @Nullable Descent announced;
   private long loggedMillis;
 
-  public DescentGauge(LedgerReader ledger, long nowMillis) {
+  public DescentGauge(LedgerReader ledger, LongSupplier syncMillis, long nowMillis) {
     LedgerConfig config = ledger.config();
     this.ledger = ledger;
+    this.syncMillis = syncMillis;
     this.ladder = config.ladder();
     this.parents = isTop() ? 0 : config.neighbours().stream().filter(config::trusts).count();
     this.windowEndsMillis = nowMillis + WINDOW_MILLIS;
@@ -73,7 +79,7 @@ public final class DescentGauge {
   /** {@code tripMillis} is the last to a majority of this group. */
   public void noteGroup(long tripMillis, long nowMillis) {
     long beforeMillis = groupTripMillis();
-    quickestNowMillis = Math.min(quickestNowMillis, tripMillis);
+    quickestNowMillis = Math.min(quickestNowMillis, lessAHarmlessSync(tripMillis));
     if (nowMillis >= windowEndsMillis && quickestNowMillis != NEVER) {
       quickestBeforeMillis = quickestLastMillis;
       quickestLastMillis = quickestNowMillis;
@@ -83,6 +89,17 @@ public final class DescentGauge {
     if (groupTripMillis() != beforeMillis) {
       review();
     }
+  }
+
+  /**
+   * A busy follower answers only after a sync, and its disk is taken to be like this one. That may
+   * excuse a trip for growing, but never makes one shorter than was known.
+   */
+  private long lessAHarmlessSync(long tripMillis) {
+    long millis = syncMillis.getAsLong();
+    return tripMillis == NEVER || millis > HARMLESS_SYNC_MILLIS
+        ? tripMillis
+        : Math.max(Math.min(tripMillis, groupTripMillis()), tripMillis - millis);
   }
 
   private long groupTripMillis() {

@@ -17,7 +17,13 @@ public final class DiskHealth {
   /** A follower syncs less often than its leader, so its debt clears between slow syncs. */
   private static final int DOUBT_MILLIS = 2_000;
 
+  private static final int RECENT_SYNCS = 4;
+
   private final Clock clock;
+  private final long[] recentMillis = new long[RECENT_SYNCS];
+  private int nextRecent;
+  private long lastEndMillis = Long.MIN_VALUE;
+  private int backToBack;
   private long paidOffMillis = Long.MIN_VALUE;
 
   DiskHealth(Clock clock) {
@@ -26,10 +32,32 @@ public final class DiskHealth {
 
   /** Notes a sync that has just ended. */
   void synced(long startMillis, long tookMillis) {
+    recentMillis[nextRecent] = tookMillis;
+    nextRecent = (nextRecent + 1) % RECENT_SYNCS;
+    boolean follows = startMillis < lastEndMillis + tookMillis / 2;
+    backToBack = follows ? Math.min(backToBack + 1, RECENT_SYNCS) : 0;
+    lastEndMillis = startMillis + tookMillis;
     if (tookMillis >= SLOW_SYNC_MILLIS) {
       long debtMillis = Math.min(debtAt(startMillis) + tookMillis, MOST_DEBT_MILLIS);
       paidOffMillis = startMillis + tookMillis + debtMillis;
     }
+  }
+
+  /** The quickest of the last few, so that a hiccup does not count. */
+  public long usualSyncMillis() {
+    long least = Long.MAX_VALUE;
+    for (long millis : recentMillis) {
+      least = Math.min(least, millis);
+    }
+    return least;
+  }
+
+  /** The usual sync while one follows another, so that every answer waits for one. Otherwise 0. */
+  public long ceaselessSyncMillis() {
+    long millis = usualSyncMillis();
+    return backToBack == RECENT_SYNCS && clock.monotonicMillis() < lastEndMillis + 2 * millis
+        ? millis
+        : 0;
   }
 
   public boolean isSlow() {

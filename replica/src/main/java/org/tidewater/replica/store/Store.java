@@ -390,6 +390,10 @@ public final class Store implements Closeable {
     return wal.earlierBytes() > OVERRUN * budgetBytes;
   }
 
+  public DiskHealth health() {
+    return syncs.health();
+  }
+
   public long syncs() {
     return syncs.count();
   }

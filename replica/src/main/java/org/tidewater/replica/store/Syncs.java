@@ -16,8 +16,17 @@ import org.tidewater.replica.port.Clock;
  * to do, so it saves two wake-ups and syncs on its loop. See journal/syncing-beside-the-loop.md.
  */
 final class Syncs {
-  /** The loop then waits, so that a host whose disk has hung falls silent, and is replaced. */
+  /**
+   * When a sync has taken this much longer than usual the loop waits, so that a host whose disk has
+   * hung falls silent, and is replaced.
+   */
   private static final int MOST_BESIDE_MILLIS = 100;
+
+  /** A quiet host's input would wait for a sync this long, and each commit would take several. */
+  private static final int WORTH_A_WAKING_MILLIS = 25;
+
+  /** A disk that is slower still is as good as hung. */
+  private static final int SLOWEST_BESIDE_MILLIS = 250;
 
   interface Write {
     void to(ByteWriter batch) throws IOException;
@@ -72,8 +81,10 @@ final class Syncs {
     Batch batch = open;
     open = sealed;
     sealed = batch;
-    if (mayOverlap && batch.records.size() >= busyBytes && health.isQuick()) {
-      overdueMillis = clock.monotonicMillis() + MOST_BESIDE_MILLIS;
+    long usualMillis = health.usualSyncMillis();
+    boolean isWorthIt = batch.records.size() >= busyBytes || usualMillis >= WORTH_A_WAKING_MILLIS;
+    if (mayOverlap && isWorthIt && usualMillis <= SLOWEST_BESIDE_MILLIS) {
+      overdueMillis = clock.monotonicMillis() + usualMillis + MOST_BESIDE_MILLIS;
       job = background.beginAtOnce(() -> batch.write(write));
       collect();
     } else {

@@ -40,6 +40,9 @@ final class HostProcess implements Clock, Network, Background, Observer {
   /** A turn takes no time on the timeline, but its host must see how long its syncs took. */
   private long syncedMicros;
 
+  /** A sync beside the loop is run when it ends, so the clock is put back for its start. */
+  private long besideMicros;
+
   private long wakeMicros = NEVER;
 
   HostProcess(SimulatedMachine machine, World world, Dice dice) {
@@ -95,6 +98,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   }
 
   void waitForSync() {
+    besideMicros = 0;
     if (inTurn) {
       busyUntilMicros += machine.syncMicros();
       syncedMicros = Math.max(syncedMicros, timeline.micros()) + machine.syncMicros();
@@ -137,7 +141,8 @@ final class HostProcess implements Clock, Network, Background, Observer {
 
   @Override
   public long monotonicMillis() {
-    return monotonicOffsetMillis + Math.max(timeline.micros(), syncedMicros) / 1_000;
+    return monotonicOffsetMillis
+        + (Math.max(timeline.micros(), syncedMicros) - besideMicros) / 1_000;
   }
 
   @Override
@@ -176,8 +181,17 @@ final class HostProcess implements Clock, Network, Background, Observer {
   @Override
   public Job beginAtOnce(Runnable work) {
     FutureTask<?> task = new FutureTask<>(work, null);
-    long tookMicros = machine.syncMicros() * backgroundDice.anyScale(1, 10);
-    timeline.at(timeline.micros() + tookMicros, () -> input(task));
+    long syncMicros = machine.syncMicros();
+    long wakingMicros =
+        Math.min(syncMicros, SimulatedMachine.SLOWEST_SOUND_SYNC_MICROS)
+            * (backgroundDice.anyScale(1, 10) - 1);
+    Runnable timed =
+        () -> {
+          besideMicros = syncMicros;
+          task.run();
+          besideMicros = 0;
+        };
+    timeline.at(timeline.micros() + syncMicros + wakingMicros, () -> input(timed));
     syncUnderWay =
         new Job() {
           @Override

@@ -19,6 +19,8 @@ import org.tidewater.replica.port.HostId;
 
 /** One simulated machine: a drive, a wall clock and at most one running host. */
 public final class SimulatedMachine {
+  static final int SLOWEST_SOUND_SYNC_MICROS = 2_000;
+
   /** Hears what happens on a machine. It is never called inside a turn. */
   public interface Watcher {
     /** The host may have died during this turn. */
@@ -56,7 +58,7 @@ public final class SimulatedMachine {
     this.config = config;
     this.dice = world.dice().fork("machine " + config.id());
     this.drive = new Drive(dice.fork("drive"));
-    this.syncMicros = dice.between(100, 2_000);
+    this.syncMicros = dice.between(100, SLOWEST_SOUND_SYNC_MICROS);
     world.wires().attach(config.id(), new Endpoint(this::receive, this::lost));
   }
 

@@ -1,0 +1,24 @@
+# An overload makes trades wait longer than the tests once allowed
+
+## Found by
+
+A [check of the tests](../loosened-checks.md#one-line-sought-legs-and-one-memory-budget) that were changed along with [one line for all parties](../one-line.md).
+
+## How it showed
+
+Their old limits were put back, and four are not met. No trade that was taken is lost in any of them.
+
+| Old limit | Now | Cause |
+|---|---|---|
+| At three times the capacity, under three seconds' work is open | Under eight | A sale waits in line for up to half of its time, where it used to be refused. That is what lets an auction or a stall through with no refusal |
+| Such a flood settles at 90% of capacity | By name, over 75%, or over 60% where the cash root is the limit | A trade that has waited settles by READY, and one side of some trades is taken in vain |
+| While the roots' link is stalled, 500 bids for absent sellers are all back in 1.5 s | In 5 s | A ledger that has settled nothing has 32 places, not 128. With 128, 600 light institutions could open 77,000 trades in a queue |
+| During a queue, a ledger that has settled nothing takes 1,000 purchases due in a minute | About 680, and the next at its first retry | It has no rate to go by, and assumes a low one |
+
+## Fix
+
+It is open. A line that shortened once an overload had lasted is untried, and so is a bid that waits at the cash root for a seller who is in line.
+
+## Test
+
+These are expected to fail: `andKeepsOnlyThreeSecondsOfWorkOpen` and `andSettlesAtCapacity` in `OverloadTest`, and `andThenForOnlyASecondAndAHalf` and `norDoAThousand` in `PacingTest`.
