@@ -37,8 +37,28 @@ In the model, by name among 24 institutions. The figures are trades that were ta
 |---|---|
 | A PING's trip has four syncs | It has six, since an institution also records each commit before it answers |
 | Any sync time can be excused | Where bandwidth is the limit, each trade that is let in lengthens the syncs, which excuses more. The size of a batch does not tell the two apart. How the time grew does |
+| Any jump can be excused | Disks whose bandwidth came and went in an overload let whole lines in, and lost up to 17,026. A jump now counts only after 5 s of quick syncs, and not once it has grown by half. Eight such cases then lost none |
+| With no queue, nothing need be refused | On a real disk that others were also stalling, 2,684 expired. Most were retries that had been taken with under 5 s left. Such an instruction is now refused |
 | When time is short, READY is always safer than a bid | With commits of 750 ms its attempt takes 9 s of the 10 allowed, and 38 trades were lost. So such disks still get bids |
 | An idle route's spare places can all count towards what is taken | A flood of trades that need notes lost 13. Now they count only at a ledger that has settled next to nothing |
+
+## When a guess ends
+
+A guess that is right should last, since notes would start its trade again. One that is in vain must end while notes still fit. The outside check lost trades of the second kind on a light network that kept stalling.
+
+- A guess now ends as soon as it is found to fit an offer from its counterparty, which covers an id on one side only.
+- While the route lags, it ends early enough for notes, once it has had twice the time that others take. Where many wait in line, it ends only if ample time is left.
+- That time is now a mean of two seconds at a light ledger too. It was of sixteen trades, so a healed cut lengthened guesses for 40 s.
+
+The model has 324 such trades, with commits of 80 ms, a stall of 600 ms every two seconds, and no id from three buyers in ten:
+
+| Trades lost, with deadlines | 15 s away | 20 s | 27 s |
+|---|---|---|---|
+| With guesses that only lasted longer | 50 | 23 | 2 |
+| By the clock alone, which is all that serves amounts that differ within the tolerance | 18 | 7 | 1 |
+| With the offer too | 10 | 0 | 0 |
+
+So [some are still lost](bugs/near-miss-expires-in-lag.md).
 
 ## The aftermath
 

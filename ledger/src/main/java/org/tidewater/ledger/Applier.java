@@ -75,7 +75,8 @@ final class Applier {
 
       case Command.Recovering finding -> recover(finding);
       case Command.Widen widen -> parts.parties.widen(widen);
-      case Command.SyncTime sync -> parts.lag.syncs().note(sync.millis());
+      case Command.SyncTime sync ->
+          parts.lag.syncs().note(sync.millis(), parts.context.nowMillis());
       case Command.Tick _, Command.Stop _ -> {}
     }
     parts.context.runErrands();

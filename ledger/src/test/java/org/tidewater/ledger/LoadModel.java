@@ -147,6 +147,10 @@ final class LoadModel {
   /** Whether long commits are the disks' doing, so that leaders log a sync time. */
   boolean waitsForDisks;
 
+  /** Of every hundred sales with a common id, so many have a buyer who gives none. */
+  int buyersWithNoId;
+
+  private int offered;
   private boolean byName;
   private boolean hasCommonIds;
 
@@ -291,7 +295,7 @@ final class LoadModel {
     trade.sale =
         new Order.Settle(
                 Side.DELIVER,
-                split(SHARE, byName && !hasCommonIds ? 1 + trades.size() : 1),
+                split(SHARE, byName && (!hasCommonIds || buyersWithNoId > 0) ? ++offered : 1),
                 split(EURO, 1),
                 net.in(dueMillis - now() + termMillis),
                 Scope.NETWORK,
@@ -308,6 +312,7 @@ final class LoadModel {
       return trade;
     }
     Order.Settle sale = trade.sale;
+    boolean lacksId = buyersWithNoId > 0 && random.nextInt(100) < buyersWithNoId;
     ByName id = new ByName(hasCommonIds ? new CommonId("t" + byReference.size()) : null, 0, 0, 0);
     String buyer = trade.buyer.isEmpty() ? trade.seller.equals("i0") ? "i1" : "i0" : trade.buyer;
     unsent
@@ -324,7 +329,8 @@ final class LoadModel {
                   0,
                   null)
               .deferred(sale.notBeforeMillis(), false)
-              .named(new PartyNames(null, new PartyName(trade.seller), id));
+              .named(
+                  new PartyNames(null, new PartyName(trade.seller), lacksId ? ByName.PLAIN : id));
       unsent.get(buyer).add(unsent(trade, purchase));
     }
     return trade;

@@ -321,6 +321,35 @@ class OverloadTest {
     assertThat(count(afterALongSpellAtAFifth(false), OverloadTest::wasLost)).isZero();
   }
 
+  /** A sale's guess is in vain if its buyer has given no id, and notes are slow here. */
+  @Test
+  void aLightNetworkThatKeepsStallingAfterACutStillMatchesEveryTrade() {
+    assertThat(unsettledAfterStalls(20_000)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "near-miss-expires-in-lag", withExceptions = AssertionError.class)
+  void evenWithDeadlinesFifteenSecondsAway() {
+    assertThat(unsettledAfterStalls(15_000)).isZero();
+  }
+
+  private static long unsettledAfterStalls(long termMillis) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 80).byName(true);
+    model.buyersWithNoId = 30;
+    model.termMillis = 30_000;
+    model.offer(10, 3_000);
+    model.stall("cust0", 10, 12_000);
+    model.offer(10, 5_000);
+    model.trades.clear();
+    model.termMillis = termMillis;
+    for (int stalls = 0; stalls < 15; stalls++) {
+      model.stallAll(10, 600);
+      model.offer(10, 1_500);
+    }
+    model.offer(0, 24_000);
+    return count(model, trade -> !trade.isSettled());
+  }
+
   /** Their syncs are slow too, but more open trades would only make them slower. */
   @Test
   void norDoesOneOfDisksThatAreShortOfBandwidth() {

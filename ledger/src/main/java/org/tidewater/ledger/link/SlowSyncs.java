@@ -17,32 +17,42 @@ public final class SlowSyncs {
   /** With longer syncs an attempt has no time to spare for a queue. */
   private static final long MOST_MILLIS = 250;
 
-  private long millis;
+  /** A disk that was slow so lately is likely to be at its limit. */
+  private static final long QUICK_FOR_MILLIS = 5_000;
 
-  /** What it jumped to when this spell began, or 0. */
+  private long millis;
+  private long lastSlowMillis;
+
+  /** What it jumped to when this spell began. It is 0 if it did not, or has grown since. */
   private long jumpedMillis;
 
   public long millis() {
     return millis;
   }
 
-  public void note(long syncMillis) {
+  public void note(long syncMillis, long nowMillis) {
     if (millis < JUMP_MILLIS) {
-      jumpedMillis = syncMillis >= millis + JUMP_MILLIS ? syncMillis : 0;
+      boolean jumps =
+          syncMillis >= millis + JUMP_MILLIS && nowMillis >= lastSlowMillis + QUICK_FOR_MILLIS;
+      jumpedMillis = jumps ? syncMillis : 0;
+    } else {
+      lastSlowMillis = nowMillis;
+      jumpedMillis = 2 * syncMillis > 3 * jumpedMillis ? 0 : jumpedMillis;
     }
     millis = syncMillis;
   }
 
   public long lagMillis() {
-    return 2 * millis <= 3 * jumpedMillis ? SYNCS_A_TRIP * Math.min(millis, MOST_MILLIS) : 0;
+    return jumpedMillis == 0 ? 0 : SYNCS_A_TRIP * Math.min(millis, MOST_MILLIS);
   }
 
   Section section() {
     return Section.flat(
         "slow-syncs",
-        out -> out.writeVarint(millis).writeVarint(jumpedMillis),
+        out -> out.writeVarint(millis).writeVarint(lastSlowMillis).writeVarint(jumpedMillis),
         in -> {
           millis = in.readVarint();
+          lastSlowMillis = in.readVarint();
           jumpedMillis = in.readVarint();
         });
   }

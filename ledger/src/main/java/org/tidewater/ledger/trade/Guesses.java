@@ -14,7 +14,6 @@ final class Guesses {
   private static final long MARGINS = 20;
 
   private static final long LAGS_A_TRADE = 8;
-  private static final long SMOOTHING = 16;
 
   /** A bid that comes back, and then an attempt by READY, on a deep route. */
   private static final long LAGS_FOR_A_SECOND_TRY = 30;
@@ -40,10 +39,8 @@ final class Guesses {
   /** When the next guess may end by the clock. */
   private long nextEndMillis;
 
-  /** A moving average of how long guesses have taken to settle here, times {@link #SMOOTHING}. */
-  private long scaledMillis;
-
-  private long lastSettledMillis;
+  /** How long guesses have taken to settle here. */
+  private final RecentTime settling = new RecentTime();
 
   /** Rises with each guessed bid that comes back, and falls with each that settles. */
   private int doubt;
@@ -54,32 +51,63 @@ final class Guesses {
     this.lag = lag;
   }
 
-  /** As things are now. Half of its time is left for notes. */
+  /** As things are now. Half of its time is left for notes, and in a queue what they will need. */
   private long endMillis(PartyRow row) {
     long sinceMillis = Math.max(row.instructedMillis(), pacer.begunMillis(row));
     long leftMillis = expiryMillis(row) - sinceMillis;
-    return sinceMillis + Math.min(leastMillis() + backlogMillis(), leftMillis / 2);
+    long ampleMillis = leastMillis() + backlogMillis();
+    long lastsMillis = Math.min(ampleMillis, leftMillis / 2);
+    if (pacer.calmMillis() == 0) {
+      // But it has its chance first: its counterparty may be in line, and notes start it all again.
+      long chanceMillis = Math.max(atMostAStall(backlogMillis()), lastsMillis / 2);
+      lastsMillis = Math.max(chanceMillis, Math.min(lastsMillis, leftMillis - ampleMillis));
+    }
+    return sinceMillis + lastsMillis;
   }
 
   private long backlogMillis() {
-    return Math.max(LAGS_A_TRADE * lag.millis(Route.TRADE), 2 * recentScaledMillis() / SMOOTHING);
+    return Math.max(
+        LAGS_A_TRADE * lag.millis(Route.TRADE), 2 * settling.millis(context.nowMillis()));
+  }
+
+  /** Any longer time comes of a stall, which may end at any moment. */
+  private long atMostAStall(long millis) {
+    return Math.min(millis, leastMillis() + context.ladder().longestAttemptMillis());
   }
 
   /** When to ask again, since a backlog may end at any time; or now, if the guess is over. */
   long reviewMillis(PartyRow row) {
     long nowMillis = context.nowMillis();
+    long leftMillis = expiryMillis(row) - nowMillis;
+    long spareMillis = leftMillis - notesMillis(row);
     long waitMillis = Math.max(0, endMillis(row) - nowMillis);
-    if (waitMillis == 0 && (isTooLateForNotes(row) || !takeTurnToEnd())) {
-      waitMillis = Math.max(context.ladder().hopMillis(), (expiryMillis(row) - nowMillis) / 2);
+    if (waitMillis == 0 && (spareMillis < 0 || !takeTurnToEnd())) {
+      waitMillis =
+          Math.max(context.ladder().hopMillis(), (spareMillis < 0 ? leftMillis : spareMillis) / 4);
     }
-    return nowMillis + Math.min(waitMillis, leastMillis());
+    return nowMillis + Math.min(waitMillis, longestWaitMillis(row));
   }
 
-  /** Its counterparty may be about to settle the guess, and notes would start it all again. */
-  private boolean isTooLateForNotes(PartyRow row) {
-    long notesMillis =
-        leastMillis() + Math.min(backlogMillis(), context.ladder().longestAttemptMillis());
-    return pacer.calmMillis() == 0 && expiryMillis(row) - context.nowMillis() < notesMillis;
+  /** An offer that shows a guess to be in vain is likely to come early. */
+  private long longestWaitMillis(PartyRow row) {
+    long ageMillis = context.nowMillis() - row.instructedMillis();
+    long leftMillis = expiryMillis(row) - context.nowMillis();
+    return pacer.isInLine(row)
+        ? leastMillis()
+        : Math.clamp(Math.min(ageMillis, leftMillis) / 2, leastMillis() / 5, leastMillis());
+  }
+
+  /** With less time than this, notes would only add to the queue. */
+  private long notesMillis(PartyRow row) {
+    if (pacer.calmMillis() > 0) {
+      return 0;
+    }
+    // Only a bid fails with no counterparty, so after any other failure the guess is right.
+    boolean isRight = row.failures() > (row.hasBid() ? 1 : 0);
+    // Where many wait, most old guesses are right too, and ending them does more harm than good.
+    long millis =
+        pacer.isOverloaded() ? leastMillis() + 2 * backlogMillis() : 3 * backlogMillis() / 2;
+    return atMostAStall(isRight ? Long.MAX_VALUE : millis);
   }
 
   /** A queue leaves a crowd of old guesses, whose notes together would bring it straight back. */
@@ -119,14 +147,8 @@ final class Guesses {
 
   void settled(PartyRow row) {
     doubt = Math.max(0, doubt - (isOnItsBid(row) ? 1 : 0));
-    long before = recentScaledMillis();
-    scaledMillis = before - before / SMOOTHING + context.nowMillis() - row.instructedMillis();
-    lastSettledMillis = context.nowMillis();
+    settling.note(context.nowMillis() - row.instructedMillis(), context.nowMillis());
     nextEndMillis -= GAP_MILLIS / SETTLED_A_GAP;
-  }
-
-  private long recentScaledMillis() {
-    return context.nowMillis() < lastSettledMillis + leastMillis() ? scaledMillis : 0;
   }
 
   private long leastMillis() {
@@ -136,16 +158,11 @@ final class Guesses {
   Section section() {
     return Section.flat(
         "guesses",
-        out ->
-            out.writeLong(scaledMillis)
-                .writeLong(lastSettledMillis)
-                .writeInt(doubt)
-                .writeLong(nextEndMillis),
+        out -> settling.write(out.writeInt(doubt).writeLong(nextEndMillis)),
         in -> {
-          scaledMillis = in.readLong();
-          lastSettledMillis = in.readLong();
           doubt = in.readInt();
           nextEndMillis = in.readLong();
+          settling.restore(in);
         });
   }
 }

@@ -37,7 +37,7 @@ public final class Pacer {
     public static final Ahead NOTHING = new Ahead(0, 0);
   }
 
-  private record Lane(Route route, Window window, StartLine line) {}
+  private record Lane(Route route, Window window, StartLine line, RecentTime settling) {}
 
   /** Parties start in runs, so that a line does not cost a commit for each. */
   private static final long TURN_MILLIS = 20;
@@ -51,6 +51,8 @@ public final class Pacer {
   private static final long SHARE_WITH_A_TICKET = 600;
 
   private static final long MOST_MARGINS_AT_A_LAST_CALL = 4;
+
+  private static final long MOST_LAGS_A_TRADE = 20;
 
   private static final long LONG_AGO_MILLIS = 1;
 
@@ -72,7 +74,8 @@ public final class Pacer {
     places = new Places(table);
     lanes =
         Stream.of(Route.values())
-            .map(route -> new Lane(route, new Window(context.ladder()), new StartLine()))
+            .map(route ->
+                new Lane(route, new Window(context.ladder()), new StartLine(), new RecentTime()))
             .toList();
   }
 
@@ -97,7 +100,9 @@ public final class Pacer {
   }
 
   private boolean isOn(Lane lane, Ahead ahead, long nowMillis) {
-    return isQueueing(lane, ahead, nowMillis) || lane.window().isAfterOverload(nowMillis);
+    return isQueueing(lane, ahead, nowMillis)
+        || lane.window().isAfterOverload(nowMillis)
+        || lane.window().isSlow(nowMillis);
   }
 
   private static boolean isQueueing(Lane lane, Ahead ahead, long nowMillis) {
@@ -127,6 +132,8 @@ public final class Pacer {
             < (order.byName() == null ? 2 : 3) * context.ladder().longestAttemptMillis() / 4) {
       // The refused come back together, and bring the queue back. By name they may need notes too.
       return false;
+    } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
+      return false;
     } else if (!isQueueing(lane, ahead, nowMillis)) {
       return true;
     } else if (order.ticket() == null && leftMillis < millisOnTheWay(lane, nowMillis)) {
@@ -138,6 +145,16 @@ public final class Pacer {
         before == 0 && (order.byName() == null || !lane.window().isAfterOverload(nowMillis));
     long takesMillis = isFirst ? 0 : lane.window().millisBehind(before);
     return takesMillis * 1_000 < leftMillis * shareOf(order);
+  }
+
+  /** Half as long again as others have lately taken, so far as the lag bears that out. */
+  private long millisOfOthers(Lane lane, long nowMillis) {
+    long mostMillis =
+        Math.min(
+            MOST_LAGS_A_TRADE * lag.millis(lane.route()), context.ladder().longestAttemptMillis());
+    return lane.window().isSlow(nowMillis)
+        ? Math.min(3 * lane.settling().millis(nowMillis) / 2, mostMillis)
+        : 0;
   }
 
   /** A lag that would make it longer is a stall, which may end at any moment. */
@@ -223,7 +240,11 @@ public final class Pacer {
   void leave(PartyRow row, boolean done) {
     leaveLine(row);
     if (places.hasBegun(row)) {
-      lane(row.route()).window().giveBack(places.millis(row), done);
+      Lane lane = lane(row.route());
+      lane.window().giveBack(places.millis(row), done);
+      if (done && places.millis(row) != LONG_AGO_MILLIS) {
+        lane.settling().note(context.nowMillis() - places.millis(row), context.nowMillis());
+      }
       places.clear(row);
       if (done && row.isByName() && row.route() == Route.TRADE && tradesQueue()) {
         ranks.settled(row.rank());
@@ -234,6 +255,15 @@ public final class Pacer {
   /** When it got its place: now, if it still waits for one, and 0 if it has asked for none. */
   long begunMillis(PartyRow row) {
     return places.waits(row) ? context.nowMillis() : places.millis(row);
+  }
+
+  /** Whether trades wait here, or many lately did. */
+  boolean isOverloaded() {
+    return hasLine(Route.TRADE) || lane(Route.TRADE).window().isAfterOverload(advancedMillis);
+  }
+
+  boolean isInLine(PartyRow row) {
+    return places.waits(row);
   }
 
   /** For how long trades have met no queue, and no slow syncs. */
@@ -270,15 +300,16 @@ public final class Pacer {
                 lag.millis(lane.route()),
                 lag.queueMillis(lane.route()),
                 lane.line().size());
-        if (isOverloaded(lane)) {
+        if (mayBeRefusing(lane)) {
           lane.window().noteOverload(millis);
         }
       }
     }
   }
 
-  private boolean isOverloaded(Lane lane) {
+  private boolean mayBeRefusing(Lane lane) {
     return lane.window().isLong(lane.line().size())
+        || 2 * millisOfOthers(lane, advancedMillis) > context.ladder().longestAttemptMillis()
         || (lane.route() == Route.TRADE && tradesQueue() && ranks.cutsMany());
   }
 
@@ -323,6 +354,7 @@ public final class Pacer {
     return Frozen.inOrder(
         Frozen.copyOf(out -> ranks.write(out.writeLong(advancedMillis))),
         Frozen.copyOf(out -> lanes.forEach(lane -> lane.window().write(out))),
+        Frozen.copyOf(out -> lanes.forEach(lane -> lane.settling().write(out))),
         places.freeze());
   }
 
@@ -330,6 +362,7 @@ public final class Pacer {
     advancedMillis = in.readLong();
     ranks.restore(in);
     lanes.forEach(lane -> lane.window().restore(in));
+    lanes.forEach(lane -> lane.settling().restore(in));
     places.restore(
         in,
         row -> {

@@ -120,6 +120,11 @@ final class Window {
     return nowMillis < queueUntilMillis;
   }
 
+  /** Whether it has lately lagged, if only through slow syncs. */
+  boolean isSlow(long nowMillis) {
+    return nowMillis < slowUntilMillis;
+  }
+
   boolean isQueue(long lagMillis) {
     return 2 * lagMillis >= 3 * marginMillis;
   }
