@@ -19,8 +19,9 @@ We had blamed the line. Printing each ledger's window every second, and the stat
 | As it was | 64.5% | 216,338 | 8,248 |
 | Syncs beside the loop, no widening for them, and four syncs left out of the lag | 77.5% | 123,551 | 106 |
 | Six syncs, a window that allows for them, and guesses that last while notes would be too slow | 100.0% | 17 | 1 |
+| All that is on this page, as shipped | 99.2% | 3,039 | **56** |
 
-The last one had failed twice. A guess now makes no bid if a failure would leave it no time for READY.
+The one had failed twice, so a guess now makes no bid if a failure would leave it no time for READY. Nearly all of the 56 were retries, taken after the spell with under 3 s left.
 
 In the model, by name among 24 institutions. The figures are trades that were taken on both sides and expired.
 
@@ -39,6 +40,7 @@ In the model, by name among 24 institutions. The figures are trades that were ta
 | Any sync time can be excused | Where bandwidth is the limit, each trade that is let in lengthens the syncs, which excuses more. The size of a batch does not tell the two apart. How the time grew does |
 | Any jump can be excused | Disks whose bandwidth came and went in an overload let whole lines in, and lost up to 17,026. A jump now counts only after 5 s of quick syncs, and not once it has grown by half. Eight such cases then lost none |
 | With no queue, nothing need be refused | On a real disk that others were also stalling, 2,684 expired. Most were retries that had been taken with under 5 s left. Such an instruction is now refused |
+| A slow spell should have an aftermath, to refuse those retries | An aftermath also applies the window, and `norDoSlowerOnes` then lost trades. One that only refuses is untried |
 | When time is short, READY is always safer than a bid | With commits of 750 ms its attempt takes 9 s of the 10 allowed, and 38 trades were lost. So such disks still get bids |
 | An idle route's spare places can all count towards what is taken | A flood of trades that need notes lost 13. Now they count only at a ledger that has settled next to nothing |
 

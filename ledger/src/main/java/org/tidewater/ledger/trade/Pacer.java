@@ -309,7 +309,6 @@ public final class Pacer {
 
   private boolean mayBeRefusing(Lane lane) {
     return lane.window().isLong(lane.line().size())
-        || 2 * millisOfOthers(lane, advancedMillis) > context.ladder().longestAttemptMillis()
         || (lane.route() == Route.TRADE && tradesQueue() && ranks.cutsMany());
   }
 
