@@ -31,6 +31,7 @@ On real processes, `medium --by-name` was offered 30,000 a second for 30 s, on 8
 
 `medium-auction --rate 1500 --by-name`, on the same cores: 225,000 fills settled in 15.8 s, and none was refused. **Its first second settled 554, against 1,450 before it.** Each later second was above 1,450.
 With distant deadlines the whole flood is taken at once. That seems to fill the loops, and leaders changed. The next step is a share of each loop's turn for new requests, while a ledger has a line.
+At full size [it collapses](bugs/auction-by-name-collapses.md).
 
 ## What failed
 

@@ -271,6 +271,22 @@ final class LoadModel {
         });
   }
 
+  /** So many fills in two seconds. One of the first three institutions is in four of five. */
+  void auction(int fills) {
+    offer(
+        fills / 2,
+        2_000,
+        () -> {
+          int one = random.nextInt(5) < 4 ? random.nextInt(3) : anyInstitution();
+          int other = anyInstitution();
+          while (other == one) {
+            other = anyInstitution();
+          }
+          boolean buys = random.nextBoolean();
+          send(add("i" + (buys ? other : one), "i" + (buys ? one : other), now(), 240_000));
+        });
+  }
+
   private void offer(int rate, long millis, Runnable addOne) {
     for (long untilMillis = now() + millis; now() < untilMillis; ) {
       for (long due = rate * (now() + nextBeatMillis) / 1_000 - rate * now() / 1_000;
