@@ -285,7 +285,7 @@ A third checker, who wrote none of them, read the changes from `e1188496` to `7d
 | `PacingTest`, workload | Two cases put 600 absentees ahead of a buyer, not 1,000. Sales whose buyers stay away have no upper bound on their room | **Restored.** Both offer 1,000, and the old bound of 64 is back. That all 1,000 and the buyer are taken at once is [expected to fail](bugs/overload-waits-longer.md) |
 | `OverloadTest` | Eight seconds' work may be open, not three, though the root is still held to three. The new cases by name demand 60 or 75% of capacity at three bottlenecks, where tickets must reach 90% | **Restored.** Three seconds and 90% are both [expected to fail](bugs/overload-waits-longer.md) |
 | `RebuildTest`, by name | No case releases a held look-alike and sees it settle, or shows that the opposite side is not held | Restored: both are in `RebuildByNameTest` |
-| `RebuildJudge` | It takes what a party paid from that party's ledger, and not from its order | Restored: it uses `order.gives()` |
+| `RebuildJudge` | It takes what a party paid from that party's ledger, and not from its order | Restored: it uses only orders. A buyer by name pays its seller's amount, since two deals can swap partners within the tolerance |
 
 These are accepted. Any that is not named follows a new signature or format, or demands more.
 

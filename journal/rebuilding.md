@@ -79,6 +79,7 @@ All of these passed the model, which has no own accounts, no second hub and no o
 | A child can echo a debit by sending its `RESTATED` back | A late word goes up as the same message. A root took one for an echo and never booked that payment, so `ECHO` is a type of its own |
 | All that a lost depository calls undecided must be held | Not what the cash root's old books have ended. Its operator was asked to rule on a trade that it had settled |
 | A ruling that rests on the depository's hearsay needs nothing else | It dropped the seller's own posting, so that bank's omnibus lacked the credit |
+| A late child must wait for every search under its hashes | Only for those of its own legs. Its parent's search for the other side waited for a grandchild, which waited for that child |
 | A hash and an asset name one leg | A bank that pays its own client has both sides, and `allocate` passed both down. It now needs `--side` there |
 | Every claimed debit can be paid | Not if a lost internal trade had funded it. It waits for funds, so the simulator's operator now sends them |
 

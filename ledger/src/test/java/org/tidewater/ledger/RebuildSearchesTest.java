@@ -103,6 +103,21 @@ class RebuildSearchesTest extends RebuildFixture {
         .containsExactly(1_050L, 0L);
   }
 
+  @Test
+  void aLateChildIsAnsweredWhileItsParentStillSeeksTheOtherSideOfItsPayment() {
+    Handle receipt = net.expect("fund2", EURO, 50);
+    net.run();
+    net.buy("bank1", receipt);
+    backUp();
+    begin("alpha");
+    net.apply("alpha", new Command.Excused(new LedgerName("fund1")));
+    rebuildTogether(List.of("C", "bank1"), "alpha");
+
+    askAgain(List.of("bank1", "alpha"), "fund1");
+
+    assertThat(net.ledgers.get("alpha").recovery().isServing()).isTrue();
+  }
+
   private Handle loseAPurchaseWithAFundAndItsInstitution() {
     net.fund("fund1", EURO, 50);
     net.fund("beta", SHARE, 5);

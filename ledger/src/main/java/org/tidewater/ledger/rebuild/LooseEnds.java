@@ -195,8 +195,7 @@ final class LooseEnds {
 
   private void hearOutLateChildren() {
     for (Witness late : witnesses.all()) {
-      if (late.unsettledEnd != null
-          && evidence.unmatched(late).noneMatch(one -> searches.awaitsParent(one.key().hash()))) {
+      if (late.unsettledEnd != null && evidence.unmatched(late).noneMatch(searches::awaitsParent)) {
         late.end = late.unsettledEnd;
         late.unsettledEnd = null;
         restate(List.of(late), false);

@@ -319,6 +319,14 @@ public final class Searches {
     return all().filter(one -> one.seek().isPatient() || !one.awaitsParent()).count();
   }
 
+  /** A search for the other side may be this ledger's own, and wait for that very child. */
+  boolean awaitsParent(Assertion childs) {
+    Due.Key key = childs.key();
+    var leg = new Testimony.Awaited(key.hash(), key.tree(), key.direction());
+    return under(key.hash()).stream()
+        .anyMatch(one -> isOwn(one) && one.awaitsParent() && keyOf(one.seek()).equals(leg));
+  }
+
   boolean awaitsParent(HashLock hash) {
     return under(hash).stream().anyMatch(one -> isOwn(one) && one.awaitsParent());
   }

@@ -101,12 +101,13 @@ public final class RebuildJudge {
   public void judge(List<Paper> papers) {
     Map<HashLock, Integer> sides = new TreeMap<>();
     Map<Pocket, Long> expected = new LinkedHashMap<>();
+    Map<HashLock, Long> prices = pricesIn(papers);
     witnessed.forEach(hash -> sides.put(hash, 0));
     for (Paper paper : papers) {
       if (isSettled(paper)) {
         Optional.ofNullable(outcomeOf(paper).hash())
             .ifPresent(hash -> sides.merge(hash, 1, Integer::sum));
-        post(paper, (pocket, units) -> expected.merge(pocket, units, Long::sum));
+        post(paper, prices, (pocket, units) -> expected.merge(pocket, units, Long::sum));
       }
     }
     sides.forEach((hash, count) -> {
@@ -136,7 +137,20 @@ public final class RebuildJudge {
     }
   }
 
-  private void post(Paper paper, BiConsumer<Pocket, Long> books) {
+  /** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */
+  private Map<HashLock, Long> pricesIn(List<Paper> papers) {
+    Map<HashLock, Long> prices = new TreeMap<>();
+    for (Paper paper : papers) {
+      if (paper.request().order() instanceof Order.Settle order
+          && order.holdsSecret()
+          && isSettled(paper)) {
+        prices.put(requireNonNull(outcomeOf(paper).hash()), requireNonNull(order.gets()).units());
+      }
+    }
+    return prices;
+  }
+
+  private void post(Paper paper, Map<HashLock, Long> prices, BiConsumer<Pocket, Long> books) {
     LedgerName ledger = paper.ledger();
     switch (paper.request().order()) {
       case Order.Issue(AccountPath to, Leg leg) ->
@@ -148,7 +162,11 @@ public final class RebuildJudge {
         books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
       }
       case Order.Settle order -> {
-        post(ledger, order.scope(), order.gives(), -1, books);
+        Split gives = order.gives();
+        if (gives != null && order.byName() != null && order.mayBid()) {
+          gives = gives.totalling(prices.getOrDefault(outcomeOf(paper).hash(), gives.units()));
+        }
+        post(ledger, order.scope(), gives, -1, books);
         post(ledger, order.scope(), order.gets(), 1, books);
       }
     }
