@@ -63,3 +63,20 @@ The measure is the whole machine's, from `/proc/stat`. A process that is held to
 ## After those changes
 
 **The question.** On the same machines, is anybody still told late when north is cut off at 50,000 a second? One machine cannot fill 156 hosts unevenly.
+
+**Yes: 14 parties were, where 754 had been.** [The cause is not known.](bugs/lost-site-tells-late.md) This is one run of `full-spikes` at 50,000 a second for 180 s, with north cut off for 48 s.
+It had the changes above as of `36fe70e2`, on a fresh set of machines and with other fixes beside them, so no change's own gain is known. The stairs were not run again.
+
+| | Before | After |
+|---|---|---|
+| Calm: p50; p99 | 530 to 620 ms; 750 to 1,050 | In the last 70 s, 340 to 510 ms; 570 to 880. In the first 25 s, p99 was **1.1 to 1.7 s** |
+| Ledgers led from the far site at the cut | 122 | 14 |
+| p99 in the first 20 s without north | Up to 8.9 s | Up to **12.2 s** |
+| Then: p50; p99 | 1.1 s; 6.7 to 10.6 s | 0.9 s; **1.4 to 1.6 s** |
+| p99 when north returns | Up to 15.4 s, and within 1 s after about 25 s | Up to **3.2 s**, and within 1 s after about 20 s |
+| Sides refused; accepted trades that expired | 140,715; 1,411 | 26; **1** |
+| Processes that `bench` found silent, of 667 lost | 1,979 | 667 |
+
+The aim of a p99 within 1 s, ten seconds after the loss, is **missed**. Without north every commit crosses 20 ms, and the south machines that we looked at were about 80% busy, which leaves no room for short beats.
+
+**A cost.** Leaders now move two to six times a second in a calm network, where they moved about once. While the JVMs warmed up and filled the near machines, 422 ledgers came to be led from the far site. All but five were back a minute later.

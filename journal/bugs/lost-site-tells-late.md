@@ -1,0 +1,21 @@
+# Losing a site told a few parties late
+
+## How it showed
+
+[On 246 machines](../three-sites.md#after-those-changes), at 50,000 trades a second, the site that led most hubs was cut off. Fourteen parties at one institution heard their outcomes up to 1.2 s after the deadline. Nothing was half done.
+An earlier run told 754 late, on a machine that had too little room for a distant leader's short beats. That cause is mended.
+
+## Cause
+
+It is not known. The run's outcomes were not kept, so we cannot say whether they were booked late or only heard late.
+
+- The five that were printed seem to have been told in one instant, about 8 s after the cut. So this was a stall, and not a queue.
+- That ledger's lead left the lost site in the very moment of the cut. Its custodian elected a new leader 0.4 s later, and its keeper was lost too.
+- The machines that led it and its two parents were 16% to 20% idle over those ten seconds. None logged a long turn, a stalled link or an overdue lock.
+- Its bank's leader gave up on a connection to its own lost replica at about the time that the stall ended. That may be chance.
+
+Look first at the client's event stream, which had to move to the new leader just then, and at the link from the bank.
+
+## Test
+
+None. It was seen once, and no scenario has been built that reproduces it.
