@@ -217,6 +217,7 @@ In no run that was judged did a trade have one leg, or the main record lose an a
 | `9952fb63` | Three, upgraded, seed 256182431; 30 to 85 | 74 passed. **68 of 1,235 expired,** all with an id. The rebuild's order again, 14 reads as they stand, and our mistake about the pause. The failovers took 2.2 s |
 | `12d1a3a5` | Five, seed 414136835; about 35 | **A wiped ledger froze,** since its referee was lost 4 s later. Stopped, and not judged |
 | `1b91de6b` | Five, the same seed; 25 to 150 | 74 of 79 passed. **39 of 1,344 expired,** all with an id, though guesses now end sooner. Late allegements, the rebuild's order, and failovers of 3.61 s |
+| `ca9d0462` | Three, upgraded, seed 256182431; 60 to 130 | 71 of 81 passed, and the rebuild's order is mended. **96 of 2,089 expired,** allegements were late, and the failovers took 5.09 s. Two fails with ids settled 90 s after the opening, and two pairs were still unmatched at the cut-off. 21 reads as they stand failed. A replica that was replaced before it was seen back from a cut took 75 s in all |
 
 On six healthy ledgers, 5 of 20 trades with 10 s in hand also expired, if one side had an id and the amounts were a cent apart.
 
