@@ -52,6 +52,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
 | [Where the speed stops](speed.md) | What did fewer loops, more machines and overlapped applying gain? |
 | [The speed of 0.1.0](speed-of-0.1.md) | What did the first release hold on one machine? |
+| [The speed of 0.2.0](speed-of-0.2.md) | What did the second hold, and how did it compare with PostgreSQL? |
 | [Cheaper commits](cheaper-commits.md) | Which work can a commit do without, and which designs did not pay? |
 | [Leading together](leading-together.md) | Where does a turn go, and which ledgers should share a loop? |
 | [Shared turns](shared-turns.md) | What does a trade cost outside applying, when many ledgers share a loop? |

@@ -98,3 +98,14 @@ All were by name, and every check held.
 | `full` at 5,000/s for 40 s, `--faults 3` | 100% of the ideal count, p99 630 ms |
 | `backlog` and `dealer`, on 16 cores each | 100% |
 | `--wipe-keeper` for the six roles, three runs at a time on 10 or 11 cores each | Each served again in 20 to 40 s. Only **58 to 86%** settled, and up to 34,234 accepted trades expired |
+
+## At 50,000 a second
+
+`full-spikes` at 50,000 a second for 20 s, with keepers, in 9 processes. The aims of 100,000 a second, 200 µs and a p99 of 1 s are all **missed**.
+
+| Build | By | Share of the ideal count | p99 | The nodes' CPU a trade |
+|---|---|---|---|---|
+| `81cdd9bd`, with the JDK's own inlining | Ticket | 100% | 1.7 s | 502 µs |
+| `81cdd9bd` | Name | 100% | 2.8 s | 569 µs |
+| `4588c326`, three runs on a busy host | Ticket | 99.7, 100, **97.6%** | 10.7 s, 8.7 s, for ever | 643, 685, 854 µs |
+| 0.3.0, taking turns with those | Ticket | 100, **70.0, 90.7%** | 13.8 s, for ever, for ever | 636, 1,331, 895 µs |

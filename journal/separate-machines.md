@@ -254,7 +254,7 @@ driver loops, `-Xmn3g` and a patch that is not shipped. [Where the speed stops](
 
 ## The runs of 0.2.0
 
-These were on 216 machines with 450 cores. [The manual](../docs/reference/scale.md) has the method.
+These were on 216 machines with 450 cores. The method is [below](#method).
 
 ### At 5,000 a second
 
@@ -319,3 +319,59 @@ The p50 was 1.6 s, a fifth of the sales were refused, and nobody was told late. 
 
 So 108 machines carry about 40,000 a second, but **miss** the aim of 25,000 within 1 s by a little.
 That run also **failed a check**. One fund told its client nothing for 7 s on the top steps, and so told 65 parties of their refunds up to 2 s late. Nothing was half done, and the [cause is not known](separate-machines.md#too-few-machines).
+
+### Method
+
+Every figure is a single run with a fresh seed, TLS and fsync, and passed every check unless it says otherwise. Nine machines had 4 cores and the others 2, which makes 450. Six drivers had 4 each, and `bench` 8.
+All were virtual machines with 4 GB a core, joined by software tunnels that use the same cores and take 2 ms for a round trip.
+Their processors can differ twofold, and other tenants took about 12 of the 450 cores. [Operations](../docs/operate/operations.md#separate-machines) explains the commands.
+
+```sh
+./tidewater workload full sample --rate 40000 --seconds 10
+./tidewater provision --network sample/ledgers.csv --traffic sample --hosts-file hosts.csv --listen 0.0.0.0 --dir net
+tidewater host start HOST --dir net                      # on each host
+tidewater driver --running net --listen 0.0.0.0:7300     # on each driver
+./tidewater workload full-spikes work --network net/ledgers.csv --rate 66000 --seconds 300
+./tidewater bench --workload work --running net --drivers D1:7300,D2:7300,... --out results --every 10 --warm-up 30 --reads 100
+```
+
+The hosts were listed in three sites. `bench` and the drivers had `TIDEWATER_JAVA_OPTS='-XX:MaxGCPauseMillis=30 -XX:+UseTransparentHugePages'`.
+Cores are the nodes' own, once warm. A fault's figures are for the trades instructed in the worst ten seconds that begin within 3 s of it. In long workloads they come from one trade in two or four.
+
+### The rate held
+
+`full-spikes` for 300 s. About 4% of the trades offered cannot settle, and every run settled 100% of the ideal count. One second in ten has twice the traffic of the others.
+
+| Commit | Offered | Settled a second | Wait: p50, p99, worst | Worst p99 of ten seconds | Reads: p50, p99 | Cores |
+|---|---|---|---|---|---|---|
+| `5036f500` | 54,000 | 51,690 | 346, 644, 2,223 ms | 871 ms | 135, 345 ms | 81 |
+| `5e4ef14f` | 66,000 | 63,129 | 387, 789, 2,780 ms | 882 ms | 154, 464 ms | 83 |
+| `5e4ef14f` | 66,000 | 63,136 | 364, 758, 2,137 ms | 865 ms | 152, 414 ms | 81 |
+
+These are all the five-minute runs. No higher rate was tried, since a workload holds at most 20 million trades. Nor was 100,000 for two minutes, whose spikes would be half as much again as the [ceiling](#the-ceiling).
+The first release had a p99 of 1,117 ms at 13,000 a second, on [an earlier set of such machines](separate-machines.md#earlier-runs).
+
+### The ceiling
+
+| At 66,000 a second, on 216 machines | Measured | What these machines allow |
+|---|---|---|
+| The cash root's loop | 0.56 of a core, or 8.9 µs a trade | About 113,000 a second at that cost. Past capacity it reaches about 120,000, as its entries fill |
+| What its leader sends | 324 Mbit/s, or 640 bytes a trade | 740 to 1,150 Mbit/s over four connections: 145,000 a second or more |
+| All machines | 172 cores: 83 in the nodes, 27 in the tunnels, 11 taken by other tenants, and the rest in the kernel and other programs | 450 |
+
+**The roots' loops** set the ceiling, and the spikes at 66,000 reach it. It is about four fifths of what the slowest measured link could carry. More machines would not raise it.
+[The journal](separate-machines.md) has the earlier runs and the options that were tried.
+
+### Footprint
+
+Resident memory is `VmRSS`, with the [options](../docs/operate/memory.md) that `provision` writes, after five minutes at 66,000 a second. `up` gives every unpacked replica the first kind.
+
+| Process | How many | Median | Largest |
+|---|---|---|---|
+| Serial collector and quick compiler | 1,821 | 119 MB | 171 MB |
+| A root, a hub or a large institution, which takes its heap at the start | 180 | 1,229 MB | 3,328 MB |
+
+The limit for a quiet replica is 250 MB, and the aim 150 MB.
+
+On 216 machines the network starts in about 40 s. Funding 2 million sub-accounts takes 30 s with 2.4 million holdings, and 55 s with 15.5 million.
+The limit for starting and funding is three minutes, and the aim one, which separate machines **miss**.

@@ -80,7 +80,7 @@ The beats are gains of packing. The followers' batches also serve a replica in a
 
 ## The last sitting
 
-[Three runs of two minutes](../docs/reference/performance.md#the-rate-held) at `021fad74` gave two that held and one with a slow spell, from its 35th second to its 50th. That run had written only about 12 GB of new blocks,
+[Three runs of two minutes](speed-of-0.2.md#the-rate-held) at `021fad74` gave two that held and one with a slow spell, from its 35th second to its 50th. That run had written only about 12 GB of new blocks,
 but two earlier runs on that machine had written and deleted more. So 30 GB in one run is not the whole rule: the count may carry over, or other tenants may share it. Fewer bytes are the only defence that we know of.
 The log is now 6.1 KB of a trade's 10, and most of that is hashes and eight-byte numbers.
 

@@ -114,11 +114,11 @@ the secret.
 
 ## The large searches of 0.4.0
 
-These are the lines of `searches.txt` that only `model/check --large` runs, with the models of `6eee28dd`. They ran three at a time on a busy machine, with 8,000 MB each where the script allows 16,000, and took 24 minutes.
+These are the lines of `searches.txt` that only `model/check --large` runs, with the models of `6eee28dd`. They ran three at a time on a busy machine, with 8,000 MB each where the script allows 16,000, and took 24 minutes. The first ran out of memory there, so its row is of a second run with more.
 
 | Search | Result | States | Seconds | MB |
 |---|---|---|---|---|
-| third party, one custodian and one bank | **Out of memory,** with no fault found | 102,428,780 | 1,459 | 7,999 |
+| third party, one custodian and one bank | Holds | 126,739,900 | 1,983 | 9,742 |
 | bids: honest, one custodian and one bank | Holds | 10,500,836 | 94 | 910 |
 | bids: cheating seller's branch, two bids | Holds | 11,582,432 | 142 | 1,009 |
 | cheating buyer's branch, three cut-offs | Holds | 6,715,332 | 75 | 642 |
