@@ -19,11 +19,13 @@ import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.trust.Known;
 
 @Timeout(300)
 class NewLedgerTest {
   @TempDir Path folder;
+  @TempDir Path aside;
 
   @Test
   void itServesWithNoParentButNotOnceItsDisksAreEmptied() throws Exception {
@@ -32,7 +34,9 @@ class NewLedgerTest {
             folder, Networks.tiny(), Packing.unpacked(Networks.tiny(), 3), Settings.DEFAULT)) {
       List<NodeProcess> replicas = network.processesOf(new LedgerName("alder"));
       try {
+        // With a keeper, answers wait until the referee, which is a parent, holds a tag.
         for (NodeProcess replica : replicas) {
+          Files.move(replica.home().resolve(KeptBy.FILE), aside.resolve(replica.name()));
           replica.start();
         }
         assertThat(open("60").exitCode()).isZero();
@@ -41,6 +45,7 @@ class NewLedgerTest {
         startEmptyKeepers(network);
         for (NodeProcess replica : replicas) {
           NetworkFolder.deleteTree(replica.dataDirectory());
+          Files.move(aside.resolve(replica.name()), replica.home().resolve(KeptBy.FILE));
           replica.start();
         }
         assertRefusedWith("gone back in time");
