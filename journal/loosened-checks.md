@@ -333,3 +333,52 @@ These were found weaker above, and have been restored. Each was seen to fail on 
 | `mailbox.pml` | Only the side that was rebuilt may hear a body again | The other side takes a repeated call's body. The old model passed it |
 | `Score.best` | The last note is left out only for `PROMPT` | The product's own 0.50, which is an expected failure |
 | The searches of rules 3 and 15 | [Both hold](who-decides-a-trade.md#the-large-searches-of-040) | None was planted |
+
+### Slow syncs, rebuilds and the wider outside check
+
+A fourth checker, who wrote none of them, read the changes from `5dfc8be4` to `422dd3ca`, and ran nothing. **These are weaker, or unproved:**
+
+| Check | What it lets through | What would restore it |
+|---|---|---|
+| `NightShift.fundWhatWaits` | Where a run used to fail for a leg left in suspense, the root now pays its owner, and the wait starts again. Nothing checks that the leg is a debit, that its account is short, or that a lost internal trade explains it. A ledger that retries only at the next credit would pass | Pay only a shortfall that the lost trades add up to |
+| The outside check's wipe | After a wiped ledger froze beside a rebuilt one, the run [stopped drawing that pair](outside-check.md#with-trades-by-name-disasters-and-upgrades). The fault is new, but its workload changed after a failure. A rebuilt ledger is also spared all later strikes | Draw the pair, demand the freeze, rebuild both and judge |
+| `OverloadTest.norDoSlowerOnes` | It stopped being an expected failure, but its model now logs a sync time. That is fair for disks. The old case, with commits as slow for another reason, is no longer run | Run both |
+| `TimingLeakTest`, and its rig | `NOTES` in the cash tree is now an expected failure. The old demand survives in `butTheCreditsDoNotTellThoseApart`, so no check is lost, but the product is shown to leak | Nothing in the test |
+| `CoverTest` | An uncovered ledger whose referee is away had to serve a write. It must now answer that the outcome is unknown, until an operator vouches. That buys safety with availability. The known issues name such a stop only after a restart | A known issue, with the old demand as its expected failure |
+| The outside check's sound replica | It is right to date soundness from a reply. But a replica that is slow to give its first reply is now excused for as long, and the limit of 60 s still counts from the request | Count that limit to the reply too |
+| `Faults.isHarmed` | A healed machine that stops serving is excused until it has applied what its peers had, though it has served since. The excuse has no time limit of its own | A limit |
+| `SimulatedCall` | A call that is put off now returns to the same replica, with less patience. So fewer retries meet a sick one | Draw both ways |
+| `SeedsTest` | The expected failure at seed 70288 was deleted, and not made a passing test. `StaleAllegementTest` stands in for it | Keep the seed |
+
+These are accepted.
+
+| Check | Verdict |
+|---|---|
+| `HostProcess` | Milder, and changed after two fault tests failed, but the model was wrong. Slow disks used to be synced on the loop at their stated time, and the move beside the loop would have made them up to ten times slower. They have that time again, plus at most 18 ms. Sound disks take as long as before. No slow disk now varies widely from one sync to the next, which the rule about one jump needs to meet |
+| `PacingTest`, with `norAfterALongStall` | Stricter. That case offers 1,000 and demands that over 600 are taken, which is still short of the original 1,000 |
+| `OverloadTest`'s other cases | The same limits, and more cases |
+| `RebuildJudge` | Stricter. It takes amounts from orders |
+| `RecoveryJudge` | Unchanged |
+| `MatchJudge` | As strict. The wider tolerance is the manual's, and applies only to amounts that seeds did not draw before |
+| `ConservationJudge`, `TermsJudge`, `OutcomeJudge` | As strict. The one new excuse is for a refusal that `TermsJudge` now demands |
+| `PauseTest` | As strict for the new rule. Only a sale that is itself urgent must now cut its pause short, and the other three cases must not |
+| `AgreedTermsTest` | Stricter. The issuer must learn the date, though it may wait for it. Only a held sale must still say that it is unknown |
+| The pause turned off for fails | The check is new, and only its own accounts are affected. It does not show that a fail settles under the default pause |
+| The older outside checks | Their allowances are tied to new work: trades by name, cards, amendments, a rebuild's `frozen` and forgotten credentials, and 2 s of reads in each upgrade. Those 2 s begin at the first failed read, whatever its cause |
+| `ShortOfMemoryTest`, `TwoDesksTest`, `UpgradeTest`, `RightOfWayTest`, `RandomTerms`, `LateCopies` | Restored, as the table above says |
+| `RebuildTest`, `StolenTimeTest` | Their cases moved. Only names and lines were compared, and the rewritten cases in which every ledger forgets the cash were not followed |
+
+`GazetteTest`, `ForgedJournalTest` and the models were not read.
+
+Three [known issues](../docs/start/known-issues.md) have no expected failure, and each says so: [paid-fund-told-gone](bugs/paid-fund-told-gone.md), [lost-site-tells-late](bugs/lost-site-tells-late.md) and [slow-syncs-expire-trades](bugs/slow-syncs-expire-trades.md).
+**In the first, an honest fund pays and is told that no shares will come.** Two more rows are covered in part: [starved hosts](bugs/starved-hosts-late.md) share another issue's test, and [the auction's](bugs/auction-by-name-collapses.md) shows only the first stall.
+
+[The promises](../docs/start/promises.md) became weaker in these ways:
+
+- A file with no total that is cut inside its last quantity instructs the cut figure.
+- A funded trade can lose its funds to others, or wait behind them.
+- The pause hides almost nothing in the 30 s before its last 10.75, if urgent instructions wait for many times its proceeds.
+- The pause is cut short for an urgent instruction that it holds back.
+- A parent that times notes sees which side was late. It had seen only whether the trade was prompt.
+- A neighbour trusts a revoked certificate until a sound process tells it.
+- For machines that all go back, the page no longer says that a parent's link freezes the ledger and that children's links are shut. It also names a vouch as a way to hide a loss. That limit is otherwise narrower than before.
