@@ -13,8 +13,22 @@ The run stops at that alarm, so it does not show whether the shares could still 
 
 ## Cause
 
-Open. Our reading is that no ledger in the securities tree knew the leg, so nothing held the fund's EXPECT, and `Restatement.refund` ended it while the depository still waited for the seller to seek its leg.
+The cash root holds the trade for an operator's word, and does not tell the depository that it is undecided. The times are from the seed's trace.
+It shows no testimony and no rulings, so those are read from the code.
+
+1. 24.5 s: both legs settle. Only the fund remembers, and it has heard only of the cash. It never got `LOCKED` for the shares, so it still has a bare EXPECT.
+2. 32.8 s: the cash root is rebuilt. The payment comes up with no seal of the root's, so it awaits a ruling. `Restatement.tellDepository` counts only open records as undecided,
+   and the depository names no EXPECT as undecided. Six other trades get `HOLD`, and these two do not.
+3. 33.0 s: the depository is rebuilt. `Inference.isInDoubt` finds no doubt, so it drops the EXPECT.
+4. 39.8 s: the trade is ruled settled. `DECIDED` finds no record at the depository.
+5. 40.2 s: the custodian and the institution are rebuilt with no word of the shares, and `Restatement.refund` sends `GONE`.
+
+## Fix
+
+Not made, and not tried. The cash root should count a trade's posting that `awaitsRuling` as undecided too, in its testimony and by `HOLD`.
+The depository would then keep the EXPECT until the ruling, and afterwards as the record of a trade that lacks its leg. It answers no child whose record it holds, so no `GONE` would follow.
+A child's bare word could then hold a record until an operator rules, so check the change against `RebuildLiarsTest` and `model/rebuild.pml`.
 
 ## Test
 
-There is none. A built scenario with the same losses passed. In the seed the cash root was also cut off one way for 15 s, and had excused a bank.
+There is none. A first built scenario with the same losses passed. The next should stop the securities link before `LOCKED`, and rule at the cash root only after the depository is rebuilt.
