@@ -31,4 +31,5 @@ A child's bare word could then hold a record until an operator rules, so check t
 
 ## Test
 
-There is none. A first built scenario with the same losses passed. The next should stop the securities link before `LOCKED`, and rule at the cash root only after the depository is rebuilt.
+`RebuildPaidFundTest` is an expected failure. It needs neither the seed's partition nor its excused bank.
+If `LOCKED` reaches the fund, the same scenario ends well: the depository holds the record, and a ruling at each root delivers the shares.

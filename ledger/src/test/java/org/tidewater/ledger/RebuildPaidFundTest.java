@@ -1,0 +1,38 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.message.Message;
+
+class RebuildPaidFundTest extends RebuildFixture {
+  private static final List<String> LOST =
+      List.of("alpha", "beta", "cust1", "cust2", "bank1", "bank2", "M", "C");
+
+  @Test
+  @ExpectedToFail(value = "paid-fund-told-gone", withExceptions = AssertionError.class)
+  void aFundThatHasPaidIsNotToldThatNoSharesWillCome() {
+    net.fund("beta", SHARE, 40);
+    net.fund("fund1", EURO, 400);
+    backUp();
+    net.hold(hop -> hop.from().equals("cust1") && hop.message() instanceof Message.Locked);
+    Handle sale = net.sell("beta", 40, 400);
+    net.run();
+    Handle purchase = net.buy("fund1", sale);
+    net.run();
+
+    rebuildAsFarAsPossible(LOST);
+    net.release();
+    net.apply("C", new Clearing.Decide(purchase.first.hash(), true));
+    askAgain(LOST);
+
+    assertThat(purchase.status()).isNotEqualTo(Status.IRREGULAR);
+  }
+}
