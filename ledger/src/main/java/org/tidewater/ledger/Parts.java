@@ -28,6 +28,7 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Parties;
+import org.tidewater.ledger.trade.Precautions;
 import org.tidewater.ledger.trade.Reception;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
@@ -50,6 +51,7 @@ final class Parts {
   final Parties parties;
   final Recovery recovery;
   final Reception reception;
+  final Precautions precautions;
   final Suspense suspense;
   final Rebuild rebuild;
 
@@ -85,6 +87,7 @@ final class Parts {
             journal,
             new Publisher(context, book, gazette),
             rebuild);
+    precautions = new Precautions(parties, reception, archive);
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
   }
@@ -153,7 +156,7 @@ final class Parts {
   }
 
   private void confirmed() {
-    reception.distrustPast();
+    precautions.take();
   }
 
   private void changed(Account account, Asset asset) {

@@ -43,7 +43,7 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public void startAfresh(long timeMillis) {
-    parts.reception.distrustPast();
+    parts.precautions.take();
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
   }

@@ -526,17 +526,4 @@ public final class Reception implements Clerk {
     refusals.noteUnknown(control, sender);
     return new Result.Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
   }
-
-  /**
-   * A cancel, a hold or a revocation that came after a backup left no trace outside, and is lost.
-   * So a restored ledger acts on no old instruction, and for no old credential, until it is told
-   * again.
-   */
-  public void distrustPast() {
-    // The hold that was lost may have been anyone's, so no desk may release this one.
-    parties.holdAll(_ -> true, HoldState::doubtedBy);
-    parties.allocator().pauses().policies().forgetAll();
-    credentials.revokeAllAfterRestore();
-    archive.resumeFromBackup();
-  }
 }
