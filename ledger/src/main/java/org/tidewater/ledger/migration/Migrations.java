@@ -8,13 +8,22 @@ import org.tidewater.protocol.wire.Sha256;
 
 /** Brings the books of an earlier release up to today's sections. */
 public final class Migrations {
+  private static final int FIRST_WITH_SECTIONS = 4;
+
   private Migrations() {}
 
   /**
-   * First the old books are cut into sections, in the layouts of 0.3.0. Then each section that has
+   * First the old books become sections, in the layouts of 0.4.0. Then each section that has
    * changed since takes its own step, which is called from here.
    */
   public static StoredSections open(int version, List<byte[]> chunks, LedgerConfig config) {
+    return version < FIRST_WITH_SECTIONS
+        ? cutIntoSections(version, chunks, config)
+        : StoredSections.of(chunks);
+  }
+
+  private static StoredSections cutIntoSections(
+      int version, List<byte[]> chunks, LedgerConfig config) {
     UntaggedBooks.Split old = UntaggedBooks.split(version, chunks, config);
     StoredSections sections = old.sections();
     new PartyPhases(sections, old.nowMillis()).migrate();
