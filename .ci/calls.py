@@ -22,6 +22,15 @@ def run(*command: object, succeeds: bool = True) -> str:
     return output
 
 
+def keeps(old: Any, new: Any) -> bool:
+    """A later release may add fields to a document, but not drop or change one."""
+    if isinstance(old, dict):
+        return isinstance(new, dict) and all(keeps(value, new.get(field)) for field, value in old.items())
+    if isinstance(old, list):
+        return isinstance(new, list) and len(old) == len(new) and all(map(keeps, old, new))
+    return old == new
+
+
 class Api:
     """One connection to one replica of a ledger."""
 

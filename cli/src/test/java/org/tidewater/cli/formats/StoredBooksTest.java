@@ -19,10 +19,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.ledger.LedgerReader;
-import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.backup.BackupFile;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.seal.LedgerKey;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.statement.StatementCsv;
 import org.tidewater.server.translate.Documents;
@@ -64,6 +69,13 @@ class StoredBooksTest {
     aBackupRestores(Samples.THIRD_RELEASE + name);
   }
 
+  /** It has trades by name at each step of matching, a calendar, and waiting approvals. */
+  @ParameterizedTest
+  @ValueSource(strings = {"csd", "reserve", "alder", "birch"})
+  void aBackupOfTheFourthReleaseRestores(String name) throws IOException {
+    aBackupRestores(Samples.FOURTH_RELEASE + name);
+  }
+
   @ParameterizedTest
   @FieldSource(LEDGERS)
   void aBackupRestores(String name) throws IOException {
@@ -72,7 +84,8 @@ class StoredBooksTest {
         DataDirectory data = DataDirectory.lock(scratch)) {
       assertSaysTheSame(
           name,
-          new BackupReader(in)
+          new BackupFile(in)
+              .open(ledger -> keyOf(ledger, name))
               .restore(config.replicas().getFirst().ledger(), data.disk(config.id())));
     }
   }
@@ -143,5 +156,12 @@ class StoredBooksTest {
 
   private LedgerReader recover(String name) throws IOException {
     return Samples.recover(Samples.upgraded(name, scratch));
+  }
+
+  /** A checkout lets every user read the sample's key, and such a file is refused. */
+  private LedgerKey keyOf(LedgerName ledger, String name) throws IOException {
+    Path copy = scratch.resolve(LedgerKeys.FILE);
+    WholeFile.save(copy, Files.readString(Samples.file(name + "/" + LedgerKeys.FILE)));
+    return LedgerKeys.beside(copy, List.of(ledger)).of(ledger);
   }
 }
