@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
@@ -13,6 +15,7 @@ import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
@@ -181,6 +184,58 @@ class BusinessDaysTest extends NamedDesks {
     assertThat(on(FRIDAY, sale()).shares(11).amend(sale, 1)).isInstanceOf(Result.Accepted.class);
     goPast(MONDAY, 16);
     assertThat(fails("alpha")).containsExactly("0 UNMATCHED", "3 UNMATCHED");
+  }
+
+  @Test
+  void anAmendmentToAnEarlierDateRecordsOnlyTheDaysThatItLacked() {
+    Handle sale = on(FRIDAY - 1, sale()).send();
+    on(MONDAY, sale()).amend(sale, 1);
+    talk();
+    assertThat(schedule(sale).cause()).isNull();
+
+    on(FRIDAY - 3, sale()).amend(sale, 2);
+    talk();
+    assertThat(fails("alpha"))
+        .containsExactly("-1 LATE_INSTRUCTION", "-3 LATE_INSTRUCTION", "-2 LATE_INSTRUCTION");
+    assertThat(schedule(sale))
+        .returns(FRIDAY - 1, Schedule::failedDay)
+        .returns(FailCause.LATE_INSTRUCTION, Schedule::cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void amendmentsThatChangeNothingChangeNothing(long seed) {
+    assertThat(storyOf(seed, true)).isEqualTo(new BusinessDaysTest().storyOf(seed, false));
+  }
+
+  /** What a seller sees after each of a seed's holds, releases and days, and then a purchase. */
+  private List<String> storyOf(long seed, boolean amends) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int date = FRIDAY - random.nextInt(4);
+    Handle sale = on(date, sale()).with(draft -> draft.held = random.nextBoolean()).send();
+    List<String> story = new ArrayList<>();
+    int today = FRIDAY;
+    for (int step = 1; step <= 10; step++) {
+      if (step == 8) {
+        on(date, purchase()).send();
+        net.pass(10_000);
+      } else if (random.nextBoolean()) {
+        hold(sale, random.nextBoolean());
+      } else {
+        goPast(++today, random.nextInt(24));
+      }
+      if (amends) {
+        on(date, sale()).amend(sale, step);
+      }
+      talk();
+      Instruction now = sale.now();
+      story.add(
+          "%s %s %d %s"
+              .formatted(
+                  now.status(), now.standing(), now.timeline().instructedMillis(), fails("alpha")));
+    }
+    // An amendment states a priority, so it overtakes a change of priority that is on its way.
+    return story.stream().map(seen -> seen.replaceAll("priorityRevision=\\S+", "")).toList();
   }
 
   @Test

@@ -51,9 +51,21 @@ public record InstructionState(
     @Nullable NearMiss nearMiss,
     @Nullable BusinessDay businessDay) {
 
-  /** Its terms as their next amendment, with the priority that it has now. */
+  /**
+   * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
+   * second person is no hold of its own, and would outlast the approval if it were sent as one.
+   */
   public InstructionRequest nextAmendment() {
-    return requireNonNull(instruction).amended().with(InstructionField.PRIORITY, priority);
+    return amendedTo(requireNonNull(instruction));
+  }
+
+  /** The same, with these terms in place of its own. */
+  public InstructionRequest amendedTo(InstructionRequest terms) {
+    boolean onHold = waiting != null && waiting.cause() == Waiting.Cause.HOLD;
+    return terms
+        .amended()
+        .with(InstructionField.PRIORITY, priority)
+        .with(InstructionField.HOLD, onHold ? true : null);
   }
 
   /** When its pause ends. Null unless it is paused, which is one way of being {@code PENDING}. */

@@ -59,10 +59,7 @@ public final class AmendCommand extends LedgerCommand {
     // A second run finds its own change made, and only repeats it.
     InstructionRequest typed = fromNow(terms.over(current));
     InstructionRequest wanted = rulesFor(typed, client).plainest(typed);
-    InstructionRequest request =
-        wanted.equals(current)
-            ? current
-            : wanted.amended().with(InstructionField.PRIORITY, state.priority());
+    InstructionRequest request = wanted.equals(current) ? current : state.amendedTo(wanted);
     Receipt receipt = client.instructAfresh(() -> request).join();
     print(receipt, DocumentText.of(receipt));
     return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.json.Allegement;
+import org.tidewater.api.json.InstructionField;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.cli.live.LiveNetwork;
@@ -93,6 +95,47 @@ class ByNameTest {
     assertThat(live.succeed("amend kept --ledger alder --quantity 44")).contains("held unmatched");
     assertThat(live.client(ALDER).lookUp("kept").join().priority()).isEqualTo(7);
     live.succeed("cancel kept --ledger alder");
+  }
+
+  @Test
+  void anAmendmentUndoesNoRelease() {
+    live.succeed(sell("freed", 41, "4100") + " --hold");
+    live.succeed("release freed --ledger alder");
+    assertThat(live.succeed("amend freed --ledger alder --quantity 42"))
+        .contains("pending unmatched");
+    live.succeed("cancel freed --ledger alder");
+  }
+
+  @Test
+  void aWorksheetTellsAReferenceFromItsGuardedTwin() throws IOException {
+    live.succeed(sell("+44", 75, "7500"));
+    live.client(ALDER)
+        .instruct(
+            termsOf("+44")
+                .with(InstructionField.REFERENCE, "'+44")
+                .with(InstructionField.QUANTITY, "6011"))
+        .join();
+    correctInWorksheet(",6011,", ",65,");
+
+    assertThat(termsOf("'+44").quantity()).isEqualTo("65");
+    assertThat(termsOf("+44").quantity()).isEqualTo("75");
+  }
+
+  /** Sends back only the rows that have the wrong text. */
+  private static void correctInWorksheet(String wrong, String right) throws IOException {
+    Path sheet = Files.createTempDirectory(folder, "sheet").resolve("unmatched.csv");
+    live.succeed("unmatched --ledger alder --out " + sheet);
+    Files.write(
+        sheet,
+        Files.readAllLines(sheet).stream()
+            .filter(line -> line.startsWith("reference") || line.contains(wrong))
+            .map(line -> line.replace(wrong, right))
+            .toList());
+    live.succeed("instruct --ledger alder " + sheet);
+  }
+
+  private static InstructionRequest termsOf(String reference) {
+    return live.client(ALDER).lookUp(reference).join().instruction();
   }
 
   @Test

@@ -11,9 +11,16 @@ public final class Cells {
     return cell.startsWith("'") && text(cell.substring(1)).equals(cell) ? cell.substring(1) : cell;
   }
 
-  /** Puts an apostrophe before what would be taken for a formula. Not for our own numbers. */
+  /**
+   * Puts an apostrophe before what would be taken for a formula, or for a formula that has been
+   * guarded so. No two texts give the same cell. Not for our own numbers.
+   */
   public static String text(String text) {
-    String start = text.stripLeading();
+    int guards = 0;
+    while (text.startsWith("'", guards)) {
+      guards++;
+    }
+    String start = text.substring(guards).stripLeading();
     return !start.isEmpty() && FORMULA_STARTS.indexOf(start.charAt(0)) >= 0 ? "'" + text : text;
   }
 }

@@ -207,8 +207,15 @@ final class CsvInstructions {
   private InstructionDraft draft(
       ColumnLayout layout, long number, List<String> row, NumberReader reader) {
     InstructionDraft draft = new InstructionDraft(number, _ -> "");
+    boolean isOfWorksheet =
+        !layout.text(row, Column.AMENDMENT).isEmpty()
+            || !layout.text(row, Column.ALLEGEMENT).isEmpty();
     for (Column column : Column.values()) {
-      draft.set(column, layout.text(row, column), spelling(layout, row, column, draft, reader));
+      String text = layout.text(row, column);
+      draft.set(
+          column,
+          isOfWorksheet ? Cells.unguarded(text) : text,
+          spelling(layout, row, column, draft, reader));
     }
     if (layout.statesFaceAmounts()) {
       draft.statesFaceAmount(true);
@@ -233,10 +240,7 @@ final class CsvInstructions {
       NumberReader reader) {
     char separator = layout.header().separator();
     return switch (column) {
-      // Amendments come from a worksheet.
-      case REFERENCE, COMMON_ID ->
-          text ->
-              intact(layout.text(row, Column.AMENDMENT).isEmpty() ? text : Cells.unguarded(text));
+      case REFERENCE, COMMON_ID -> CsvInstructions::intact;
       case SIDE -> word -> Words.side(word).name();
       case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET, ALLEGEMENT ->
           UnaryOperator.identity();

@@ -34,7 +34,7 @@ public record Shortfalls(FreeBalances free) {
           @Override
           public Row get(int index) {
             Row row = all.rows().get(index);
-            return new Row(row.stage(), row.place(), explain(row.instruction()));
+            return new Row(row.urgency(), explain(row.instruction()));
           }
 
           @Override

@@ -52,20 +52,37 @@ record Amendments(Parties parties) {
     return new Result.Refused(reason, Field.AMENDMENT);
   }
 
-  /** The old party ends with no outcome. Its hold stays, and so do its controls' revisions. */
+  /**
+   * The old party ends with no outcome, and the new one has all of it but its terms. An amendment
+   * can place a hold, but only a release lifts one.
+   */
   PartyRow replace(Command.Instruct request, Subtree sender, boolean needsApproval) {
     Order.Settle order = (Order.Settle) request.order();
     PartyRow old = requireNonNull(parties.table().find(request.client(), request.reference()));
     Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
-    HoldState hold = order.held() && !before.held() ? old.hold().heldBy(sender) : old.hold();
-    Revision priorityRevision = old.priorityRevision().next();
+    HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
+    Inheritance inheritance =
+        new Inheritance(
+            old.firstInstructedMillis(),
+            old.priorityRevision().next(),
+            parties.days().handOver(old));
+
     parties.retire(old, false);
     parties.party(old).advance();
-    PartyRow row =
-        parties.startByName(
-            request, needsApproval ? hold.awaitingApproval(sender) : hold, original);
-    row.setPriorityRevision(priorityRevision);
-    return row;
+    return parties.startByName(
+        request,
+        needsApproval ? hold.awaitingApproval(sender) : hold,
+        original,
+        inheritance::giveTo);
+  }
+
+  private record Inheritance(
+      long instructedMillis, Revision priorityRevision, EarlierVersions earlier) {
+    void giveTo(PartyRow row) {
+      row.noteInstructed(instructedMillis);
+      row.setPriorityRevision(priorityRevision);
+      row.follow(earlier);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.Rows;
@@ -20,6 +21,11 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
   private static final RowLayout.Field FAILED_DAY = LAYOUT.bits(16);
   private static final RowLayout.Field FAIL_CAUSE = LAYOUT.bits(3);
   private static final RowLayout.Field OPENS_WITH_DAY = LAYOUT.flag();
+  private static final RowLayout.Field AMENDED = LAYOUT.flag();
+
+  /** In a snapshot, beside the cause of its last fail: {@link EarlierVersions} follow. */
+  private static final int HAS_EARLIER = 0x80;
+
   static final int DATED_WORDS = LAYOUT.words();
 
   DatedRow(Rows<PartyDetails> rows, int slot) {
@@ -64,14 +70,35 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
     set(FAIL_CAUSE, cause);
   }
 
+  /** Null unless it has replaced another version. */
+  @Nullable EarlierVersions earlier() {
+    return is(AMENDED) ? details().earlier() : null;
+  }
+
+  void follow(EarlierVersions earlier) {
+    set(AMENDED, true);
+    replace(details().after(earlier));
+  }
+
   void writeDays(ByteWriter out) {
-    out.writeVarint(day()).writeVarint(dueDay()).writeVarint(failedDay()).writeEnum(failCause());
+    EarlierVersions earlier = earlier();
+    out.writeVarint(day()).writeVarint(dueDay()).writeVarint(failedDay());
+    out.writeByte((int) get(FAIL_CAUSE) | (earlier == null ? 0 : HAS_EARLIER));
+    if (earlier != null) {
+      earlier.write(out);
+    }
+
     deadline().write(out.writeVarint(notBeforeMillis()));
   }
 
   void readDays(ByteReader in) {
     setDays((int) in.readVarint(), (int) in.readVarint());
-    noteFail((int) in.readVarint(), in.readEnum(CAUSES));
+    int failedDay = (int) in.readVarint();
+    int cause = in.readByte();
+    noteFail(failedDay, CAUSES[cause & ~HAS_EARLIER]);
+    if ((cause & HAS_EARLIER) != 0) {
+      follow(EarlierVersions.read(in));
+    }
     setTimes(in.readVarint(), Deadline.read(in));
   }
 }

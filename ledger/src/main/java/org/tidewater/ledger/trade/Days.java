@@ -1,6 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.FailCause;
@@ -193,12 +194,26 @@ final class Days {
     return atMillis >= context.headroom().expiryMillis(Scope.NETWORK, cutOff(day, second));
   }
 
+  /** For a row that an amendment is about to replace. */
+  EarlierVersions handOver(PartyRow row) {
+    if (row.dueDay() != 0) {
+      review(row); // Its timer may be waiting its turn.
+    }
+    IntStream failed =
+        row.failedDay() == 0
+            ? IntStream.empty()
+            : IntStream.rangeClosed(row.day(), row.failedDay());
+    return EarlierVersions.upTo(row, failed.filter(calendar()::isOpen), context.nowMillis());
+  }
+
   private void recordFail(PartyRow row, int day, boolean cameLater) {
-    Order.Settle order = row.order();
-    if (cameLater && order.amendment() > 0) {
-      row.noteFail(day, FailCause.UNMATCHED); // The version that it replaces has the record.
+    EarlierVersions earlier = row.earlier();
+    if (earlier != null && earlier.failedDays().contains(day)) {
+      row.noteFail(day, earlier.lastCause());
       return;
     }
+    Order.Settle order = row.order();
+
     row.noteFail(day, cameLater ? FailCause.LATE_INSTRUCTION : causeOf(row));
     journal.record(
         new Fail(

@@ -26,6 +26,7 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Cursor;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
+import org.tidewater.ledger.view.OpenInstructions.Urgency;
 import org.tidewater.ledger.view.Scan;
 
 /**
@@ -62,7 +63,7 @@ public final class OpenWorkLister {
           }
           Stage stage = count(row, views.waitOf(row), query, wallMillis, counts);
           if (stage != null) {
-            picker.offer(stage, place(row), () -> views.inFull(row, query.viewer()));
+            picker.offer(urgency(stage, row), () -> views.inFull(row, query.viewer()));
           }
           return row.weight();
         },
@@ -85,16 +86,15 @@ public final class OpenWorkLister {
         PartyViews.Wait wait = PartyViews.waitOf(row, nowMillis, isCovered);
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
-          listed.add(new Listed(stage, place(row), slot, wait));
+          listed.add(new Listed(urgency(stage, row), slot, wait));
         }
       }
-      listed.sort(Comparator.comparing(Listed::stage).thenComparing(Listed::place));
+      listed.sort(Comparator.comparing(Listed::urgency));
       return new OpenInstructions(rowsOf(listed, frozen, nearMisses, query.viewer()), counts, null);
     };
   }
 
-  private record Listed(
-      Stage stage, OpenInstructions.Place place, int slot, PartyViews.Wait waits) {}
+  private record Listed(Urgency urgency, int slot, PartyViews.Wait waits) {}
 
   /** All the rows at once would take as much heap again as the parties, so each is made in turn. */
   private List<OpenInstructions.Row> rowsOf(
@@ -105,7 +105,7 @@ public final class OpenWorkLister {
         Listed one = listed.get(index);
         PartyRow row = new PartyRow(frozen, one.slot());
         return new OpenInstructions.Row(
-            one.stage(), one.place(), views.inFull(row, one.waits(), nearMisses, viewer));
+            one.urgency(), views.inFull(row, one.waits(), nearMisses, viewer));
       }
 
       @Override
@@ -130,9 +130,16 @@ public final class OpenWorkLister {
     return query.stages().contains(stage) ? stage : null;
   }
 
+  private static Urgency urgency(Stage stage, PartyRow row) {
+    return new Urgency(stage, row.instructedDeadlineMillis(), place(row));
+  }
+
   private static OpenInstructions.Place place(PartyRow row) {
+    EarlierVersions earlier = row.earlier();
     return new OpenInstructions.Place(
-        row.instructedDeadlineMillis(), row.client(), row.reference());
+        earlier == null ? row.instructedDeadlineMillis() : earlier.firstDeadlineMillis(),
+        row.client(),
+        row.reference());
   }
 
   /** {@code visit} returns the weight of the item that it was given. */

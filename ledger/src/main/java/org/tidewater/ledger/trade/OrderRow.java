@@ -139,7 +139,8 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
                 StoredOrder.encode(reference(), order, new ByteWriter()),
                 delivers ? block : old.gives(),
                 delivers ? old.gets() : block)
-            .with(old.hold()));
+            .with(old.hold())
+            .after(old.earlier()));
   }
 
   /** Returns the stake if it is too large for the row. */

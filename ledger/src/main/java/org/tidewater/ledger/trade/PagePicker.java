@@ -12,24 +12,19 @@ import org.tidewater.ledger.view.OpenInstructions.Cursor;
 import org.tidewater.ledger.view.OpenInstructions.Place;
 import org.tidewater.ledger.view.OpenInstructions.Row;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
+import org.tidewater.ledger.view.OpenInstructions.Urgency;
 
 /**
  * Picks the page of open instructions that follows a {@link Cursor}. One that is offered for every
  * page is listed exactly once, whatever its stage is each time.
  */
 final class PagePicker {
-  private record Rank(Stage stage, Place place) implements Comparable<Rank> {
-    @Override
-    public int compareTo(Rank other) {
-      return stage != other.stage ? stage.compareTo(other.stage) : place.compareTo(other.place);
-    }
-  }
 
   private final Cursor cursor;
   private final int limit;
   private final int urgentRoom;
   private final Set<Long> marks;
-  private final Shortlist<Rank, Row> byUrgency;
+  private final Shortlist<Urgency, Row> byUrgency;
   private final Shortlist<Place, Row> byPlace;
 
   PagePicker(Cursor cursor, int limit) {
@@ -42,11 +37,11 @@ final class PagePicker {
     byPlace = new Shortlist<>(cursor.after(), this.limit + 1);
   }
 
-  void offer(Stage stage, Place place, Supplier<Instruction> view) {
-    Rank rank = new Rank(stage, place);
+  void offer(Urgency rank, Supplier<Instruction> view) {
+    Place place = rank.place();
     boolean urgent = urgentRoom > 0 && byUrgency.wants(rank);
     if ((urgent || byPlace.wants(place)) && (marks.isEmpty() || !marks.contains(place.mark()))) {
-      Row row = new Row(stage, place, view.get());
+      Row row = new Row(rank, view.get());
       byPlace.offer(place, () -> row);
       if (urgent) {
         byUrgency.offer(rank, () -> row);

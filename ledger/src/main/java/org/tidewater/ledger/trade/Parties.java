@@ -131,8 +131,14 @@ public final class Parties {
 
   /** {@code original} is as in {@link Match}. */
   PartyRow startByName(Command.Instruct request, HoldState hold, int original) {
+    return startByName(request, hold, original, _ -> {});
+  }
+
+  PartyRow startByName(
+      Command.Instruct request, HoldState hold, int original, Consumer<PartyRow> inherit) {
     PartyRow row = make(++lastNumber, request);
     row.noteInstructed(context.nowMillis());
+    inherit.accept(row);
     row.setHash(naming.begin(row, request, original));
     return start(row, request.reference(), hold);
   }

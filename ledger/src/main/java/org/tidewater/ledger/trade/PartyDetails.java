@@ -24,12 +24,20 @@ record PartyDetails(
     int checksum,
     @Nullable ResolvedLeg gives,
     @Nullable ResolvedLeg gets,
-    HoldState hold) {
+    HoldState hold,
+    @Nullable EarlierVersions earlier) {
   static PartyDetails of(
       Cause.Origin origin, byte[] stored, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
     int checksum = Damage.checksum(stored, 0, stored.length);
     return new PartyDetails(
-        origin.client(), origin.sharedDepth(), stored, checksum, gives, gets, HoldState.NEVER_HELD);
+        origin.client(),
+        origin.sharedDepth(),
+        stored,
+        checksum,
+        gives,
+        gets,
+        HoldState.NEVER_HELD,
+        null);
   }
 
   @Override
@@ -53,10 +61,14 @@ record PartyDetails(
   }
 
   PartyDetails giving(@Nullable ResolvedLeg other) {
-    return new PartyDetails(client, sharedDepth, stored, checksum, other, gets, hold);
+    return new PartyDetails(client, sharedDepth, stored, checksum, other, gets, hold, earlier);
   }
 
   PartyDetails with(HoldState next) {
-    return new PartyDetails(client, sharedDepth, stored, checksum, gives, gets, next);
+    return new PartyDetails(client, sharedDepth, stored, checksum, gives, gets, next, earlier);
+  }
+
+  PartyDetails after(@Nullable EarlierVersions versions) {
+    return new PartyDetails(client, sharedDepth, stored, checksum, gives, gets, hold, versions);
   }
 }

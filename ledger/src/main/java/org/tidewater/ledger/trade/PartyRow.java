@@ -343,7 +343,13 @@ final class PartyRow extends NamedRow {
 
   // Its milestones.
 
+  /** When its present terms arrived. */
   long instructedMillis() {
+    EarlierVersions earlier = earlier();
+    return earlier == null ? get(INSTRUCTED) : earlier.replacedMillis();
+  }
+
+  long firstInstructedMillis() {
     return get(INSTRUCTED);
   }
 

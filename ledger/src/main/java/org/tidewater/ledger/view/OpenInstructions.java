@@ -33,14 +33,35 @@ public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Null
     SCHEDULED
   }
 
-  /** An instruction, with its stage when it was read. */
-  public record Row(Stage stage, Place place, Instruction instruction) {
+  /** Orders instructions by their stage when they were read, and then by their deadline. */
+  public record Urgency(Stage stage, long deadlineMillis, Place place)
+      implements Comparable<Urgency> {
+    private static final Comparator<Urgency> ORDER =
+        Comparator.comparing(Urgency::stage)
+            .thenComparingLong(Urgency::deadlineMillis)
+            .thenComparing(Urgency::place);
+
+    @Override
+    public int compareTo(Urgency other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /** An instruction as it was when it was read. */
+  public record Row(Urgency urgency, Instruction instruction) {
     /** The order within a page. */
-    public static final Comparator<Row> ORDER =
-        Comparator.comparing(Row::stage).thenComparing(Row::place);
+    public static final Comparator<Row> ORDER = Comparator.comparing(Row::urgency);
+
+    public Stage stage() {
+      return urgency.stage();
+    }
+
+    public Place place() {
+      return urgency.place();
+    }
 
     public ClientId client() {
-      return place.client();
+      return place().client();
     }
   }
 

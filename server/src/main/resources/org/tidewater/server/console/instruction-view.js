@@ -84,7 +84,7 @@ export class InstructionView {
   #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling, matching, client }) {
     const amend = () => {
       const { instruction } = this.#state;
-      this.#session.instruct('Amend an instruction', { ...instruction, priority: this.#state.priority, allegement: '', amendment: (instruction.amendment ?? 0) + 1 });
+      this.#session.instruct('Amend an instruction', { ...instruction, priority: this.#state.priority, hold: this.#state.waiting?.cause === 'hold', allegement: '', amendment: (instruction.amendment ?? 0) + 1 });
     };
     const cancel = () => confirm(`Cancel ${this.#reference}? This cannot be undone.`) && this.#act(CANCEL);
     const hold = () => this.#hold(held ? RELEASE : HOLD, revision);

@@ -1,0 +1,82 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.OpenInstructions;
+
+/** An amendment changes only terms, and obeys its own hold. */
+class AmendmentsTest extends NamedDesks {
+  @Test
+  void oneThatSaysHoldIsHeldThoughItsFirstVersionWasHeldAndReleased() {
+    Handle sale = sale().shares(11).held().send();
+    hold(sale, false);
+    Handle purchase = purchase().send();
+    sale().held().amend(sale, 1);
+    net.pass(10_000);
+    assertAll(Status.HELD, sale);
+
+    hold(sale, false);
+    net.pass(10_000);
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @Test
+  void itKeepsTheTimeOfTheFirstVersionToTheEnd() {
+    Handle sale = sale().shares(11).send();
+    long firstMillis = sale.now().timeline().instructedMillis();
+    for (int number = 1; number <= 2; number++) {
+      talk();
+      sale().amend(sale, number);
+    }
+    talk();
+    assertThat(sale.now().timeline().instructedMillis()).isEqualTo(firstMillis);
+
+    purchase().send();
+    net.pass(10_000);
+    assertAll(Status.SETTLED, sale);
+    assertThat(sale.now().timeline().instructedMillis()).isEqualTo(firstMillis);
+  }
+
+  @Test
+  void aDeadlineThatChangesBetweenTwoPagesLeavesEachInstructionOnOne() {
+    List<Handle> sales = IntStream.range(0, 150).mapToObj(n -> due(100 + n).send()).toList();
+    OpenInstructions first = page(null);
+    due(50).amend(sales.get(140), 1);
+    due(500).amend(sales.get(110), 1);
+    talk();
+
+    assertThat(Stream.of(first, page(first.next())).flatMap(page -> page.rows().stream()))
+        .map(row -> row.instruction().reference())
+        .containsExactlyInAnyOrderElementsOf(
+            sales.stream().map(one -> one.first.reference()).toList());
+    assertThat(page(null).rows().getFirst().instruction().reference())
+        .as("the most urgent")
+        .isEqualTo(sales.get(140).first.reference());
+  }
+
+  private Draft due(int seconds) {
+    return sale().with(draft -> draft.until = net.in(1_000L * seconds));
+  }
+
+  private OpenInstructions page(OpenInstructions.Cursor after) {
+    var query =
+        new OpenInstructions.Query(
+            Subtree.WHOLE,
+            EnumSet.allOf(OpenInstructions.Stage.class),
+            null,
+            null,
+            null,
+            null,
+            after,
+            120);
+    return net.ledgers.get("alpha").openInstructions(query, net.nowMillis).finish();
+  }
+}
