@@ -22,7 +22,7 @@ Random amounts almost never empty an account exactly, which the flat book's stal
 | 105672, 107316 | Failovers looked like a backlog, so a guess lasted 11 s, although the other side had long been alleged with another deadline | No guess is prolonged while there is such an offer. Looking every second was tried, and ended more guesses in a queue than its test allows |
 | 102908 | Books from before a ledger's first cover went on while its keeper was silent, and then served nobody | They wait for the keeper, since `12d1a3a5`. The seed had drifted by then |
 | 104403, 105077, 105985, 107149, 108283 | Faults of [the rebuild](rebuilding.md) | `99a5eb7c` and `77b1b338` |
-| 111588 | [A fund that had paid got no shares](bugs/paid-fund-told-gone.md) | Open |
+| 111588 | [A fund that had paid got no shares](bugs/paid-fund-told-gone.md) | Fixed in 0.5.0 |
 
 A fix shifts what its seed does, so only a built test shows that a cause is gone. The simulator's two fixes have none, and 107316 was placed by reading its trace.
 

@@ -25,11 +25,4 @@ It shows no testimony and no rulings, so those are read from the code.
 
 ## Fix
 
-Not made, and not tried. The cash root should count a trade's posting that `awaitsRuling` as undecided too, in its testimony and by `HOLD`.
-The depository would then keep the EXPECT until the ruling, and afterwards as the record of a trade that lacks its leg. It answers no child whose record it holds, so no `GONE` would follow.
-A child's bare word could then hold a record until an operator rules, so check the change against `RebuildLiarsTest` and `model/rebuild.pml`.
-
-## Test
-
-`RebuildPaidFundTest` is an expected failure. It needs neither the seed's partition nor its excused bank.
-If `LOCKED` reaches the fund, the same scenario ends well: the depository holds the record, and a ruling at each root delivers the shares.
+See [paid-fund-gets-no-shares](paid-fund-gets-no-shares.md), which is the same bug on real processes.

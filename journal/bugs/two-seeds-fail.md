@@ -1,6 +1,6 @@
 # Two seeds fail
 
-**Open.** At `422dd3ca`, two of the seeds 500001 to 502000 fail. Neither has been examined, and neither has a test.
+**Open.** At `422dd3ca`, two of the seeds 500001 to 502000 fail. The first is fixed, as [rebuild-books-trade-twice](rebuild-books-trade-twice.md). The second has not been examined, and has no test.
 
 | Seed | What the judge saw |
 |---|---|

@@ -32,11 +32,19 @@ import org.tidewater.protocol.value.Via;
 abstract class RebuildFixture {
   static final Bulletin EXACT = new Bulletin.Tolerances(List.of(new Tolerance(EURO, 0, 0, 0)));
 
-  final TestNetwork net = TestNetwork.standard();
+  final TestNetwork net;
   final Map<String, List<byte[]>> backups = new HashMap<>();
 
   /** What each neighbour makes of its own testimony. */
   final Map<String, UnaryOperator<List<Testimony.Item>>> lies = new HashMap<>();
+
+  RebuildFixture() {
+    this(TestNetwork.standard());
+  }
+
+  RebuildFixture(TestNetwork net) {
+    this.net = net;
+  }
 
   @BeforeEach
   void fundAndBackUp() {

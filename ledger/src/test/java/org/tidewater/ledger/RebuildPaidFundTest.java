@@ -6,7 +6,6 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Status;
@@ -17,7 +16,6 @@ class RebuildPaidFundTest extends RebuildFixture {
       List.of("alpha", "beta", "cust1", "cust2", "bank1", "bank2", "M", "C");
 
   @Test
-  @ExpectedToFail(value = "paid-fund-told-gone", withExceptions = AssertionError.class)
   void aFundThatHasPaidIsNotToldThatNoSharesWillCome() {
     net.fund("beta", SHARE, 40);
     net.fund("fund1", EURO, 400);
@@ -34,5 +32,11 @@ class RebuildPaidFundTest extends RebuildFixture {
     askAgain(LOST);
 
     assertThat(purchase.status()).isNotEqualTo(Status.IRREGULAR);
+
+    net.apply("M", new Clearing.Decide(purchase.first.hash(), true));
+    askAgain(LOST);
+
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+    assertThat(net.balance("fund1", SHARE)).isEqualTo(40);
   }
 }

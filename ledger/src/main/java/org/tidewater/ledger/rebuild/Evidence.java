@@ -253,10 +253,14 @@ final class Evidence {
   }
 
   private void add(Assertion assertion) {
-    if (assertions
-        .computeIfAbsent(assertion.key().hash(), _ -> new TreeSet<>(Assertion.ORDER))
-        .add(assertion)) {
+    NavigableSet<Assertion> same =
+        assertions.computeIfAbsent(assertion.key().hash(), _ -> new TreeSet<>(Assertion.ORDER));
+    if (same.add(assertion)) {
       witnesses.of(assertion).assertions++;
+    } else if (assertion.item() instanceof Testimony.Posted posted && posted.position() != 0) {
+      // The child has booked what it also passes on from below, and must not be told it as news.
+      same.remove(assertion);
+      same.add(assertion);
     }
   }
 

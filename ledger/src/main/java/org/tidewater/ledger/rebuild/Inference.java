@@ -349,6 +349,18 @@ final class Inference {
             && !evidence.rulings.containsKey(posted.key().hash());
   }
 
+  /**
+   * At the cash root: whether it is the cash of a trade that an operator may yet rule settled, and
+   * that the depository has forgotten. The buyer may have no more than an EXPECT there.
+   */
+  boolean mayHaveSharesToCome(Assertion one) {
+    return one.kind() == Kind.TRADE
+        && !one.isOpen()
+        && !otherRootIsSure
+        && awaitsRuling(one)
+        && evidence.duesOf(one.key().hash()).stream().noneMatch(due -> one.isOf(due.attempt()));
+  }
+
   /** An institution cannot tell which legs its old books passed down, so its fund must compare. */
   private boolean isNews(Assertion posted) {
     return witnesses.of(posted).link.state() == Link.State.OPEN

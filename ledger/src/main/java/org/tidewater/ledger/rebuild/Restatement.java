@@ -180,6 +180,9 @@ final class Restatement {
     unsettled.stream()
         .filter(one -> one.kind() == Kind.TRADE && inference.isInDoubt(one))
         .forEach(one -> evidence.undecided.add(one.attempt()));
+    evidence.asserted().stream()
+        .filter(inference::mayHaveSharesToCome)
+        .forEach(one -> evidence.undecided.add(one.attempt()));
     for (Attempt attempt : List.copyOf(evidence.undecided)) {
       Testimony.Decided decided = evidence.decided.get(attempt);
       if (decided == null
