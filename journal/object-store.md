@@ -15,7 +15,7 @@ Copies, backups, bases, the daily check and the deletion of files all go by what
 | Who talks to the store? | The replicas | The keeper, as first planned. It has no key to check a page with, holds only what the last base had, and would have put statements on the thread that commits wait for |
 | An object's name | Its file's number, and a random tag of the process that put it | The number alone: restored books use it again, and would overwrite what a later backup needs. A digest for each: 13 million of them in every snapshot |
 | Encryption | The ledger's AES-GCM sealer, for each page, bound to its tag and number | Sealing a whole object, which a statement of eight pages would have to fetch |
-| The library | The AWS SDK on the JDK's HTTP connections | Its Netty or Apache clients, which add threads and jars for nothing |
+| The library | The AWS SDK, with its Apache client | The JDK's HTTP connections, which were chosen at first to save threads and jars, and [could not end a stalled upload](bugs/stalled-put-stops-shipping.md) |
 | Deleting | Left to the bucket's lifecycle rule | A key that may delete, on every replica |
 | The alarm before a drop | Once for each keeping time | Before every drop, which after 400 days is always |
 

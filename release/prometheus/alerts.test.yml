@@ -109,3 +109,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, ledger: alder, limit: accounts}
             exp_annotations: {summary: alder is near a limit; run tidewater limits --raise accounts=N}
+
+  - name: a damaged object counts at whichever replica meets it
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_alarms{instance="a:2", ledger="alder", alarm="store_damaged"}', values: 1x2}
+      - {series: 'tidewater_replica_leader{instance="a:2", ledger="alder"}', values: 0x2}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: TidewaterStoreDamaged
+        exp_alerts:
+          - exp_labels: {severity: page, instance: "a:2", ledger: alder, alarm: store_damaged}
+            exp_annotations: {summary: "a:2 has met a missing or damaged object; put it back"}

@@ -43,10 +43,16 @@ groups:
           summary: "{{ $labels.ledger }} is frozen; run tidewater condition"
 
       - alert: TidewaterAlarm
-        expr: tidewater_alarms{alarm!~".*_near_limit|history_incomplete|history_over_budget|store_unreachable|postings_expiring"} > 0 and ignoring (alarm) tidewater_replica_leader == 1
+        expr: tidewater_alarms{alarm!~".*_near_limit|history_incomplete|history_over_budget|store_.*|postings_expiring"} > 0 and ignoring (alarm) tidewater_replica_leader == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.ledger }} has raised {{ $labels.alarm }}"
+
+      - alert: TidewaterStoreDamaged
+        expr: tidewater_alarms{alarm="store_damaged"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has met a missing or damaged object; put it back"
 
       - alert: TidewaterUncovered
         expr: tidewater_covered == 0 and tidewater_replica_leader == 1

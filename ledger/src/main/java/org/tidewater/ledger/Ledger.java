@@ -144,7 +144,9 @@ public final class Ledger implements StateMachine {
 
   @Override
   public long nextTimerMillis() {
-    return Math.min(parts.nextWorkMillis(), parts.archive.nextTimerMillis());
+    return Math.min(
+        parts.nextWorkMillis(),
+        Math.min(parts.archive.nextTimerMillis(), parts.journal.nextTimerMillis()));
   }
 
   @Override

@@ -77,6 +77,17 @@ class IncrementalBackupTest implements BackupFolder.Contents {
     assertRestores(backUp(ledger), ledger);
   }
 
+  @Test
+  void noneRestsOnAFileThatIsCutShort() throws IOException {
+    issue(ledger, "a", 2_000);
+    Path first = backUp(ledger);
+    issue(ledger, "b", 2_000);
+    backUp(ledger);
+    Files.write(first, Arrays.copyOf(Files.readAllBytes(first), 10_000));
+
+    assertRestores(backUp(ledger), ledger);
+  }
+
   private static void issue(Ledger at, String prefix, int count) {
     at.apply(1_800_000_000_000L, Orders.open("main"));
     for (int i = 0; i < count; i++) {

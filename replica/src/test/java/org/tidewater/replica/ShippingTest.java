@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.replica.answer.KeeperStatus;
@@ -32,8 +33,8 @@ class ShippingTest {
   private static final Limits SMALL_PAGES =
       Limits.DEFAULT.withHistory(Limits.DEFAULT.postingsMillis(), 256);
 
-  private final Rig rig = Rig.keptNetwork(1, SMALL_PAGES);
-  private final List<Machine> group = rig.group(Rig.CSD);
+  private Rig rig = Rig.keptNetwork(1, SMALL_PAGES);
+  private List<Machine> group = rig.group(Rig.CSD);
   private final MemoryBucket bucket = new MemoryBucket();
 
   private static final class MemoryBucket implements Bucket {
@@ -71,6 +72,64 @@ class ShippingTest {
     assertAudited();
     assertThat(bucket.objects.values())
         .noneMatch(bytes -> new String(bytes, ISO_8859_1).contains("kept"));
+  }
+
+  @Test
+  void aReaderFollowsPostingsThatMoveAfterItBegan() {
+    bucket.out = true;
+    connect(1);
+    write();
+    Export begun = rig.leader(Rig.CSD).replica().inspect().export();
+
+    bucket.out = false;
+    rig.run(30_000);
+
+    assertThat(rig.leader(Rig.CSD).disk.named("postings-")).hasSizeLessThan(3);
+    assertThat(begun).hasSameSizeAs(rig.leader(Rig.CSD).replica().inspect().export());
+  }
+
+  @Test
+  void aReaderThatGivesUpSaysNothingOfTheStore() {
+    writeAndShip();
+    bucket.out = true;
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(() -> HistoryOnDiskTest.audit(rig.leader(Rig.CSD)))
+        .isInstanceOf(PageLostException.class);
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(troubles()).doesNotContain(Trouble.STORE_UNREACHABLE);
+  }
+
+  @Test
+  void theAlarmStandsUntilEveryBadObjectIsPutBack() {
+    writeAndShip();
+    var first = bucket.objects.pollFirstEntry();
+    var second = bucket.objects.pollFirstEntry();
+    var pages = rig.leader(Rig.CSD).replica().inspect().postings().tape().pages();
+    for (long page : List.of(0L, 16L)) {
+      assertThatThrownBy(() -> pages.apply(page)).isInstanceOf(PageLostException.class);
+    }
+
+    bucket.objects.put(second.getKey(), second.getValue());
+    rig.run(10_000);
+    assertThat(troubles()).contains(Trouble.STORE_DAMAGED);
+    bucket.objects.put(first.getKey(), first.getValue());
+    rig.run(10_000);
+    assertThat(troubles()).doesNotContain(Trouble.STORE_DAMAGED);
+  }
+
+  @Test
+  void anIdleLedgerNeedsNoObjectThatIsPastItsKeepingTime() {
+    int keepMillis = 100_000;
+    rig = Rig.keptNetwork(1, Limits.DEFAULT.withHistory(keepMillis, 256));
+    group = rig.group(Rig.CSD);
+    writeAndShip();
+    assertThat(status().storedBytes()).isPositive();
+
+    rig.run(keepMillis);
+    bucket.objects.clear();
+
+    assertThat(HistoryOnDiskTest.audit(rig.leader(Rig.CSD)).findings().failed()).isEmpty();
   }
 
   @Test

@@ -99,8 +99,8 @@ public final class WholeFile {
       try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
         contents.writeTo(out);
       }
-      check.judge(draft);
       Sync.one(draft);
+      check.judge(draft);
       long size = Files.size(draft);
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
       Sync.one(folder);

@@ -102,7 +102,11 @@ public final class CounterpartyCommand {
         return List.of(path);
       }
       try (Stream<Path> all = Files.list(path)) {
-        List<Path> cards = all.filter(file -> file.toString().endsWith(".json")).sorted().toList();
+        // A Mac leaves a hidden ._NAME beside each file that it copies.
+        List<Path> cards =
+            all.filter(file -> String.valueOf(file.getFileName()).matches("(?i)[^.].*\\.json"))
+                .sorted()
+                .toList();
         if (cards.isEmpty()) {
           throw new IOException(path + " holds no .json file");
         }

@@ -29,7 +29,7 @@ public final class InstrumentFile {
   private InstrumentFile() {}
 
   /** The whole file is checked first, so that a bad row lists nothing. */
-  public static List<List<ListedInstrument>> readInBatches(Path file) throws IOException {
+  public static List<ListedInstrument> read(Path file) throws IOException {
     Map<String, ListedInstrument> all = new LinkedHashMap<>();
     TABLE.read(
         file,
@@ -39,7 +39,7 @@ public final class InstrumentFile {
             throw row.problem("isin", "is in an earlier row too");
           }
         });
-    return all.values().stream().gather(Gatherers.windowFixed(Bulletin.MOST_ITEMS)).toList();
+    return List.copyOf(all.values());
   }
 
   private static ListedInstrument read(CsvRow row) {
@@ -71,7 +71,7 @@ public final class InstrumentFile {
 
   static InstrumentList readAsList(Path file) {
     try {
-      return asList(readInBatches(file).stream().flatMap(List::stream).toList());
+      return asList(read(file));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

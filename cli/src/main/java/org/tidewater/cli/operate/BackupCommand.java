@@ -31,10 +31,19 @@ public final class BackupCommand extends LedgerCommand {
       required = true,
       description =
           "A file, or a folder, where a new file gets only the history that the others lack.")
-  private Path target = Path.of("");
+  private String to = "";
+
+  @Override
+  protected void checkOptions() {
+    // It may be missing because its disk is not mounted, so it is not made.
+    require(
+        !to.endsWith("/") || Files.isDirectory(Path.of(to)),
+        "--to: " + to + " is not a folder; make it first");
+  }
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
+    Path target = Path.of(to);
     BackupFolder folder = Files.isDirectory(target) ? BackupDirectory.at(target) : null;
     LedgerName ledger = new LedgerName(client.ledger());
     Path file = folder == null ? target : target.resolve(folder.nextName(ledger));
@@ -43,7 +52,9 @@ public final class BackupCommand extends LedgerCommand {
     long bytes;
     try (Connector connector = new Connector(1);
         InputStream download = source(client, connector).operator().backUp(since).join()) {
-      bytes = WholeFile.save(file, download::transferTo, draft -> verify(draft, file));
+      bytes =
+          WholeFile.save(
+              file, download::transferTo, draft -> BackupPlace.check(draft, file, folder != null));
     }
     try (InputStream in = Files.newInputStream(file)) {
 
@@ -58,34 +69,6 @@ public final class BackupCommand extends LedgerCommand {
               + " bytes");
     }
     return true;
-  }
-
-  private static void verify(Path draft, Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(draft)) {
-      BackupFile backup = new BackupFile(in);
-      backup.verifyAlone();
-      if (holdsLaterBooks(file, backup)) {
-        throw new IOException(
-            "%s holds later books of %s than the ledger has now, and is kept; give --to another name"
-                .formatted(file, backup.heading().ledger()));
-      }
-    }
-  }
-
-  /**
-   * A ledger that has lost its disks may serve empty books, and this file may be all that is left.
-   */
-  private static boolean holdsLaterBooks(Path file, BackupFile backup) {
-    try (InputStream in = Files.newInputStream(file)) {
-      BackupFile present = new BackupFile(in);
-      String owner = present.owner();
-      return present.heading().ledger().equals(backup.heading().ledger())
-          && (owner.isEmpty() || owner.equals(backup.owner()))
-          && present.heading().position().index() > backup.heading().position().index();
-    } catch (IOException _) {
-      // There is no backup there to lose.
-      return false;
-    }
   }
 
   /** Freezing the books pauses a replica's loop, so the leader is spared if it can be. */

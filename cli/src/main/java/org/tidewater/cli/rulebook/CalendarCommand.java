@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.DayOfWeek;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
@@ -73,8 +75,10 @@ public final class CalendarCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient client) {
     BusinessDays.Current current = client.rulebook().calendar().join();
-    BusinessDays wanted = over(current.calendar());
-    if (!wanted.equals(current.calendar())) {
+    // Even the same settings, since the zone's law may have changed.
+    if (Stream.of(zone, opens, cutOff, freeCutOff, paymentCutOff).anyMatch(Objects::nonNull)
+        || !Stream.of(weekdays, closed, reopened).allMatch(List::isEmpty)) {
+      BusinessDays wanted = over(current.calendar());
       client.rulebook().publishCalendar(wanted, current.edition()).join();
       current = client.rulebook().calendar().join();
     }
@@ -83,19 +87,36 @@ public final class CalendarCommand extends LedgerCommand {
   }
 
   private BusinessDays over(BusinessDays old) {
-    reopened.forEach(day -> Fields.required("reopen", day, CalendarViews::day));
-    return new BusinessDays(
-        requireNonNullElse(zone, old.zone()),
+    List<String> open =
         weekdays.isEmpty()
             ? old.weekdays()
-            : weekdays.stream().map(CalendarCommand::inFull).toList(),
-        Stream.concat(requireNonNull(old.holidays()).stream(), closed.stream())
-            .filter(day -> !reopened.contains(day))
+            : weekdays.stream().map(CalendarCommand::inFull).toList();
+    List<String> closing = days("--holidays", closed);
+    List<String> opening = days("--reopen", reopened);
+    for (String day : opening) {
+      require(!closing.contains(day), day + " is in both --holidays and --reopen");
+      String weekday = Json.name(LocalDate.parse(day).getDayOfWeek());
+      require(
+          open.contains(weekday),
+          "--reopen: %s is a %s, and only a holiday on one of the --weekdays can be opened"
+              .formatted(day, weekday));
+    }
+    return new BusinessDays(
+        requireNonNullElse(zone, old.zone()),
+        open,
+        Stream.concat(requireNonNull(old.holidays()).stream(), closing.stream())
+            .filter(day -> !opening.contains(day))
             .toList(),
         requireNonNullElse(opens, old.opens()),
         requireNonNullElse(cutOff, old.cutOff()),
         following(freeCutOff, old.freeCutOff(), old),
         following(paymentCutOff, old.paymentCutOff(), old));
+  }
+
+  private static List<String> days(String option, List<String> typed) {
+    List<String> days = typed.stream().map(String::strip).toList();
+    days.forEach(day -> Fields.required(option + " " + day, day, CalendarViews::day));
+    return days;
   }
 
   private @Nullable String following(
@@ -104,7 +125,7 @@ public final class CalendarCommand extends LedgerCommand {
   }
 
   private static String inFull(String day) {
-    String start = day.toLowerCase(Locale.ROOT);
+    String start = day.strip().toLowerCase(Locale.ROOT);
     return Stream.of(DayOfWeek.values())
         .map(Json::name)
         .filter(name -> start.length() >= LETTERS_OF_A_DAY && name.startsWith(start))

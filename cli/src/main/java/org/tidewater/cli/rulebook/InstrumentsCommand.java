@@ -58,8 +58,7 @@ public final class InstrumentsCommand extends LedgerCommand {
     if (isin != null && kind != null && decimals != null) {
       client.rulebook().list(List.of(new ListedInstrument(isin, kind, decimals))).join();
     } else if (additions != null) {
-      InstrumentFile.readInBatches(additions)
-          .forEach(batch -> client.rulebook().list(batch).join());
+      new ListPublisher(client).publish(InstrumentFile.read(additions));
     }
     ListedInstrument.Page found =
         isin != null

@@ -16,7 +16,9 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.validator.routines.checkdigit.ISINCheckDigit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,7 @@ class RulebookTest {
             "isin,kind,decimals\n%s,Face amount,2\n%s,units,3\n".formatted(BOND, FUND));
     assertThat(live.fail("instruments --ledger alder --add " + list))
         .contains("only the depository");
+    assertALateConflictListsNothing(LiveNetwork.SHARES + ",units,4");
     live.succeed("instruments --ledger meridian --add " + list);
     for (String ledger : List.of("alder", "birch")) {
       await("instruments --ledger " + ledger, "face_amount");
@@ -148,6 +151,52 @@ class RulebookTest {
     live.succeed("audit export --ledger birch " + export);
     live.succeed("statement @birch --json --ledger meridian --out " + statement);
     live.succeed("audit verify " + export + " --parent " + statement);
+  }
+
+  @Test
+  void aLongListThatIsRefusedListsNothing() throws IOException {
+    assertALateConflictListsNothing(FUND + ",units,4");
+    assertALateConflictListsNothing(BOND + ",units,2");
+  }
+
+  private static void assertALateConflictListsNothing(String lastRow) throws IOException {
+    StringBuilder rows = new StringBuilder("isin,kind,decimals\n");
+    for (int i = 0; i < 1_100; i++) {
+      String stem = "LU%09d".formatted(i);
+      IntStream.range(0, 10)
+          .mapToObj(digit -> stem + digit)
+          .filter(ISINCheckDigit.ISIN_CHECK_DIGIT::isValid)
+          .forEach(isin -> rows.append(isin).append(",units,4\n"));
+    }
+    Path file = Files.writeString(folder.resolve("long.csv"), rows + lastRow + "\n");
+    assertThat(live.fail("instruments --ledger meridian --add " + file))
+        .contains(lastRow.substring(0, 12));
+    assertThat(live.succeed("instruments --ledger meridian")).doesNotContain("LU00000");
+  }
+
+  @Test
+  void aCalendarThatWouldNotDoAsAskedIsRefused() {
+    String calendar = "calendar --ledger meridian ";
+    assertThat(live.run(calendar + "--weekdays mon,tue --reopen 2040-01-01").toString())
+        .contains("2040-01-01 is a sunday");
+    assertThat(live.run(calendar + "--holidays 2040-01-02 --reopen 2040-01-02").toString())
+        .contains("in both");
+    assertThat(live.run(calendar + "--holidays 2040-01-02,2040-02-30").toString())
+        .contains("--holidays 2040-02-30: must be a date");
+  }
+
+  @Test
+  void theSameSettingsAreStillSentToTheDepository() {
+    assertThat(live.fail("calendar --ledger alder --opens 00:00")).contains("only the depository");
+  }
+
+  @Test
+  void hiddenFilesAmongCardsArePassedOver() throws IOException {
+    Path cards = Files.createDirectory(folder.resolve("cards"));
+    Files.writeString(
+        cards.resolve("birch.json"), live.succeed("counterparty card --ledger birch"));
+    Files.write(cards.resolve("._birch.json"), new byte[] {0, 5, 22, 7});
+    assertThat(live.succeed("counterparty add --ledger alder " + cards)).contains("birch");
   }
 
   private static void issueToAlder(String isin, String quantity) {

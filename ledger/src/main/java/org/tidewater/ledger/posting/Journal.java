@@ -32,6 +32,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class Journal {
   private static final int CARRIED_PER_COMMAND = 16;
+  private static final int IDLE_CARRY_MILLIS = 1_000;
 
   /**
    * A busy ledger has at most this many checkpoints in its keeping time, and a quiet one fewest.
@@ -106,7 +107,23 @@ public final class Journal {
     } else if (isCheckpointDue()) {
       changedMillis = NONE;
       lines.beginCheckpoint();
+    } else if (hasShippedPages()) {
+      forgetOld();
     }
+  }
+
+  /** A store may delete old objects by the date, so even an idle ledger must forget their pages. */
+  public long nextTimerMillis() {
+    if (!hasShippedPages()) {
+      return Long.MAX_VALUE;
+    }
+    return lines.checkpoint() == LineWriter.NONE
+        ? clock.nextStepMillis()
+        : Math.min(clock.nextStepMillis(), context.nowMillis() + IDLE_CARRY_MILLIS);
+  }
+
+  private boolean hasShippedPages() {
+    return shipments.endPage() > 0 && shipments.endPage() > tape.extent().first();
   }
 
   private boolean isCheckpointDue() {
@@ -143,7 +160,8 @@ public final class Journal {
 
   /** Keeps the newest checkpoint from which the whole keeping time can be stated. */
   private void forgetOld() {
-    while (clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
+    while (!readings.isEmpty()
+        && clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
       droppedUnderMillis = keepMillis();
       readings.removeFirst();
       checkpoints.removeFirst();

@@ -17,7 +17,8 @@ final class Shipments {
 
   private record Stored(List<Stretch> stretches, long endPage) {}
 
-  private Stored all = new Stored(List.of(), 0);
+  /** Readers on other threads look here for pages that have moved since they began. */
+  private volatile Stored all = new Stored(List.of(), 0);
 
   long endPage() {
     return all.endPage();
@@ -54,15 +55,26 @@ final class Shipments {
         .tag();
   }
 
-  /** That tape, with its shipped pages. */
+  /** That tape, with its shipped pages, and those that are shipped while it is being read. */
   FrozenTape complete(FrozenTape near, Shelf shelf) {
-    Stored shipped = all;
+    Stored atFirst = all;
     Shelf.Afar afar = shelf.afar();
     return new FrozenTape(
-        page ->
-            page < shipped.endPage()
-                ? afar.read(tagOf(shipped, page), page)
-                : near.pages().apply(page),
+        page -> {
+          if (page < atFirst.endPage()) {
+            return afar.read(tagOf(atFirst, page), page);
+          }
+          try {
+            if (page >= endPage()) {
+              return near.pages().apply(page);
+            }
+          } catch (PageLostException e) {
+            if (page >= endPage()) {
+              throw e;
+            }
+          }
+          return afar.read(tagOf(page), page);
+        },
         near.pageBytes(),
         near.end());
   }

@@ -154,7 +154,9 @@ public final class Tape {
     long last = tailPage;
     byte[] unsealed = Arrays.copyOf(verifiedTail(), Page.HEADER_BYTES + used);
     return new FrozenTape(
-        number -> number == last ? unsealed : shelf.read(series, number), pageBytes, end());
+        new Chain(series, number -> number == last ? unsealed : shelf.read(series, number)),
+        pageBytes,
+        end());
   }
 
   public void write(ByteWriter out) {

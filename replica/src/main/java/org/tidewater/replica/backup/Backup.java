@@ -7,8 +7,10 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.tape.Chain;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
@@ -104,8 +106,9 @@ public record Backup(
     state.writeTo(blocks::write);
     blocks.write(new byte[0]);
     for (Extent extent : carried) {
+      LongFunction<byte[]> pages = Chain.on(shelf, extent.series());
       for (long page = extent.first(); page < extent.end(); page++) {
-        blocks.write(shelf.read(extent.series(), page));
+        blocks.write(pages.apply(page));
       }
     }
   }

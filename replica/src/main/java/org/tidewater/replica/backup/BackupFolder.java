@@ -37,11 +37,29 @@ public record BackupFolder(Contents contents) {
     return "%s-%06d.twb".formatted(ledger, files.isEmpty() ? 1 : files.lastKey() + 1);
   }
 
-  /** The token of its newest backup. It is empty if there is none, or one that it needs is gone. */
+  /**
+   * The token of its newest backup, or empty unless that and all that it needs are whole. Only
+   * reading them through shows that.
+   */
   public String newestToken(LedgerName ledger) throws IOException {
     SortedMap<Integer, String> files = filesOf(ledger);
-    Increment newest = files.isEmpty() ? null : labelOf(files.lastEntry().getValue());
-    return newest == null || partsOf(ledger, newest) == null ? "" : newest.token();
+    if (files.isEmpty()) {
+      return "";
+    }
+    try (InputStream in = contents.open(files.lastEntry().getValue())) {
+      BackupFile newest = new BackupFile(in, this);
+      newest.verify();
+      Increment label = newest.increment();
+      return label == null ? "" : label.token();
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  /** Whether this is one of a ledger's numbered files, and not the last. */
+  public boolean hasLaterThan(LedgerName ledger, String file) throws IOException {
+    SortedMap<Integer, String> files = filesOf(ledger);
+    return files.containsValue(file) && !files.lastEntry().getValue().equals(file);
   }
 
   /** Oldest first, or null if one is missing. It reads only labels. */

@@ -141,6 +141,7 @@ public final class BackupReader {
     }
     List<Extent> extents = Snapshot.of(state).extents();
     DiskShelf shelf = new DiskShelf(disk, config);
+    shelf.clear(); // Of what a restore that failed, or was killed, has left.
     readPages(
         extents,
         (series, page, bytes) -> {

@@ -43,6 +43,11 @@ public final class PageExchange {
   /** What a copy was last found to lack. */
   private @Nullable Extent awaited;
 
+  /** The older postings that a copy last lacked, and how far it may leave them for later. */
+  private @Nullable Extent surveyed;
+
+  private long deferredEnd;
+
   public PageExchange(
       PeerSender peers,
       RaftContext context,
@@ -142,6 +147,9 @@ public final class PageExchange {
     if (page != null) {
       shelf.write(series, number, page);
     } else {
+      if (shelf.find(series, number) != null) {
+        shelf.write(series, number, new byte[pageBytes()]); // Nothing vouches for what was there.
+      }
       repair.suspectOnceKept(number);
     }
     long first = before != null && follows ? before.first() : number;
@@ -197,8 +205,7 @@ public final class PageExchange {
     for (Extent extent : wanted) {
       long from = Math.max(extent.first(), own(extent.series()).end());
       if (extent.series() == Series.POSTINGS) {
-        // No entry reads a posting, so the older ones can follow once the replica serves.
-        from = Math.max(from, shelf.olderFiles(extent).end());
+        from = endOfDeferred(from, shelf.olderFiles(extent).end());
       }
       Extent got = fetched.get(extent.series());
       if (got != null && got.contains(from)) {
@@ -212,6 +219,20 @@ public final class PageExchange {
       }
     }
     return null;
+  }
+
+  /**
+   * No entry reads a posting, so the older ones can follow once the replica serves. But not those
+   * at whose place the disk has a page already: it may be of a course that the books never took,
+   * and would be trusted from then on.
+   */
+  private long endOfDeferred(long first, long olderEnd) {
+    Extent older = new Extent(Series.POSTINGS, first, Math.max(first, olderEnd));
+    if (!older.equals(surveyed)) {
+      surveyed = older;
+      deferredEnd = older.isEmpty() ? first : shelf.unwritten(older).end();
+    }
+    return deferredEnd;
   }
 
   private Extent own(Series series) {

@@ -166,10 +166,8 @@ public final class Shipper {
   private void check(StoredPostings at, long nowMillis) {
     OldPostings old = replica.inspect().oldPostings();
     Extent shipped = old.shipped();
-    OptionalLong suspect = at.damaged().stream().filter(shipped::contains).findAny();
-    if (suspect.isEmpty()) {
-      at.forgetDamage();
-    }
+    at.forgetDamageOutside(shipped);
+    OptionalLong suspect = at.damaged();
     if (!probed || (shipped.isEmpty() && at.isUnreachable())) {
       call(
           () -> at.probe(tag),

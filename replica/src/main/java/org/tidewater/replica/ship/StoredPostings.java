@@ -6,11 +6,15 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.tidewater.ledger.tape.Chain;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.tape.Series;
@@ -42,8 +46,8 @@ final class StoredPostings {
   private final AtomicLong failures = new AtomicLong();
   private volatile boolean unreachable;
 
-  /** The page for which it has given wrong bytes, until it gives the right ones. */
-  private volatile OptionalLong damaged = OptionalLong.empty();
+  /** For each object, a page for which it has given wrong bytes, until it gives the right ones. */
+  private final Map<Long, Long> damaged = new ConcurrentSkipListMap<>();
 
   StoredPostings(StoreConfig config, DiskShelf shelf, Consumer<String> warn) {
     this.bucket = config.bucket();
@@ -56,8 +60,9 @@ final class StoredPostings {
   /** Puts these pages, which end a file, and returns whether they then read back. */
   boolean ship(long tag, Extent pages, Shelf shelf) {
     ByteBuffer object = ByteBuffer.allocate(Math.toIntExact(pagesPerObject * sealedBytes));
+    LongFunction<byte[]> own = Chain.on(shelf, Series.POSTINGS);
     for (long page = pages.first(); page < pages.end(); page++) {
-      object.put(offsetOf(page), sealer.seal(place(tag, page), shelf.read(Series.POSTINGS, page)));
+      object.put(offsetOf(page), sealer.seal(place(tag, page), own.apply(page)));
     }
     try {
       bucket.put(nameOf(tag, pages.first()), object.array());
@@ -110,20 +115,21 @@ final class StoredPostings {
             .takeWhile(Optional::isPresent)
             .map(Optional::orElseThrow)
             .toList();
-    boolean known = damaged.equals(OptionalLong.of(first));
     if (pages.isEmpty()) {
       failures.incrementAndGet();
-      damaged = OptionalLong.of(first);
-      if (!known) {
+      if (damaged.put(first / pagesPerObject, first) == null) {
         warn.accept("lacks " + nameOf(tag, first) + ", or gives wrong bytes for it");
       }
-    } else if (known) {
-      forgetDamage();
+    } else {
+      damaged.remove(first / pagesPerObject, first);
     }
     return pages;
   }
 
   private boolean fail(IOException cause) {
+    if (Thread.currentThread().isInterrupted()) {
+      return false; // The reader has given up, which says nothing of the store.
+    }
     failures.incrementAndGet();
     if (!unreachable) {
       warn.accept("cannot be used: " + cause.getMessage());
@@ -157,11 +163,11 @@ final class StoredPostings {
   }
 
   OptionalLong damaged() {
-    return damaged;
+    return damaged.values().stream().mapToLong(Long::longValue).findFirst();
   }
 
-  void forgetDamage() {
-    damaged = OptionalLong.empty();
+  void forgetDamageOutside(Extent shipped) {
+    damaged.values().removeIf(page -> !shipped.contains(page));
   }
 
   long failures() {

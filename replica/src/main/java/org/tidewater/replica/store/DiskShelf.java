@@ -340,6 +340,33 @@ public final class DiskShelf implements Shelf {
     return runs;
   }
 
+  /** Those of some pages that come before the first at whose place the disk holds anything. */
+  public Extent unwritten(Extent pages) {
+    Series series = pages.series();
+    try {
+      for (long number : FileNames.numbers(disk, prefix(series))) {
+        long page = Math.max(pages.first(), number * pagesPerFile(series));
+        if (page < pages.end()
+            && page / pagesPerFile(series) == number
+            && sizeOf(fileName(series, page)) > offset(series, page)) {
+          return new Extent(series, pages.first(), page);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return pages;
+  }
+
+  /** Deletes every page. No books on this disk may name any. */
+  public void clear() throws IOException {
+    for (Series series : Series.values()) {
+      for (long number : FileNames.numbers(disk, prefix(series))) {
+        disk.delete(FileNames.numbered(prefix(series), number));
+      }
+    }
+  }
+
   /** Those of some pages that lie before their two newest files. */
   public Extent olderFiles(Extent pages) {
     long end = endOfFile(pages.series(), pages.end()) - 2 * pagesPerFile(pages.series());

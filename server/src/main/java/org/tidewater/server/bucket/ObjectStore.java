@@ -19,8 +19,10 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -34,16 +36,18 @@ public final class ObjectStore {
   private static final int PAST_THE_END = 416;
 
   private final StoreSettings settings;
+  private final Duration longestCall;
   private @Nullable S3Client client;
 
-  private ObjectStore(StoreSettings settings) {
+  ObjectStore(StoreSettings settings, Duration longestCall) {
+    this.longestCall = longestCall;
     this.settings = settings;
   }
 
   /** Null if the process has no store. */
   public static @Nullable ObjectStore beside(Path configFile) throws IOException {
     StoreSettings settings = StoreSettings.beside(configFile);
-    return settings == null ? null : new ObjectStore(settings);
+    return settings == null ? null : new ObjectStore(settings, LONGEST_CALL);
   }
 
   public StoreConfig of(LedgerName ledger, LedgerKey key) {
@@ -56,7 +60,8 @@ public final class ObjectStore {
   /**
    * Made at its first use, so that no start waits for its classes. Every setting is given, so it
    * reads no profile and asks no host but the endpoint. Pages are authenticated already, and not
-   * every store takes the newer checksums.
+   * every store takes the newer checksums. The JDK's own connections cannot be ended while a write
+   * is stuck.
    */
   private synchronized S3Client client() {
     if (client == null) {
@@ -78,18 +83,29 @@ public final class ObjectStore {
                   calls
                       .defaultProfileFile(ProfileFile.aggregator().build())
                       .retryStrategy(AwsRetryStrategy.standardRetryStrategy())
-                      .apiCallTimeout(LONGEST_CALL))
+                      .apiCallTimeout(longestCall))
               .httpClientBuilder(
-                  UrlConnectionHttpClient.builder()
+                  Apache5HttpClient.builder()
                       .connectionTimeout(SILENCE)
                       .socketTimeout(SILENCE)
-                      .proxyConfiguration(proxy ->
-                          proxy
-                              .useEnvironmentVariablesValues(false)
-                              .useSystemPropertyValues(false)))
+                      .expectContinueEnabled(false)
+                      .proxyConfiguration(
+                          ProxyConfiguration.builder()
+                              .useEnvironmentVariableValues(false)
+                              .useSystemPropertyValues(false)
+                              .build()))
               .build();
     }
     return client;
+  }
+
+  /** So the call's time limit and retries cover the body too. */
+  private static byte[] readWithinTheCall(InputStream body, int length) {
+    try {
+      return body.readNBytes(length);
+    } catch (IOException e) {
+      throw RetryableException.create("its reply was cut short", e);
+    }
   }
 
   /** Whatever a strange answer makes the library throw, it must not halt the process. */
@@ -119,10 +135,11 @@ public final class ObjectStore {
     @Override
     public byte[] get(String name, long offset, int length) throws IOException {
       String range = "bytes=" + offset + "-" + (offset + length - 1);
-      try (InputStream in =
-          client()
-              .getObject(get -> get.bucket(settings.bucket()).key(prefix + name).range(range))) {
-        return in.readNBytes(length);
+      try {
+        return client()
+            .getObject(
+                get -> get.bucket(settings.bucket()).key(prefix + name).range(range),
+                (_, body) -> readWithinTheCall(body, length));
       } catch (RuntimeException e) {
         if (e instanceof NoSuchKeyException
             || (e instanceof S3Exception s3 && s3.statusCode() == PAST_THE_END)) {
