@@ -35,6 +35,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [The keeper as a process](keeper-process.md) | How is a keeper placed, trusted and stored, and what does one command need to bring a ledger back? |
+| [Restrictions that a restore loses](lost-controls.md) | How does a ledger avoid giving back a right that it cannot remember taking away? |
 | [The keeper](keeper.md) | Where does a ledger's memory live, besides its own machines? |
 | [Witnesses of a restore](restore-witnesses.md) | Who can confirm a restored ledger? |
 | [The log's time](log-time.md) | Which clocks does the log believe, and when? |

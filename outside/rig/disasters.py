@@ -115,7 +115,10 @@ class Disasters:
         for process in group:
             with suppress(FileNotFoundError, ProcessLookupError):  # The checker will miss it.
                 process.running = Adopted(process.folder)
-        result = "ok" if ran.returncode == 0 and "is rebuilt" in ran.stdout else failure(ran)
+        rebuilt = ran.returncode == 0 and "is rebuilt" in ran.stdout
+        if rebuilt:
+            ran = self._launcher.run("resume", *self._launcher.operator(ledger), ledger=ledger)
+        result = "ok" if rebuilt and ran.returncode == 0 else failure(ran)
         timeline.append(self._launcher.out, Step(start, now(), "recover", ledger, [], result))
 
     def roll(self, release: Path) -> None:

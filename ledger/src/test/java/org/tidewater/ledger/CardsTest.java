@@ -70,6 +70,17 @@ class CardsTest {
   }
 
   @Test
+  void whatEndsTrustInACardChangesTheFingerprintOfControls() {
+    long untouched = net.ledgers.get("alpha").controls();
+    Cards.exchange(net, "alpha", "beta");
+    assertThat(net.ledgers.get("alpha").controls()).isEqualTo(untouched);
+
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+
+    assertThat(net.ledgers.get("alpha").controls()).isNotEqualTo(untouched);
+  }
+
+  @Test
   void aProofIsGoodForOnePayerOneReceiverAndOneAttempt() {
     Cards.exchange(net, "alpha", "beta");
     Cards.exchange(net, "alpha", "gamma");

@@ -244,6 +244,14 @@ final class Leadership {
     return cover.giveUpMissingFunds();
   }
 
+  /** Books that were not restored went back unnoticed by their marks, which so prove nothing. */
+  void rebuild() {
+    if (!ledger.recovery().protection().isAdrift() && !ledger.closures().isDraining()) {
+      log(new Protecting.ControlsLost());
+    }
+    hearing.begin();
+  }
+
   Hearing hearing() {
     return hearing;
   }
@@ -488,10 +496,17 @@ final class Leadership {
   /** In an entry of their own, which lets no time pass. */
   private void logFindings() {
     body.begin(ledger.config().rules(), ledger.nowMillis());
-    guard.contribute(body, uplink::admitted);
+    guard.contribute(body, uplink::admitted, this::hasItsControls);
     drawSealKey();
     raft.propose(body.finish());
     findingsIndex = raft.last().index();
+  }
+
+  /** Books halt when something shows a loss that the marks did not, so those may be old too. */
+  private boolean hasItsControls() {
+    Protecting.Cause halt = ledger.recovery().protection().haltedBy();
+    return (halt == null || halt == Protecting.Cause.GIVEN_UP)
+        && member.admission().remembersControls();
   }
 
   /** Ends these rules, for those with that stamp. */

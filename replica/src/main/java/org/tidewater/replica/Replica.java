@@ -18,7 +18,7 @@ import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
-import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Mark;
 
 /**
  * One replica of one ledger, as its clients see it. Leader and followers serve alike.
@@ -117,7 +117,7 @@ public interface Replica {
   StoreStatus objectStore();
 
   /** What to keep apart from the disk, for the next start to tell whether every disk is old. */
-  Position mark();
+  Mark mark();
 
   /** The committed books even while rejoining. For metrics and checks, never for a client. */
   LedgerReader inspect();

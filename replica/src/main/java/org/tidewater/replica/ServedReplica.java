@@ -21,7 +21,7 @@ import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.cover.CoverStatus;
-import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.ship.Shipper;
@@ -153,7 +153,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
   }
 
   @Override
-  public Position mark() {
+  public Mark mark() {
     return member.mark();
   }
 
@@ -204,7 +204,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
       return false;
     }
     loop.ports().observer().warn(name() + ": an operator has asked for these books to be rebuilt");
-    leading.hearing().begin();
+    leading.rebuild();
     return true;
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
@@ -38,6 +39,11 @@ class ComebackTest extends KeptNetwork {
   private void acceptLoss(LedgerName ledger) {
     assertThat(rig.leader(ledger).replica().vouchForDisk()).isFalse();
     assertThat(rig.leader(ledger).replica().acceptLoss()).isTrue();
+  }
+
+  private void resume(LedgerName ledger) {
+    assertThat(rig.leader(ledger).replica().inspect().closures().isDraining()).isTrue();
+    rig.commit(rig.leader(ledger), new Command.Restrict(null, false, Revision.ANY));
   }
 
   @ParameterizedTest
@@ -180,6 +186,7 @@ class ComebackTest extends KeptNetwork {
 
     acceptLoss(SELLER);
     assertHas(SELLER, "kept");
+    resume(SELLER);
     assertTrades("after");
   }
 
@@ -205,6 +212,7 @@ class ComebackTest extends KeptNetwork {
     awaitBlocked(RESERVE, Obstacle.NO_REFEREE);
     acceptLoss(RESERVE);
     assertHas(RESERVE, "local");
+    resume(RESERVE);
     assertTrades("after");
 
     // It has forgotten its children's tags, and they take new ones.

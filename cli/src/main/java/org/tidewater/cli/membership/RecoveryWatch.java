@@ -55,6 +55,7 @@ final class RecoveryWatch {
   private final boolean rebuilds;
   private final Map<LedgerName, RebuildWatch> watches = new HashMap<>();
   private final Map<LedgerName, String> rebuilt = new HashMap<>();
+  private final Map<LedgerName, String> drainNotes = new HashMap<>();
   private final Consumer<String> say;
   private final Set<LedgerName> unproved = new HashSet<>();
   private Instant lastUnstuck = Instant.now();
@@ -94,12 +95,13 @@ final class RecoveryWatch {
       }
       say.accept(
           rebuilt.getOrDefault(
-              ledger,
-              unproved.contains(ledger)
-                  ? ledger
-                      + " is serving, and no neighbour has a message that it lacks. Now follow 'After a loss' in "
-                      + RUNBOOK
-                  : ledger + " is serving, with nothing lost."));
+                  ledger,
+                  unproved.contains(ledger)
+                      ? ledger
+                          + " is serving, and no neighbour has a message that it lacks. Now follow 'After a loss' in "
+                          + RUNBOOK
+                      : ledger + " is serving, with nothing lost.")
+              + drainNotes.get(ledger));
     }
   }
 
@@ -212,7 +214,9 @@ final class RecoveryWatch {
     } else if (!cover.isCovered()) {
       return Optional.of(ledger + " is " + cover.describe());
     }
-    if (leader.freshCondition().join().alarms().containsKey("rebuilt")) {
+    Condition fresh = leader.freshCondition().join();
+    drainNotes.put(ledger, RebuildWatch.drainNote(fresh));
+    if (fresh.alarms().containsKey("rebuilt")) {
       rebuilt.put(ledger, RebuildWatch.summary(now.ledger(), leader.suspense(null).join()));
     }
     return Optional.empty();

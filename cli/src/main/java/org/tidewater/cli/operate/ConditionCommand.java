@@ -163,7 +163,8 @@ public final class ConditionCommand extends LedgerCommand {
             : "")
         + (now.alarms().containsKey("restored")
             ? "\nIt was restored from a backup, or from its keeper without proof: any later changes that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/operate/disaster.md"
-            : "");
+            : "")
+        + RebuildWatch.drainNote(now);
   }
 
   private static String cover(Condition now) {

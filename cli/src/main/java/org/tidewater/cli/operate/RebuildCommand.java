@@ -55,10 +55,11 @@ public final class RebuildCommand extends LedgerCommand {
     Suspense left = operator.suspense(null).join();
     print(
         left,
-        now.alarms().containsKey("rebuilt")
-            ? RebuildWatch.summary(now.ledger(), left)
-            : now.ledger()
-                + " is serving, and no neighbour has a message that it lacks. Nothing was rebuilt.");
+        (now.alarms().containsKey("rebuilt")
+                ? RebuildWatch.summary(now.ledger(), left)
+                : now.ledger()
+                    + " is serving, and no neighbour has a message that it lacks. Nothing was rebuilt.")
+            + RebuildWatch.drainNote(now));
     return true;
   }
 

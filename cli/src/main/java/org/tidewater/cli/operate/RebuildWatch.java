@@ -65,6 +65,14 @@ public final class RebuildWatch {
         + (isChild ? ". To go on without a child that is gone, use 'tidewater excuse'" : "");
   }
 
+  /** A line to add to what is said of a ledger that has lost work, or nothing. */
+  public static String drainNote(Condition now) {
+    return now.draining()
+            && (now.alarms().containsKey("restored") || now.alarms().containsKey("rebuilt"))
+        ? "\nIt is drained, since a suspension, a revoked card or a rule of four eyes may be lost. Enter those again, and then run 'tidewater resume'"
+        : "";
+  }
+
   /** Of a ledger that serves again. */
   public static String summary(String ledger, Suspense left) {
     return "%s is rebuilt, and serving. %s%nNow follow 'After a loss' in docs/operate/disaster.md"

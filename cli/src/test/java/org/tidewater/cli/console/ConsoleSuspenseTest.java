@@ -75,7 +75,8 @@ class ConsoleSuspenseTest extends ConsoleFixture {
     restore(MERIDIAN, backup);
     String rebuild = "rebuild --ledger meridian --accept-local-loss --timeout 60";
     LiveNetwork.await(
-        "it waits for birch", () -> live.fail(rebuild + " --wait 1").contains("birch"));
+        "it waits for birch",
+        () -> live.fail(rebuild + " --wait 1").matches("(?s).*is being rebuilt.*birch.*"));
     live.succeed("excuse --ledger meridian --child birch --timeout 60");
     live.succeed(rebuild);
     depository.cancel("owed").join();

@@ -30,6 +30,9 @@ public sealed interface Protecting extends Command.Recovering {
   /** These books may lack work that was acknowledged, so they serve nobody. */
   record Halted(Cause cause) implements Protecting {}
 
+  /** The lost span may have forbidden something, so the ledger drains until it is resumed. */
+  record ControlsLost() implements Protecting {}
+
   /** Why books are halted. */
   enum Cause {
     /** The referee or the keeper knows of a later turn. */
@@ -55,6 +58,7 @@ public sealed interface Protecting extends Command.Recovering {
       }
       case Halted(Cause cause) -> out.writeByte(5).writeEnum(cause);
       case Renewal(CoverTag tag) -> tag.write(out.writeByte(6));
+      case ControlsLost() -> out.writeByte(7);
     }
   }
 
@@ -70,6 +74,7 @@ public sealed interface Protecting extends Command.Recovering {
       case 4 -> new Swap(LedgerName.read(in), CoverTag.read(in), CoverTag.read(in));
       case 5 -> new Halted(in.readEnum(Cause.values()));
       case 6 -> new Renewal(CoverTag.read(in));
+      case 7 -> new ControlsLost();
       default -> throw new MalformedException("no such change of protection");
     };
   }

@@ -189,6 +189,7 @@ public final class Protection {
         }
       }
       case Protecting.Halted(Protecting.Cause cause) -> haltedBy = cause;
+      case Protecting.ControlsLost() -> {}
     }
   }
 

@@ -276,6 +276,7 @@ public final class Recovery {
           admitted.forEach(roster::admit);
         }
       }
+      case Protecting.ControlsLost() -> context.closures().set(null, true);
       case Protecting change -> {
         if (isServing()) {
           protection.apply(change);

@@ -1,5 +1,8 @@
 package org.tidewater.replica.member;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.operate.Recovery;
@@ -45,6 +48,9 @@ public final class Admission {
   private final @Nullable Comeback comeback;
   private final FitnessMachine fitness;
   private final Vouching vouching;
+
+  /** The fingerprint in each peer's latest mark. */
+  private final Map<Integer, Long> peersControls = new HashMap<>();
 
   private boolean warnedOfOldDisks;
   private long standsFromMillis;
@@ -200,6 +206,13 @@ public final class Admission {
     return rejoin.latestMark().isAfter(log.lastFilled());
   }
 
+  /** Whether every process of the group remembers just the controls that these books have. */
+  public boolean remembersControls() {
+    long controls = log.ledger().controls();
+    return log.mark().controls() == controls
+        && Collections.frequency(peersControls.values(), controls) == context.size() - 1;
+  }
+
   public Vouching vouching() {
     return vouching;
   }
@@ -275,6 +288,7 @@ public final class Admission {
     public void answered(int peer, int round, ReplicaStanding standing) {
       rejoin.report(peer, round, standing, now());
       raft().clock().reportSaved(peer, standing.savedMillis());
+      peersControls.put(peer, standing.mark().controls());
       raft().locate(peer);
       crossCheck.reportSoon();
     }

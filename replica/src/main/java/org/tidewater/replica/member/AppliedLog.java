@@ -16,6 +16,7 @@ import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.LogReplay;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
@@ -42,7 +43,7 @@ final class AppliedLog {
   private long lastBatchIndex;
   private long timerMillis;
   private boolean timerKnown;
-  private Position mark;
+  private Mark mark;
   private Position lastFilled;
   private LodgedWork lodged;
 
@@ -51,7 +52,7 @@ final class AppliedLog {
       GroupMember.Listener listener,
       CrossCheck crossCheck,
       LogReplay recovered,
-      Position mark) {
+      Mark mark) {
     this.mark = mark;
     this.context = context;
     this.listener = listener;
@@ -114,6 +115,7 @@ final class AppliedLog {
 
   private void apply(Entry entry) {
     long outcomes = ledger.outcomeCount();
+    long millis = ledger.nowMillis();
     EntryBody.apply(
         entry.body(),
         ledger,
@@ -127,6 +129,12 @@ final class AppliedLog {
     if (ledger.outcomeCount() != outcomes) {
       raiseMark(entry.position());
     }
+    // Books that may have gone back let no time pass and take no request, but do replay old
+    // entries.
+    if (mark.work().equals(entry.position())
+        || (ledger.nowMillis() != millis && entry.position().isAfter(mark.work()))) {
+      markControls();
+    }
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
     timerKnown = false;
@@ -138,8 +146,14 @@ final class AppliedLog {
   }
 
   private void raiseMark(Position work) {
-    mark = work.isAfter(mark) ? work : mark;
+    mark = work.isAfter(mark.work()) ? new Mark(work, mark.controls()) : mark;
     lodged.worked(work.index());
+  }
+
+  private void markControls() {
+    if (ledger.recovery().isServing() && ledger.controls() != mark.controls()) {
+      mark = new Mark(mark.work(), ledger.controls());
+    }
   }
 
   LodgedWork lodged() {
@@ -247,8 +261,8 @@ final class AppliedLog {
     return ledger;
   }
 
-  /** The last entry with a request or an outcome that it has applied, in this life or before. */
-  Position mark() {
+  /** From this life or an earlier one. */
+  Mark mark() {
     return mark;
   }
 

@@ -19,6 +19,7 @@ import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.LogReplay;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.FitnessMachine.Event;
@@ -99,7 +100,7 @@ public final class GroupMember {
             store,
             this::send);
     crossCheck = new CrossCheck(context, observer, this::diverge);
-    Position mark = host.marks().getOrDefault(config.name(), Position.START);
+    Mark mark = host.marks().getOrDefault(config.name(), Mark.NONE);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
     gate = new Gate(context, log, confirmation, keeper != null, wake);
@@ -362,7 +363,7 @@ public final class GroupMember {
     return log.nextTimerMillis();
   }
 
-  public Position mark() {
+  public Mark mark() {
     return log.mark();
   }
 

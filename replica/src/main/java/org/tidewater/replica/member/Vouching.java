@@ -57,10 +57,10 @@ public final class Vouching {
     } else if (context.store().isDoubted()) {
       observer.warn(context.ledger() + ": refused an operator's word, since this disk is damaged");
       return false;
-    } else if (log.mark().isAfter(log.raft().last())) {
+    } else if (log.mark().work().isAfter(log.raft().last())) {
       observer.warn(
           "%s: refused an operator's word, since this disk lacks entry %d, which this replica once applied"
-              .formatted(context.ledger(), log.mark().index()));
+              .formatted(context.ledger(), log.mark().work().index()));
       return false;
     } else {
       Position lacked = rejoin.vouch();

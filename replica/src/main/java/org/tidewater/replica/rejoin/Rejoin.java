@@ -183,14 +183,14 @@ public final class Rejoin {
   }
 
   public Position latestMark() {
-    return withOwn().map(ReplicaStanding::mark).max(Position::compareTo).orElseThrow();
+    return withOwn().map(standing -> standing.mark().work()).max(Position::compareTo).orElseThrow();
   }
 
   /** A peer's present term is left out, since that peer may have just skipped too. */
   private void skipTerms() {
     int used =
         withOwn()
-            .mapToInt(standing -> Math.max(standing.last().term(), standing.mark().term()))
+            .mapToInt(standing -> Math.max(standing.last().term(), standing.mark().work().term()))
             .reduce(own.get().term(), Math::max);
     highestTerm = Math.max(highestTerm, skip.applyAsInt(used));
   }

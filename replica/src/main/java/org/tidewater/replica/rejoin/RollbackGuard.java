@@ -8,10 +8,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
@@ -443,7 +445,8 @@ public final class RollbackGuard {
         || !excuses.isEmpty();
   }
 
-  public void contribute(EntryBody body, Supplier<List<Newcomer>> admitted) {
+  public void contribute(
+      EntryBody body, Supplier<List<Newcomer>> admitted, BooleanSupplier hasItsControls) {
     if (lossAccepted) {
       // What the neighbours said before was not said to a restored ledger.
       findings.clear();
@@ -456,6 +459,9 @@ public final class RollbackGuard {
       forgotten.addAll(admitted.get());
       forgotten.removeIf(child -> ledger.links().find(child.name()) != null);
       body.add(new Command.Restored(List.copyOf(forgotten)));
+      if (!hasItsControls.getAsBoolean()) {
+        body.add(new Protecting.ControlsLost());
+      }
     }
     silences.forEach(body::add);
     silences.clear();

@@ -8,6 +8,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 
 /** A packet is a version and then envelopes, to its end. */
@@ -58,18 +59,7 @@ public final class PacketCodec {
 
   static void write(Frame frame, ByteWriter out) {
     switch (frame) {
-      case Frame.Hello hello -> {
-        hello.epoch().write(out.writeByte(1));
-        hello.answering().write(out);
-        out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
-        ReplicaStanding standing = hello.standing();
-        standing.last().write(out.writeInt(standing.term()));
-        out.writeInt(standing.leader()).writeBoolean(standing.voting());
-        standing.mark().write(out);
-        standing
-            .run()
-            .write(out.writeBoolean(standing.restored()).writeLong(standing.savedMillis()));
-      }
+      case Frame.Hello hello -> writeHello(hello, out);
       case Frame.Peer peer ->
           PeerCodec.write(peer.message(), out.writeByte(2).writeInt(peer.token()));
       case Frame.Detoured detoured -> LinkCodec.writeDetoured(detoured, out.writeByte(8));
@@ -81,25 +71,45 @@ public final class PacketCodec {
   private static Frame read(ByteReader in) {
     int tag = in.readByte();
     return switch (tag) {
-      case 1 ->
-          new Frame.Hello(
-              Epoch.read(in),
-              Epoch.read(in),
-              in.readInt(),
-              in.readBoolean(),
-              new ReplicaStanding(
-                  in.readInt(),
-                  Position.read(in),
-                  in.readInt(),
-                  in.readBoolean(),
-                  Position.read(in),
-                  in.readBoolean(),
-                  in.readLong(),
-                  CoverTag.read(in)));
+      case 1 -> readHello(in, false);
+      case 10 -> readHello(in, true);
       case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
       case 9 -> KeeperCodec.read(in);
       case 8 -> LinkCodec.readDetoured(in);
       default -> LinkCodec.read(tag, in);
     };
+  }
+
+  /** Only a replica that has something to put there sends the long form. */
+  private static void writeHello(Frame.Hello hello, ByteWriter out) {
+    ReplicaStanding standing = hello.standing();
+    boolean isLong = standing.mark().controls() != Mark.UNKNOWN_CONTROLS;
+    hello.epoch().write(out.writeByte(isLong ? 10 : 1));
+    hello.answering().write(out);
+    out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
+    standing.last().write(out.writeInt(standing.term()));
+    out.writeInt(standing.leader()).writeBoolean(standing.voting());
+    standing.mark().work().write(out);
+    if (isLong) {
+      out.writeLong(standing.mark().controls());
+    }
+    standing.run().write(out.writeBoolean(standing.restored()).writeLong(standing.savedMillis()));
+  }
+
+  private static Frame.Hello readHello(ByteReader in, boolean isLong) {
+    return new Frame.Hello(
+        Epoch.read(in),
+        Epoch.read(in),
+        in.readInt(),
+        in.readBoolean(),
+        new ReplicaStanding(
+            in.readInt(),
+            Position.read(in),
+            in.readInt(),
+            in.readBoolean(),
+            new Mark(Position.read(in), isLong ? in.readLong() : Mark.UNKNOWN_CONTROLS),
+            in.readBoolean(),
+            in.readLong(),
+            CoverTag.read(in)));
   }
 }

@@ -1,6 +1,7 @@
 package org.tidewater.replica.wire;
 
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 
@@ -9,7 +10,7 @@ import org.tidewater.replica.log.Vote;
  *
  * @param leader the leader that it knows of, or {@link Vote#NOBODY}
  * @param voting false while it has not made up for a disk that may be old
- * @param mark the last work that its process has applied, whatever its disk now holds
+ * @param mark what its process remembers, whatever its disk now holds
  * @param restored its books are as read from a backup, so an operator gives up all that came later
  * @param savedMillis the agreed time that it last saved, or 0
  * @param run the keeper's run, if the last turn in its log covers the ledger
@@ -19,7 +20,7 @@ public record ReplicaStanding(
     Position last,
     int leader,
     boolean voting,
-    Position mark,
+    Mark mark,
     boolean restored,
     long savedMillis,
     CoverTag run) {}

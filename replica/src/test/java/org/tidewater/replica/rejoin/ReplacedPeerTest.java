@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.ReplicaStanding;
@@ -42,7 +43,6 @@ class ReplacedPeerTest {
   }
 
   private static ReplicaStanding standing(int term, Position last) {
-    return new ReplicaStanding(
-        term, last, Vote.NOBODY, true, Position.START, false, 0, CoverTag.NONE);
+    return new ReplicaStanding(term, last, Vote.NOBODY, true, Mark.NONE, false, 0, CoverTag.NONE);
   }
 }

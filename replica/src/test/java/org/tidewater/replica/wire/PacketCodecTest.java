@@ -24,6 +24,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.log.Vote;
@@ -109,7 +110,14 @@ class PacketCodecTest {
                 3,
                 true,
                 new ReplicaStanding(
-                    4, position, Vote.NOBODY, false, new Position(2, 7), true, 9, TAG)),
+                    4,
+                    position,
+                    Vote.NOBODY,
+                    false,
+                    new Mark(new Position(2, 7), Mark.UNKNOWN_CONTROLS),
+                    true,
+                    9,
+                    TAG)),
             new LinkFrame.Swap(1, TAG, CoverTag.BLANK),
             new LinkFrame.Swapped(2, TAG),
             new LinkFrame.Messages(

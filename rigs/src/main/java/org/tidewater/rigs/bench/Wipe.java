@@ -112,6 +112,9 @@ final class Wipe implements Scenario {
     } else {
       tidewater(network, out, "recover");
     }
+    if (withKeeper || isCashRoot) {
+      tidewater(network, out, "resume");
+    }
   }
 
   private void tidewater(LocalNetwork network, Consumer<String> out, String... command)

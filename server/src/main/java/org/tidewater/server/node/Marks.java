@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.HostId;
@@ -41,14 +43,15 @@ final class Marks implements Closeable {
   private static final int LINE_BYTES = 128;
 
   private static final Pattern LINE =
-      Pattern.compile("(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})) (\\d{1,10}) *\n");
+      Pattern.compile(
+          "(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})(?: ([0-7][0-9a-f]{15}))?) (\\d{1,10}) *\n");
 
   /** A busy host's marks move in every turn, and its log needs the disk more. */
   private static final int SYNC_GAP_MILLIS = 1_000;
 
   private final Path path;
   private List<Replica> replicas = List.of();
-  private Position[] written = {};
+  private Mark[] written = {};
   private byte[] lines = {};
   private int changedFrom = Integer.MAX_VALUE;
   private int changedTo;
@@ -62,16 +65,20 @@ final class Marks implements Closeable {
     path = home.resolve(Known.FOLDER).resolve(host + ".marks");
   }
 
-  Map<LedgerName, Position> read() throws IOException {
-    Map<LedgerName, Position> marks = new HashMap<>();
+  Map<LedgerName, Mark> read() throws IOException {
+    Map<LedgerName, Mark> marks = new HashMap<>();
     if (Files.exists(path)) {
       Matcher line = LINE.matcher(Files.readString(path, ISO_8859_1));
       while (line.find()) {
         // One rotten digit at one replica would otherwise stop its whole group.
-        if (checksum(line.group(1)) == Long.parseLong(line.group(5))) {
+        if (checksum(line.group(1)) == Long.parseLong(line.group(6))) {
           marks.put(
               new LedgerName(line.group(2)),
-              new Position(Integer.parseInt(line.group(3)), Long.parseLong(line.group(4))));
+              new Mark(
+                  new Position(Integer.parseInt(line.group(3)), Long.parseLong(line.group(4))),
+                  line.group(5) == null
+                      ? Mark.UNKNOWN_CONTROLS
+                      : HexFormat.fromHexDigitsToLong(line.group(5))));
         }
       }
     }
@@ -81,7 +88,7 @@ final class Marks implements Closeable {
   /** Lays the file out for these replicas, before their first turn. */
   void begin(List<Replica> hosted) throws IOException {
     replicas = hosted;
-    written = hosted.stream().map(Replica::mark).toArray(Position[]::new);
+    written = hosted.stream().map(Replica::mark).toArray(Mark[]::new);
     Path folder = PrivateFiles.createDirectories(requireNonNull(path.getParent()));
     Path draft = folder.resolve(path.getFileName() + ".new");
     file = new RandomAccessFile(draft.toFile(), "rw");
@@ -98,8 +105,12 @@ final class Marks implements Closeable {
 
   /** For each replica that has applied anything in this turn. */
   void note(int number) {
-    Position mark = replicas.get(number).mark();
+    Mark mark = replicas.get(number).mark();
     if (!mark.equals(written[number])) {
+      // A fingerprint that a power cut left old would pass for proof that no control was lost.
+      if (mark.controls() != written[number].controls()) {
+        nextSyncMillis = Long.MIN_VALUE;
+      }
       written[number] = mark;
       spell(number);
     }
@@ -142,8 +153,15 @@ final class Marks implements Closeable {
   }
 
   private void spell(int number) {
-    Position mark = written[number];
-    String text = replicas.get(number).name() + " " + mark.term() + " " + mark.index();
+    Mark mark = written[number];
+    String text =
+        replicas.get(number).name()
+            + " "
+            + mark.work().term()
+            + " "
+            + mark.work().index()
+            + " "
+            + HexFormat.of().toHexDigits(mark.controls());
     byte[] line = (text + " " + checksum(text)).getBytes(ISO_8859_1);
     int start = number * LINE_BYTES;
     Arrays.fill(lines, start, start + LINE_BYTES, (byte) ' ');

@@ -32,6 +32,7 @@ import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 
 /**
@@ -207,8 +208,8 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public Position mark() {
-    return Position.START;
+  public Mark mark() {
+    return Mark.NONE;
   }
 
   @Override

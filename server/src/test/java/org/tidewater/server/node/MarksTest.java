@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.HostId;
@@ -27,9 +30,9 @@ class MarksTest {
   void theNextProcessReadsEachMarkAsOfTheLastTurnButALineThatIsTorn(@TempDir Path home)
       throws IOException {
     HostId host = new HostId("host");
-    Position first = new Position(3, 40);
-    Position second = new Position(5, 600);
-    AtomicReference<Position> moving = new AtomicReference<>(new Position(4, 99_999));
+    Mark first = mark(3, 40);
+    Mark second = mark(5, 600);
+    AtomicReference<Mark> moving = new AtomicReference<>(mark(4, 99_999));
     try (Marks marks = new Marks(home, host)) {
       assertThat(marks.read()).isEmpty();
       marks.begin(List.of(replica(ALDER, () -> first), replica(BIRCH, moving::get)));
@@ -48,7 +51,7 @@ class MarksTest {
   @Test
   void aMarkWithARottenDigitIsNotBelieved(@TempDir Path home) throws IOException {
     try (Marks marks = new Marks(home, new HostId("host"))) {
-      marks.begin(List.of(replica(ALDER, () -> new Position(3, 40))));
+      marks.begin(List.of(replica(ALDER, () -> mark(3, 40))));
       Path file = home.resolve("known/host.marks");
       Files.writeString(file, Files.readString(file).replace(" 40 ", " 50 "));
 
@@ -60,11 +63,11 @@ class MarksTest {
   void eachMoveIsSyncedWithinASecondAndNothingElseIs(@TempDir Path home) throws IOException {
     List<Runnable> jobs = new ArrayList<>();
     Background background = (work, completion) -> jobs.addAll(List.of(work, completion));
-    AtomicReference<Position> moving = new AtomicReference<>(Position.START);
+    AtomicReference<Mark> moving = new AtomicReference<>(mark(0, 0));
     try (Marks marks = new Marks(home, new HostId("host"))) {
       marks.begin(List.of(replica(ALDER, moving::get)));
       for (int index = 1; index <= 2; index++) {
-        moving.set(new Position(1, index));
+        moving.set(mark(1, index));
         marks.note(0);
         marks.keep();
         marks.sync(background, index);
@@ -85,7 +88,23 @@ class MarksTest {
     }
   }
 
-  private static Replica replica(LedgerName name, Supplier<Position> mark) {
+  @Test
+  void aMarkOfTheLastReleaseKeepsItsWorkAndKnowsNoControls(@TempDir Path home) throws IOException {
+    CRC32C checksum = new CRC32C();
+    checksum.update("alder 3 40".getBytes(ISO_8859_1));
+    Files.writeString(
+        Files.createDirectory(home.resolve("known")).resolve("host.marks"),
+        "alder 3 40 " + checksum.getValue() + "   \n");
+
+    assertThat(new Marks(home, new HostId("host")).read())
+        .isEqualTo(Map.of(ALDER, new Mark(new Position(3, 40), Mark.UNKNOWN_CONTROLS)));
+  }
+
+  private static Mark mark(int term, long index) {
+    return new Mark(new Position(term, index), Long.MAX_VALUE);
+  }
+
+  private static Replica replica(LedgerName name, Supplier<Mark> mark) {
     return (Replica)
         Proxy.newProxyInstance(
             Replica.class.getClassLoader(),

@@ -74,6 +74,11 @@ final class NightShift {
   private void attend(Replica leader) {
     LedgerReader books = leader.inspect();
     Recovery recovery = books.recovery();
+    if (recovery.isServing() && books.closures().isDraining()) {
+      leader.submit(
+          List.of(new Command.Restrict(null, false, books.closures().of(null).revision())),
+          _ -> {});
+    }
     int waited = waitedMillis.merge(leader.name(), POLL_MILLIS, Integer::sum);
     boolean rebuilds =
         switch (recovery.stage()) {

@@ -1,0 +1,130 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.replica.Rig.BUYER;
+import static org.tidewater.replica.Rig.CSD;
+import static org.tidewater.replica.Rig.SELLER;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.backup.BackupReader;
+
+/** An operator forbids something after the backup, and the ledger then loses that. */
+class LostControlsTest {
+  private static final Command.Request SUSPEND = new Command.Restrict(SELLER, true, Revision.ANY);
+  private static final Command.Request RESUME = new Command.Restrict(null, false, Revision.ANY);
+
+  private final Rig rig = Orders.funded(Rig.network(1));
+  private final List<Machine> group = rig.group(CSD);
+
+  LostControlsTest() {
+    group.forEach(machine -> machine.keepsMark = true);
+    rig.run(5_000);
+  }
+
+  static List<Command.Request> controls() {
+    return List.of(
+        SUSPEND,
+        new Command.Restrict(null, true, Revision.ANY),
+        new Command.RequireTotals(true, Revision.ANY),
+        new Approving.SetRule(new ApprovalRule(true, true, true, List.of()), Revision.ANY));
+  }
+
+  @ParameterizedTest
+  @MethodSource("controls")
+  void itComesBackDrainedUntilAnOperatorResumesIt(Command.Request control) throws IOException {
+    MemoryDisk backup = backup();
+    rig.commit(rig.leader(CSD), control);
+    restore(backup);
+    assertDrained();
+    group.forEach(machine -> machine.restartWith(machine.disk));
+    assertDrained();
+
+    rig.commit(rig.leader(CSD), RESUME);
+    rig.commit(rig.leader(CSD), Orders.issue("resumed", Orders.SHARE));
+  }
+
+  @Test
+  void soItDoesIfAProcessCannotSayThatNothingWasForbidden() throws IOException {
+    group.getFirst().keepsMark = false;
+    restore(backup());
+    assertDrained();
+  }
+
+  @Test
+  void itDoesNotIfEveryProcessCan() throws IOException {
+    MemoryDisk backup = backup();
+    rig.commit(rig.leader(CSD), Orders.open("lost"));
+    restore(backup);
+
+    rig.commit(rig.leader(CSD), Orders.issue("at-once", Orders.SHARE));
+  }
+
+  @Test
+  void oldDisksWhoseLossIsAcceptedComeBackDrainedToo() {
+    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
+    rig.commit(rig.leader(CSD), SUSPEND);
+    group.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine))));
+    rig.run(5_000);
+
+    assertThat(group).allMatch(machine -> machine.replica().acceptLoss());
+    assertDrained();
+  }
+
+  @Test
+  void aSuspendedChildThatKeepsTryingDeliversNothingAfterARebuild() {
+    group.forEach(machine -> machine.keepsMark = false);
+    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
+    rig.commit(rig.leader(CSD), SUSPEND);
+    Orders.trade(rig, "forbidden");
+    rig.run(5_000);
+    group.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine))));
+    rig.runUntil(() -> rig.leader(CSD).replica().rebuild());
+    rig.run(30_000);
+
+    assertThat(books().recovery().isServing()).isTrue();
+    assertThat(Orders.status(rig.leader(BUYER).replica().inspect(), "forbidden"))
+        .isNotEqualTo(Status.SETTLED);
+    rig.commit(rig.leader(CSD), RESUME);
+    Orders.awaitStatus(rig, BUYER, "forbidden", Status.SETTLED);
+  }
+
+  private LedgerReader books() {
+    return rig.leader(CSD).replica().inspect();
+  }
+
+  private void assertDrained() {
+    rig.run(5_000);
+    assertThat(Rig.valueOf(rig.submit(rig.leader(CSD), Orders.issue("new", Orders.SHARE))))
+        .containsExactly(new Result.Refused(Refusal.DRAINING, Field.NONE));
+  }
+
+  private MemoryDisk backup() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    Rig.<Backup>valueOf(rig.await(group.getFirst().replica()::backUp)).writeTo(file);
+    MemoryDisk restored = new MemoryDisk();
+    new BackupReader(new ByteArrayInputStream(file.toByteArray()))
+        .restore(Rig.ledger(CSD), restored);
+    return restored;
+  }
+
+  private void restore(MemoryDisk backup) {
+    group.forEach(one -> one.restartWith(one.equals(group.getLast()) ? backup : new MemoryDisk()));
+    rig.run(10_000);
+  }
+}
