@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -246,5 +247,57 @@ class MatchedControlsTest extends NamedDesks {
     net.pass(20_000);
 
     assertAll(Status.SETTLED, sale, purchase, unmatched);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSaleThatBothCancelledAcrossANewCardIsNotGivenToTheNextPurchase(boolean buysAgainFirst) {
+    Handle sale = sale().send();
+    Handle purchase = purchase().held().send();
+    talk();
+    sale.cancel();
+    talk();
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+    purchase.cancel();
+    List<Handle> next = new ArrayList<>(buysAgainFirst ? List.of(purchase().send()) : List.of());
+    Cards.rotate(net, "beta");
+    Cards.add(net, "alpha", Cards.newest(net, "beta"));
+    // Otherwise it comes between the repeated offer and its confirmation.
+    net.hold(hop -> next.isEmpty() && hop.to().equals("beta") && !allegements("beta").isEmpty());
+    net.pass(10_000);
+    if (!buysAgainFirst) {
+      assertThat(allegements("beta")).hasSize(1);
+      next.add(purchase().send());
+    }
+    hold(sale, false);
+    net.pass(10_000);
+
+    assertAll(Status.CANCELLED, sale, purchase);
+    Handle corrected = sale().send();
+    talk();
+    assertAll(Status.SETTLED, corrected, next.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBuyersNearerDeadlineEndsASaleOnlyIfThatBuyerAgrees(boolean agrees) {
+    Handle sale = sale().send();
+    talk();
+    net.hold(hop -> hop.to().equals("beta"));
+    Handle purchase = purchase().with(draft -> draft.until = net.in(15_000)).send();
+    talk();
+    net.hold(hop -> hop.from().equals("beta"));
+    if (!agrees) {
+      purchase().amend(purchase, 1);
+    }
+    net.pass(15_000);
+    talk();
+    assertAll(Status.PENDING, sale);
+
+    net.release();
+    net.pass(15_000);
+
+    assertAll(agrees ? Status.EXPIRED : Status.SETTLED, sale, purchase);
+    assertThat(List.of(sale, purchase)).allMatch(NamedDesks::isMatched);
   }
 }

@@ -343,6 +343,24 @@ class MatchingTest extends NamedDesks {
         .containsExactly(3_000L, 1_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {100, 2})
+  void aBlockOfSmallAllocationsMatchesWhateverOneAccountWould(long sellersCents) {
+    List<AccountPath> desks = Orders.open(net, "beta", "desk%d", 4);
+    Split block = Orders.spread(EURO, desks, 50);
+    Orders.fund(net, "beta", block);
+    Handle sale = sale().cents(sellersCents).held().send();
+    purchase().with(draft -> draft.cash = block).with(draft -> draft.priority = 1).send();
+    talk();
+    hold(sale, false);
+    talk();
+
+    assertAll(Status.SETTLED, sale);
+    assertThat(desks)
+        .extracting(desk -> 50 - net.holding("beta", desk, EURO).balance().units())
+        .isEqualTo(sellersCents == 100 ? List.of(25L, 25L, 25L, 25L) : List.of(0L, 0L, 1L, 1L));
+  }
+
   @Test
   void theEarlierDeadlineBindsBothSides() {
     Handle sale = sale().held().send();

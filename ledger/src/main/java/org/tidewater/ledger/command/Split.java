@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,23 +56,44 @@ public record Split(Asset asset, List<Allocation> allocations) {
     return new Split(other, shares);
   }
 
-  /** The least sum that {@link #totalling} can reach. */
-  public long leastTotal() {
-    return units() - largest().amount().units() + 1;
-  }
-
-  /** With another sum. The first of its largest allocations absorbs the difference. */
+  /**
+   * With another sum. The first of its largest allocations absorbs the difference, or else all do.
+   * Any sum will do, or a counterparty could tell the split from the sums that match.
+   */
   public Split totalling(long units) {
     long change = units - units();
     if (change == 0) {
       return this;
     }
     Allocation largest = largest();
+    if (largest.amount().units() + change <= 0) {
+      return proRata(units);
+    }
     List<Allocation> changed = new ArrayList<>(allocations);
     changed.set(
         changed.indexOf(largest),
         new Allocation(largest.account(), new Amount(largest.amount().units() + change)));
     return new Split(asset, changed);
+  }
+
+  /** An account whose share rounds to nothing is left out. */
+  private Split proRata(long units) {
+    List<Allocation> shares = new ArrayList<>();
+    long toShare = units;
+    long among = units();
+    for (Allocation one : allocations) {
+      long share =
+          BigInteger.valueOf(toShare)
+              .multiply(BigInteger.valueOf(one.amount().units()))
+              .divide(BigInteger.valueOf(among))
+              .longValueExact();
+      if (share > 0) {
+        shares.add(new Allocation(one.account(), new Amount(share)));
+      }
+      toShare -= share;
+      among -= one.amount().units();
+    }
+    return new Split(asset, shares);
   }
 
   private Allocation largest() {

@@ -66,10 +66,16 @@ final class Incoming implements Counterparties.Listener {
         && known.taker() == confirm.taker();
   }
 
+  /** Its taker has ended here, or was lost. No other may have that ticket. */
   private void onStrayConfirm(int pair, @Nullable Listing known, Note.Confirm confirm) {
-    if (known != null && known.state() == State.ALLEGED && principals.hasUsed(confirm.settling())) {
-      // It was offered again, and its trade has ended here since.
-      listings.remove(known);
+    if (known != null && known.state() == State.TAKING) {
+      matching.release(known);
+    } else if (known != null && known.state() == State.ALLEGED) {
+      if (principals.hasUsed(confirm.settling())) {
+        listings.remove(known);
+      } else {
+        listings.reserve(known, confirm.taker());
+      }
     }
     answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
   }
@@ -109,6 +115,9 @@ final class Incoming implements Counterparties.Listener {
     Listing meant = listings.findOpenTaker(pair, offer.answers());
     if (meant != null && matching.mayTake(meant, theirs)) {
       matching.take(meant, theirs);
+    } else if (theirs.isIssuer() && offer.answers() != 0) {
+      // It may be matched already, and then its confirmation is close behind.
+      matching.lookLater(theirs);
     } else if (!(theirs.isIssuer() && matching.seek(theirs, true))
         && !matching.hasFit(listings.open(), pair, offer.terms())) {
       principals.endGuessAgainst(from, offer.terms());
@@ -139,8 +148,7 @@ final class Incoming implements Counterparties.Listener {
         outgoing.owe(issuer, Owed.OFFER);
         return;
       }
-      issuer.setAgreed(agreed);
-      issuer.setTaker(take.ownOffer().word0());
+      issuer.engage(new Engagement(agreed, take.ownOffer().word0(), take.mark()));
       listings.change(issuer, State.CONFIRMING, issuer.hash());
       HashLock settling = principals.bind(issuer.party(), take.mark());
       issuer.setSettling(settling);
@@ -153,8 +161,7 @@ final class Incoming implements Counterparties.Listener {
     if (note instanceof Note.Confirm confirm && !principals.hasUsed(confirm.settling())) {
       listings.change(taker, State.MATCHED, taker.hash());
       outgoing.owe(taker, Owed.AGREE);
-      principals.matched(taker.party());
-      principals.paired(taker.party(), confirm.settling(), taker.agreed());
+      principals.matched(taker.party(), confirm.settling(), taker.agreed());
     } else if (note instanceof Note.Withdraw || note instanceof Note.Confirm) {
       matching.release(taker);
     }
@@ -176,8 +183,8 @@ final class Incoming implements Counterparties.Listener {
 
   private void onAgreed(Listing issuer) {
     listings.change(issuer, State.MATCHED, issuer.hash());
-    repeatCancel(issuer);
-    principals.matched(issuer.party());
+    outgoing.repeatCancel(issuer);
+    principals.matched(issuer.party(), issuer.settling(), issuer.agreed());
   }
 
   private void onRetracted(Listing issuer) {
@@ -190,12 +197,13 @@ final class Incoming implements Counterparties.Listener {
     }
   }
 
+  /** A stranger's TAKE has used up the allegement, which the true taker may yet need. */
   private void onTakenAgain(Listing issuer, Note.Take take) {
-    boolean isSame = take.deadline().equals(issuer.agreed().deadline());
-    if (isSame) {
-      issuer.setTaker(take.ownOffer().word0());
+    boolean isSame = issuer.engagement().isRepeatedBy(take);
+    outgoing.repeat(issuer, isSame ? Owed.CONFIRM : Owed.WITHDRAW);
+    if (!isSame && issuer.state() == State.MATCHED) {
+      matching.lookLater(issuer);
     }
-    repeat(issuer, isSame ? Owed.CONFIRM : Owed.WITHDRAW);
   }
 
   /** All but a cancel come from a ledger that has restarted, and may have forgotten the match. */
@@ -203,9 +211,12 @@ final class Incoming implements Counterparties.Listener {
     switch (note) {
       case Note.Cancel _ -> counterpartyCancels(own);
       case Note.Withdraw _ when own.cancels() -> counterpartyCancels(own);
-      case Note.Offer _ when !own.isIssuer() -> repeat(own, Owed.TAKE);
+      case Note.Answer answer
+          when own.cancels() && !answer.agrees() && answer.taker() == own.taker() ->
+          counterpartyCancels(own);
+      case Note.Offer _ when !own.isIssuer() -> outgoing.repeat(own, Owed.TAKE);
       case Note.Take take when own.isIssuer() -> onTakenAgain(own, take);
-      case Note.Confirm _ -> repeat(own, Owed.AGREE);
+      case Note.Confirm _ -> outgoing.repeat(own, Owed.AGREE);
       default -> {}
     }
   }
@@ -215,17 +226,6 @@ final class Incoming implements Counterparties.Listener {
     principals.counterpartyCancels(own.party());
     if (own.cancels()) {
       principals.cancelled(own.party());
-    }
-  }
-
-  private void repeat(Listing own, Owed note) {
-    outgoing.owe(own, note);
-    repeatCancel(own);
-  }
-
-  private void repeatCancel(Listing own) {
-    if (own.cancels() && own.state() == State.MATCHED) {
-      outgoing.owe(own, Owed.CANCEL);
     }
   }
 
@@ -243,20 +243,11 @@ final class Incoming implements Counterparties.Listener {
         case OPEN -> outgoing.owe(listing, Owed.OFFER);
         case TAKING -> outgoing.owe(listing, Owed.TAKE);
         case CONFIRMING -> outgoing.owe(listing, Owed.CONFIRM);
-        case MATCHED -> remind(listing);
+        case MATCHED -> matching.remind(listing);
         case CLOSED -> {}
       }
     }
     outgoing.send(with.number());
-  }
-
-  /** By the confirmation, a taker's ledger tells a trade that it has ended from one it has lost. */
-  private void remind(Listing matched) {
-    if (matched.isIssuer()) {
-      matched.noteOfferedAgain();
-      outgoing.owe(matched, Owed.OFFER);
-    }
-    repeat(matched, matched.isIssuer() ? Owed.CONFIRM : Owed.TAKE);
   }
 
   @Override

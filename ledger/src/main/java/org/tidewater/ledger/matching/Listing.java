@@ -66,7 +66,6 @@ final class Listing extends Row {
   private static final Field ISIN = LAYOUT.word();
   private static final Field QUANTITY = LAYOUT.word();
   private static final Field AMOUNT = LAYOUT.word();
-  private static final Field LEAST_AMOUNT = LAYOUT.word();
   private static final Field COMMON_ID = LAYOUT.word();
   private static final Field ANSWERS = LAYOUT.word();
   private static final Field TAKER = LAYOUT.word();
@@ -139,14 +138,8 @@ final class Listing extends Row {
     return get(PARTY);
   }
 
-  /** Below this, a block's largest allocation could not absorb the difference. */
-  long leastAmount() {
-    return get(LEAST_AMOUNT);
-  }
-
-  void setParty(long party, long leastAmount) {
+  void setParty(long party) {
     set(PARTY, party);
-    set(LEAST_AMOUNT, leastAmount);
   }
 
   State state() {
@@ -240,7 +233,22 @@ final class Listing extends Row {
         new SettlementDate(get(AGREED_NOT_BEFORE), (short) get(AGREED_OFFSET)));
   }
 
-  void setAgreed(Match.Agreed agreed) {
+  Engagement engagement() {
+    return new Engagement(agreed(), taker(), mark());
+  }
+
+  void engage(Engagement engagement) {
+    setAgreed(engagement.terms());
+    setTaker(engagement.taker());
+    setMark(engagement.mark());
+  }
+
+  /** Of an allegement: its issuer is matched already, with a {@link #taker} that is not here. */
+  boolean isReserved() {
+    return state() == State.ALLEGED && is(TAKER);
+  }
+
+  private void setAgreed(Match.Agreed agreed) {
     set(AGREED_AMOUNT, agreed.cashUnits());
     set(AGREED_DEADLINE, agreed.deadline().epochMillis());
     set(AGREED_NOT_BEFORE, agreed.date().notBeforeMillis());
@@ -252,12 +260,16 @@ final class Listing extends Row {
     return new Mark(get(MARK_VERSION), get(MARK_REFERENCE));
   }
 
-  void setMark(Mark mark) {
+  private void setMark(Mark mark) {
     set(MARK_VERSION, mark.version());
     set(MARK_REFERENCE, mark.reference());
   }
 
   /** An issuer's, once it is matched. */
+  HashLock settling() {
+    return getHash(SETTLING);
+  }
+
   void setSettling(HashLock hash) {
     set(SETTLING, hash);
   }
@@ -329,10 +341,11 @@ final class Listing extends Row {
   Note note(Owed owed) {
     return switch (owed) {
       case OFFER ->
-          new Note.Offer(
-              offer(), state() == State.MATCHED ? terms().at(agreed()) : terms(), get(ANSWERS));
+          state() == State.MATCHED
+              ? new Note.Offer(offer(), terms().at(agreed()), taker())
+              : new Note.Offer(offer(), terms(), get(ANSWERS));
       case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date(), mark());
-      case CONFIRM -> new Note.Confirm(hash(), taker(), getHash(SETTLING));
+      case CONFIRM -> new Note.Confirm(hash(), taker(), settling());
       case AGREE, RETRACT -> new Note.Answer(hash(), taker(), owed == Owed.AGREE);
       case CANCEL -> new Note.Cancel(hash());
       case WITHDRAW -> new Note.Withdraw(offer());
@@ -341,12 +354,12 @@ final class Listing extends Row {
 
   void write(ByteWriter out) {
     offer().write(out.writeVarint(number()).writeVarint(pair()));
-    out.writeVarint(listedMillis()).writeVarint(party()).writeVarint(leastAmount());
+    out.writeVarint(listedMillis()).writeVarint(party()).writeVarint(0);
     hash().write(out.writeEnum(state()));
     out.writeNullable(hasTerms() ? terms() : null, MatchTerms::write);
     agreed().write(0, out);
     mark().write(out);
-    getHash(SETTLING).write(out);
+    settling().write(out);
     out.writeVarint(get(ANSWERS)).writeVarint(get(OWED)).writeVarint(secondLookMillis());
     out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(isOfferedAgain());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
@@ -354,7 +367,8 @@ final class Listing extends Row {
 
   void read(ByteReader in) {
     fill(in.readVarint(), (int) in.readVarint(), HashLock.read(in), in.readVarint());
-    setParty(in.readVarint(), in.readVarint());
+    setParty(in.readVarint());
+    var _ = in.readVarint(); // Unused.
     setState(in.readEnum(STATES), HashLock.read(in));
     if (in.readBoolean()) {
       setTerms(MatchTerms.read(in));

@@ -34,6 +34,7 @@ final class Listings {
   private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
   private final Index byHash = new Index();
   private final Index byParty = new Index();
+  private final Index reserved = new Index();
   private final TermsIndex open = new TermsIndex(rows);
   private final TermsIndex alleged = new TermsIndex(rows);
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
@@ -95,6 +96,23 @@ final class Listings {
     return !changed.isEmpty();
   }
 
+  /** From now on no search by terms finds this allegement. */
+  void reserve(Listing ticket, long taker) {
+    unfileByState(ticket);
+    ticket.setTaker(taker);
+    ticket.setSecondLook(0);
+    fileByState(ticket);
+  }
+
+  /** The ticket that was matched with this taker in books that have been lost. */
+  @Nullable Listing reservedFor(Listing taker) {
+    long word = taker.offer().word0();
+    return youngest(
+        reserved,
+        digestOfTaker(taker.pair(), word),
+        one -> one.pair() == taker.pair() && one.taker() == word);
+  }
+
   void remove(Listing listing) {
     unfile(listing);
     rows.remove(listing.slot());
@@ -118,7 +136,11 @@ final class Listings {
     if (listing.state() == State.OPEN) {
       open.add(listing);
     } else if (listing.state() == State.ALLEGED) {
-      alleged.add(listing);
+      if (listing.isReserved()) {
+        reserved.add(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
+      } else {
+        alleged.add(listing);
+      }
       allegedByNumber.put(listing.number(), listing.slot());
     }
     setTimer(listing);
@@ -155,7 +177,11 @@ final class Listings {
     if (listing.state() == State.OPEN) {
       open.remove(listing);
     } else if (listing.state() == State.ALLEGED) {
-      alleged.remove(listing);
+      if (listing.isReserved()) {
+        reserved.remove(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
+      } else {
+        alleged.remove(listing);
+      }
       allegedByNumber.remove(listing.number());
     }
     timers.clear(listing.slot());
@@ -172,8 +198,12 @@ final class Listings {
 
   private long digestOf(Listing listing) {
     return isOpenTaker(listing)
-        ? context.salt().of(listing.hash().word0(), listing.pair())
+        ? digestOfTaker(listing.pair(), listing.hash().word0())
         : context.salt().of(listing.hash(), listing.pair());
+  }
+
+  private long digestOfTaker(int pair, long firstWord) {
+    return context.salt().of(firstWord, pair);
   }
 
   private long digestOfParty(long party) {
@@ -195,7 +225,7 @@ final class Listings {
   @Nullable Listing findOpenTaker(int pair, long firstWord) {
     return youngest(
         byHash,
-        context.salt().of(firstWord, pair),
+        digestOfTaker(pair, firstWord),
         one -> one.pair() == pair && one.hash().word0() == firstWord && isOpenTaker(one));
   }
 
@@ -271,7 +301,7 @@ final class Listings {
       frozen
           .slots()
           .mapToObj(slot -> new Listing(frozen, slot))
-          .filter(one -> one.state() == State.ALLEGED)
+          .filter(one -> one.state() == State.ALLEGED && !one.isReserved())
           .forEach(index::add);
       return index;
     };

@@ -67,7 +67,7 @@ public final class Matching {
   public void list(long party, int pair, HashLock hash, Order.Settle order) {
     MatchTerms terms = MatchTerms.of(order, context.hasher());
     Listing own = listings.blank(pair, hash);
-    own.setParty(party, order.cash() == null ? 0 : order.cash().leastTotal());
+    own.setParty(party);
     own.setTerms(terms);
     listings.add(own, State.OPEN);
     Listing accepted = listings.allegement(pair, requireNonNull(order.byName()).allegement());
@@ -85,8 +85,11 @@ public final class Matching {
 
   /** A taker's offer is only advice, and is not needed if its ticket is on the way. */
   private void takeOrOffer(Listing own) {
+    Listing reserved = listings.reservedFor(own);
     if (own.isIssuer()) {
       outgoing.owe(own, Owed.OFFER);
+    } else if (reserved != null && mayTake(own, reserved)) {
+      take(own, reserved);
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
       listings.setSecondLook(own, secondLookMillis() + counterparties.backlogMillis());
     }
@@ -129,7 +132,9 @@ public final class Matching {
     boolean hasPassedOver = seeker.hasPassedOver();
     seeker.setPassedOver(false);
     listings.setSecondLook(seeker, 0);
-    if (!(hasPassedOver && seek(seeker, false))
+    if (seeker.state() == State.MATCHED) {
+      remind(seeker);
+    } else if (!(hasPassedOver && seek(seeker, false))
         && seeker.state() == State.OPEN
         && !seeker.isOffered()) {
       outgoing.owe(seeker, Owed.OFFER);
@@ -160,25 +165,41 @@ public final class Matching {
   }
 
   boolean mayTake(Listing taker, Listing ticket) {
-    MatchTerms theirs = ticket.terms();
-    return fit.matches(theirs, taker.terms(), context.nowMillis())
-        && theirs.cashUnits() >= taker.leastAmount();
+    return fit.matches(ticket.terms(), taker.terms(), context.nowMillis())
+        && (!ticket.isReserved() || ticket.taker() == taker.offer().word0());
   }
 
   void take(Listing taker, Listing ticket) {
     MatchTerms own = taker.terms();
-    taker.setAgreed(ticket.terms().agreedWith(own.deadline(), own.date()));
-    taker.setMark(principals.markOf(taker.party(), ticket.hash()));
-    taker.setTaker(taker.offer().word0());
+    taker.engage(
+        new Engagement(
+            ticket.terms().agreedWith(own.deadline(), own.date()),
+            taker.offer().word0(),
+            principals.markOf(taker.party(), ticket.hash())));
     outgoing.drop(taker, Owed.OFFER);
     listings.change(taker, State.TAKING, ticket.hash());
     listings.remove(ticket);
     outgoing.owe(taker, Owed.TAKE);
   }
 
+  /** By the confirmation, a taker's ledger tells a trade that it has ended from one it has lost. */
+  void remind(Listing matched) {
+    if (matched.isIssuer()) {
+      matched.noteOfferedAgain();
+      outgoing.owe(matched, Owed.OFFER);
+    }
+    outgoing.repeat(matched, matched.isIssuer() ? Owed.CONFIRM : Owed.TAKE);
+  }
+
+  void lookLater(Listing listing) {
+    listing.setPassedOver(true);
+    listings.setSecondLook(listing, secondLookMillis(listing));
+  }
+
   /** The ticket that it took will not be confirmed. */
   void release(Listing taker) {
     outgoing.drop(taker, Owed.TAKE);
+    taker.engage(Engagement.NONE);
     listings.change(taker, State.OPEN, taker.offer());
     takeOrOffer(taker);
   }
@@ -249,7 +270,7 @@ public final class Matching {
   /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
   public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
     Listing theirs = listings.allegement(pair, allegement);
-    return theirs == null || listings.isOpen(theirs.acceptor())
+    return theirs == null || theirs.isReserved() || listings.isOpen(theirs.acceptor())
         ? null
         : fit.differences(terms, theirs.terms());
   }

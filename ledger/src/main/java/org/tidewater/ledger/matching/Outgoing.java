@@ -37,6 +37,18 @@ final class Outgoing {
     set(listing, note, true);
   }
 
+  /** A note that may have been lost, and the cancel that followed it. */
+  void repeat(Listing own, Owed note) {
+    owe(own, note);
+    repeatCancel(own);
+  }
+
+  void repeatCancel(Listing own) {
+    if (own.cancels() && own.state() == State.MATCHED) {
+      owe(own, Owed.CANCEL);
+    }
+  }
+
   /** Call it before the listing's state changes. */
   void drop(Listing listing, Owed note) {
     set(listing, note, false);

@@ -15,11 +15,11 @@ public interface Principals {
   /** An issuer puts both marks in its secret. Returns the hash of that. */
   HashLock bind(long party, Mark taker);
 
-  /** It may now try to settle under this hash. */
+  /** An issuer may now try to settle under this hash, though its taker may have ended. */
   void paired(long party, HashLock hash, Match.Agreed agreed);
 
   /** Both sides are bound. */
-  void matched(long party);
+  void matched(long party, HashLock hash, Match.Agreed agreed);
 
   /** Its taker had ended. It has no listing any more, and needs a new one. */
   void unpaired(long party);

@@ -135,7 +135,7 @@ public final class Naming implements Principals {
 
   private void agreeOn(PartyRow row, long cashUnits) {
     if (row.paysOtherThan(cashUnits)) {
-      parties.dues().recount(row, () -> row.pay(cashUnits, parties.book()));
+      parties.restate(row, () -> row.pay(cashUnits, parties.book()));
     }
   }
 
@@ -174,14 +174,11 @@ public final class Naming implements Principals {
 
   /** For one that has no EXPECT or lock. */
   void list(PartyRow row) {
-    Order.Settle order = row.order();
-    parties.setTimer(row, Timers.NEVER);
-    row.agreeOn(order.deadline(), order.date());
-    parties.days().begin(row, order);
+    dropAgreedTerms(row);
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
-    matching.list(table.enrol(row), row.pair(), row.hash(), order);
+    matching.list(table.enrol(row), row.pair(), row.hash(), row.order());
   }
 
   /** By ticket it is noise, so that no ledger on the way can tell the two apart. */
@@ -201,13 +198,36 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void matched(long party) {
-    table.get(party).become(Pairing.MATCHED);
+  public void matched(long party, HashLock hash, Match.Agreed agreed) {
+    PartyRow row = table.get(party);
+    boolean hasTheTerms = row.pairing() == Pairing.PAIRED;
+    row.become(Pairing.MATCHED);
+    if (!hasTheTerms) {
+      paired(party, hash, agreed);
+    }
+  }
+
+  /**
+   * For an issuer with no lock, whose taker's time is up. Only that taker's answer tells whether
+   * its deadline binds, so the issuer waits for it under its own.
+   */
+  void awaitAnswer(PartyRow row) {
+    dropAgreedTerms(row);
+    row.become(Pairing.LISTED);
+  }
+
+  private void dropAgreedTerms(PartyRow row) {
+    Order.Settle order = row.order();
+    parties.setTimer(row, Timers.NEVER);
+    row.agreeOn(order.deadline(), order.date());
+    row.setDays(0, 0);
+    parties.days().begin(row, order);
   }
 
   @Override
   public void unpaired(long party) {
     PartyRow row = table.get(party);
+    dropAgreedTerms(row);
     row.become(Pairing.UNLISTED);
     parties.party(row).advance();
   }

@@ -245,10 +245,11 @@ public final class Parties {
     timers.file(row);
   }
 
-  void rescale(PartyRow row, Order.Settle order) {
-    heapBytes -= row.heapBytes();
-    dues.recount(row, () -> row.rescale(order, book));
-    heapBytes += row.heapBytes();
+  /** Changes a party's legs. */
+  void restate(PartyRow row, Runnable change) {
+    heapBytes -= row.heapBytes() + row.claimBytes(row.priority());
+    dues.recount(row, change);
+    heapBytes += row.heapBytes() + row.claimBytes(row.priority());
   }
 
   boolean hasRoomToExpect(Order.Settle order) {

@@ -20,6 +20,9 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     if (row.isGuessing() && row.isOpen() && !row.hasLock()) {
       parties.naming().reviewGuess(row);
     }
+    if (row.pairing() == NamedRow.Pairing.PAIRED && row.isOpen() && imposed() == Phase.ENDING) {
+      parties.naming().awaitAnswer(row);
+    }
     Phase next = imposed();
     do {
       enter(next);

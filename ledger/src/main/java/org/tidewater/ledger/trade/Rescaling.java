@@ -60,7 +60,7 @@ final class Rescaling {
       return;
     }
     parties.allocator().leave(row);
-    parties.rescale(row, asListed(row));
+    parties.restate(row, () -> row.rescale(asListed(row), parties.book()));
     row.setAwaitsRescaling(false);
     if (row.isGuessing()) {
       row.guessUntil(0); // A rebuilt ledger would look for the guess of the new terms.

@@ -73,8 +73,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
       return false;
     }
     long units = one.leg().amount().units();
-    return units == own.units()
-        || (order.byName() != null && order.mayBid() && one.isDebit() && units >= own.leastTotal());
+    return units == own.units() || (order.byName() != null && order.mayBid() && one.isDebit());
   }
 
   /** Whether it may be the copy of a taker whose legs an operator has booked. */
