@@ -1,7 +1,8 @@
 /*
  * Matching by name: up to two sales at one ledger against two purchases at another, with a
  * tolerance, guesses, cancels, slices and reissues. Notes are FIFO with any delay. A buyer's own
- * offer is only advice, and is left out. The ledger has no slices or reissues yet.
+ * offer is only advice, and is left out but for the id that it brings ahead of a TAKE.
+ * The ledger has no slices or reissues yet.
  *
  * settlement.pml is taken as given: C settles two open locks with one hash and equal legs, or refunds
  * either, and each leg is then booked after any delay. A hold, a shortage, a crash and a timer are
@@ -26,6 +27,9 @@
 #define ROUND_THE_TOTAL   14  /* a slice's cash is the difference of two rounded totals */
 #define SELLERS_AMOUNT    15  /* the seller's amount settles */
 #define BUYER_ANSWERS     16  /* that seller is matched only by the buyer's answer, since the purchase may have ended */
+#define SELLER_ASKED      17  /* a seller turns a stranger away while it has that stranger's namesake, even one that guesses */
+#define BUYER_LOOKS       18  /* a buyer leaves a stranger's ticket while it has that ticket's namesake */
+#define OFFERS_AGAIN      19  /* a ticket that has turned a taker away is offered again */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -75,7 +79,7 @@
                     (!id(i) || !id(j) || id(i) == id(j)))
 #define due(cash, shares) ((cash) * (shares) / SHARES)
 
-mtype = { GUESSING, UNLISTED, UNMATCHED, TAKING, CONFIRMING, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED,
+mtype = { GUESSING, SILENT, UNMATCHED, TAKING, CONFIRMING, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED,
           DECIDED, OFFER, WITHDRAW, TAKE, CONFIRM, AGREE, RETRACT, REISSUE, CANCEL };
 
 mtype phase[4];                      /* 0 until it is instructed */
@@ -96,19 +100,23 @@ byte latestHash[2], latestSlice[2];
 byte reissues;
 
 chan toBuyer = [10] of { mtype, byte, byte, byte };  /* the sale, a hash and a slice */
-chan toSeller = [4] of { mtype, byte };
+chan toSeller = [4] of { mtype, byte };              /* the sale, and in a TAKE twice the id too */
 
 hidden byte k, n, h, q, note;
 
 #define idle(k) (!lock[2 * (k)] && !lock[2 * (k) + 1])
 #define open(k) (phase[k] && !over(k))
 #define over(k) (phase[k] == SETTLED || phase[k] == CANCELLED || phase[k] == EXPIRED)
+#define unmatched(k) (phase[k] == GUESSING || phase[k] == SILENT || phase[k] == UNMATCHED)
+#define hasNamesake(first, name) (name && (unmatched(first) && id(first) == name || \
+                                           unmatched(first + 1) && id(first + 1) == name))
 #define halfBooked(l) (lock[l] == DECIDED && (gotShares[l] || gotCash[l]))
 
 /* The steps that a ledger is bound to take. When none is left, the two ledgers must agree. */
-#define mustList(k) ((phase[k] == GUESSING || phase[k] == UNLISTED) && !myCancel[k] && shares[k] < SHARES && \
+#define mustList(k) ((phase[k] == GUESSING || phase[k] == SILENT) && !myCancel[k] && shares[k] < SHARES && \
                          (idle(k) || !with(GUESS_ENDS_IDLE)))
-#define mustTake(j, i) (!sells(j) && phase[j] == UNMATCHED && !myCancel[j] && inbox[i] == WAITING && fits(i, j))
+#define mustTake(j, i) (!sells(j) && phase[j] == UNMATCHED && !myCancel[j] && inbox[i] == WAITING && fits(i, j) && \
+                        (id(j) || !hasNamesake(2, id(i)) || !with(BUYER_LOOKS)))
 #define mustSwitch(j) (!sells(j) && phase[j] == MATCHED && latestSlice[sale[j]] && \
                        latestHash[sale[j]] != hash[j] && (idle(j) || !with(SWITCH_WHEN_IDLE)) && \
                        (shares[j] + latestSlice[sale[j]] <= SHARES || !with(SLICE_FITS)))
@@ -155,7 +163,8 @@ inline take(i) {
   phase[me] = (with(SELLER_CONFIRMS) -> TAKING : MATCHED);
   sale[me] = i;
   inbox[i] = (with(TICKET_USED_ONCE) -> TAKEN : WAITING);
-  toSeller ! TAKE, i
+  require(id(me) || !hasNamesake(2, id(i)), wrong_party);
+  toSeller ! TAKE, i + 2 * id(me)
 }
 
 /* An amendment is such a cancel, and a new instruction. */
@@ -238,15 +247,21 @@ active proctype Mail() {
   do
   :: d_step { CHEAT != SELLER && nempty(toSeller) ->
        toSeller ? note, n;
+       h = n / 2; n = n % 2;
+       q = !id(n) && hasNamesake(0, h);
        printf("> gives sale %d its %e\n", n, note);
        if
-       :: note == TAKE && phase[n] == UNMATCHED ->
+       :: note == TAKE && phase[n] == UNMATCHED && q && with(SELLER_ASKED) ->
+            toBuyer ! WITHDRAW, n, 0, 0;
+            if :: with(OFFERS_AGAIN) -> toBuyer ! OFFER, n, hash[n], SHARES :: else fi
+       :: note == TAKE && phase[n] == UNMATCHED && !(q && with(SELLER_ASKED)) ->
+            require(!q, wrong_party);
             phase[n] = (with(BUYER_ANSWERS) -> CONFIRMING : MATCHED); toBuyer ! CONFIRM, n, 0, 0
        :: note == AGREE && phase[n] == CONFIRMING ->
             phase[n] = MATCHED;
             if :: myCancel[n] -> toBuyer ! CANCEL, n, 0, 0 :: else fi
        :: note == RETRACT && phase[n] == CONFIRMING && myCancel[n] -> theirCancel[n] = true
-       :: note == RETRACT && phase[n] == CONFIRMING -> phase[n] = UNLISTED
+       :: note == RETRACT && phase[n] == CONFIRMING -> phase[n] = SILENT
        :: note == CANCEL && phase[n] == MATCHED -> theirCancel[n] = true
        :: else
        fi }

@@ -63,6 +63,7 @@ class MatchingTest extends NamedDesks {
         });
 
     Handle other = second.with(draft -> draft.counterparty = bicOf(first.ledger) + "XXX").send();
+    net.pass((firstId == null) == (secondId == null) ? 0 : 6_000);
     talk();
 
     assertAll(Status.SETTLED, first, other);
@@ -255,7 +256,7 @@ class MatchingTest extends NamedDesks {
             sale().cents(9_990).send(),
             sale().cents(9_990).send(),
             sale().cents(10_100).id("X").held().send());
-    talk();
+    talkLater();
     purchase().id("X").send();
     purchase().send();
     talk();
@@ -492,7 +493,7 @@ class MatchingTest extends NamedDesks {
     }
     Handle sale = right.send();
     Handle purchase = wrong.send();
-    talk();
+    talkLater();
 
     assertThat(List.of(sale, purchase))
         .allSatisfy(

@@ -139,6 +139,12 @@ abstract class NamedDesks {
     net.pass(NOTES_MILLIS);
   }
 
+  /** As {@link #talk}, after the time for which a guess lasts, and strangers wait. */
+  void talkLater() {
+    net.pass(5_000);
+    talk();
+  }
+
   List<Allegement> allegements(String ledger) {
     return net.ledgers.get(ledger).allegements(0, Integer.MAX_VALUE);
   }

@@ -60,8 +60,8 @@ class RandomMatchingTest extends NamedDesks {
               purchase.securities().equals(sale.securities())
                   && Math.abs(purchase.cashUnits() - sale.cashUnits()) <= 200
                   && (purchase.commonId() == sale.commonId()
-                      || purchase.commonId() == 0
-                      || sale.commonId() == 0));
+                      || (purchase.commonId() == 0 && !hasNamesake(sale, "beta"))
+                      || (sale.commonId() == 0 && !hasNamesake(purchase, "alpha"))));
     }
     assertThat(net.balance("alpha", EURO))
         .isEqualTo(
@@ -89,6 +89,10 @@ class RandomMatchingTest extends NamedDesks {
         .filter(one -> one.isUnmatched() && !one.status().isFinal())
         .map(one -> MatchTerms.of((Order.Settle) one.order()))
         .toList();
+  }
+
+  private boolean hasNamesake(MatchTerms terms, String ledger) {
+    return unmatched(ledger).stream().anyMatch(one -> one.commonId() == terms.commonId());
   }
 
   private void act() {

@@ -2,6 +2,7 @@ package org.tidewater.ledger.matching;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
@@ -46,7 +47,7 @@ final class Incoming implements Counterparties.Listener {
         case TAKING -> whileTaking(known, note);
         case CONFIRMING -> whileConfirming(known, note);
         case MATCHED -> whileMatched(known, note);
-        case CLOSED -> {}
+        case CLOSED, GUESSING, WAITING -> {}
       }
     }
     if (note instanceof Note.Take take) {
@@ -113,14 +114,16 @@ final class Incoming implements Counterparties.Listener {
     theirs.setTerms(matching.asListed(offer.terms()));
     listings.add(theirs, State.ALLEGED);
     Listing meant = listings.findOpenTaker(pair, offer.answers());
-    if (meant != null && matching.mayTake(meant, theirs)) {
+    if (meant != null && matching.choices.mayTake(meant, theirs)) {
       matching.take(meant, theirs);
     } else if (theirs.isIssuer() && offer.answers() != 0) {
       // It may be matched already, and then its confirmation is close behind.
       matching.lookLater(theirs);
-    } else if (!(theirs.isIssuer() && matching.seek(theirs, true))
-        && !matching.hasFit(listings.open(), pair, offer.terms())) {
-      principals.endGuessAgainst(from, offer.terms());
+    } else if (!(theirs.isIssuer() && matching.seek(theirs, true))) {
+      matching.choices.guessesEndedBy(theirs).stream()
+          .map(Listing::party)
+          .toList()
+          .forEach(principals::endGuess);
     }
   }
 
@@ -142,8 +145,7 @@ final class Incoming implements Counterparties.Listener {
       }
       outgoing.drop(issuer, Owed.OFFER);
       outgoing.setOffered(issuer, false);
-      if (!matching.fit.leavesTime(agreed, context.nowMillis())) {
-        // The taker has expired since, and its deadline would end this one too.
+      if (!matching.fit.leavesTime(agreed, context.nowMillis()) || isForAnother(issuer, take)) {
         answerStray(issuer.pair(), issuer.hash(), Owed.WITHDRAW, 0);
         outgoing.owe(issuer, Owed.OFFER);
         return;
@@ -155,6 +157,16 @@ final class Incoming implements Counterparties.Listener {
       outgoing.owe(issuer, Owed.CONFIRM);
       principals.paired(issuer.party(), settling, agreed);
     }
+  }
+
+  /** Only this ledger knows of the instructions that it has yet to offer. */
+  private boolean isForAnother(Listing issuer, Note.Take take) {
+    Listing taker = listings.find(issuer.pair(), take.ownOffer());
+    return taker != null
+        && taker.state() == State.ALLEGED
+        && taker.isStrangerTo(issuer)
+        && !issuer.accepts(taker)
+        && matching.choices.hasKinHere(taker);
   }
 
   private void whileTaking(Listing taker, Note note) {
@@ -192,7 +204,10 @@ final class Incoming implements Counterparties.Listener {
     if (issuer.cancels()) {
       principals.cancelled(party);
     } else {
+      int pair = issuer.pair();
+      MatchTerms terms = issuer.terms();
       matching.close(party);
+      matching.enter(party, pair, terms, false);
       principals.unpaired(party);
     }
   }
@@ -244,7 +259,7 @@ final class Incoming implements Counterparties.Listener {
         case TAKING -> outgoing.owe(listing, Owed.TAKE);
         case CONFIRMING -> outgoing.owe(listing, Owed.CONFIRM);
         case MATCHED -> matching.remind(listing);
-        case CLOSED -> {}
+        case CLOSED, GUESSING, WAITING -> {}
       }
     }
     outgoing.send(with.number());

@@ -32,7 +32,16 @@ final class Listing extends Row {
     CONFIRMING,
     MATCHED,
     /** It is over, and stays only until its last note has gone. */
-    CLOSED
+    CLOSED,
+    /** This ledger's. It tries the hash that its namesake would, and has sent no note. */
+    GUESSING,
+    /** This ledger's. It will be open once its last attempt is over, and its turn has come. */
+    WAITING;
+
+    /** Whether a note can name it. */
+    boolean hasHash() {
+      return this != GUESSING && this != WAITING;
+    }
   }
 
   /** The notes that it may have yet to send, in the order in which they go. */
@@ -103,6 +112,15 @@ final class Listing extends Row {
     set(OFFER, offer);
     set(HASH, offer);
     set(LISTED, nowMillis);
+  }
+
+  void setOffer(HashLock offer) {
+    set(OFFER, offer);
+  }
+
+  /** Whether only one of the two has a common id. */
+  boolean isStrangerTo(Listing other) {
+    return is(COMMON_ID) != other.is(COMMON_ID);
   }
 
   /** Greater for a younger one. It never leaves the ledger. */
@@ -201,6 +219,10 @@ final class Listing extends Row {
 
   boolean isAcceptance() {
     return is(ANSWERS);
+  }
+
+  boolean accepts(Listing theirs) {
+    return get(ANSWERS) == theirs.hash().word0();
   }
 
   void setAnswers(long firstWord) {

@@ -35,7 +35,10 @@ final class Listings {
   private final Index byHash = new Index();
   private final Index byParty = new Index();
   private final Index reserved = new Index();
+  private final TermsIndex guessing = new TermsIndex(rows);
+  private final TermsIndex waiting = new TermsIndex(rows);
   private final TermsIndex open = new TermsIndex(rows);
+  private final List<TermsIndex> unmatched = List.of(open, waiting, guessing);
   private final TermsIndex alleged = new TermsIndex(rows);
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
   private final Timers timers = new Timers();
@@ -69,16 +72,11 @@ final class Listings {
   }
 
   void change(Listing listing, State state, HashLock hash) {
-    long before = digestOf(listing);
     unfileByState(listing);
     listing.setState(state, hash);
     listing.setSecondLook(0);
     listing.setPassedOver(false);
     fileByState(listing);
-    if (digestOf(listing) != before) {
-      byHash.remove(before, listing.slot());
-      byHash.add(digestOf(listing), listing.slot());
-    }
   }
 
   /** Says whether any listing's terms changed. */
@@ -123,7 +121,6 @@ final class Listings {
       pairs = Arrays.copyOf(pairs, 2 * listing.slot() + 1);
     }
     pairs[listing.slot()] = (short) listing.pair();
-    byHash.add(digestOf(listing), listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), 1);
     } else {
@@ -133,17 +130,29 @@ final class Listings {
   }
 
   private void fileByState(Listing listing) {
-    if (listing.state() == State.OPEN) {
-      open.add(listing);
-    } else if (listing.state() == State.ALLEGED) {
-      if (listing.isReserved()) {
-        reserved.add(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
-      } else {
-        alleged.add(listing);
-      }
+    TermsIndex index = indexOf(listing);
+    if (index != null) {
+      index.add(listing);
+    } else if (listing.isReserved()) {
+      reserved.add(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
+    }
+    if (listing.state().hasHash()) {
+      byHash.add(digestOf(listing), listing.slot());
+    }
+    if (listing.state() == State.ALLEGED) {
       allegedByNumber.put(listing.number(), listing.slot());
     }
     setTimer(listing);
+  }
+
+  private @Nullable TermsIndex indexOf(Listing listing) {
+    return switch (listing.state()) {
+      case GUESSING -> guessing;
+      case WAITING -> waiting;
+      case OPEN -> open;
+      case ALLEGED -> listing.isReserved() ? null : alleged;
+      case TAKING, CONFIRMING, MATCHED, CLOSED -> null;
+    };
   }
 
   void setSecondLook(Listing listing, long millis) {
@@ -163,7 +172,6 @@ final class Listings {
   }
 
   private void unfile(Listing listing) {
-    byHash.remove(digestOf(listing), listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), -1);
     } else {
@@ -174,14 +182,16 @@ final class Listings {
   }
 
   private void unfileByState(Listing listing) {
-    if (listing.state() == State.OPEN) {
-      open.remove(listing);
-    } else if (listing.state() == State.ALLEGED) {
-      if (listing.isReserved()) {
-        reserved.remove(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
-      } else {
-        alleged.remove(listing);
-      }
+    TermsIndex index = indexOf(listing);
+    if (index != null) {
+      index.remove(listing);
+    } else if (listing.isReserved()) {
+      reserved.remove(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
+    }
+    if (listing.state().hasHash()) {
+      byHash.remove(digestOf(listing), listing.slot());
+    }
+    if (listing.state() == State.ALLEGED) {
       allegedByNumber.remove(listing.number());
     }
     timers.clear(listing.slot());
@@ -236,8 +246,12 @@ final class Listings {
   }
 
   Listing ofParty(long party) {
-    return requireNonNull(
-        youngest(byParty, digestOfParty(party), one -> one.party() == party), "not listed");
+    return requireNonNull(findOfParty(party), "not listed");
+  }
+
+  @Nullable Listing findOfParty(long party) {
+    return youngest(
+        byParty, digestOfParty(party), one -> one.party() == party && one.state() != State.CLOSED);
   }
 
   /** An index's order differs between replicas, and a counterparty may reuse a hash. */
@@ -252,6 +266,15 @@ final class Listings {
 
   TermsIndex open() {
     return open;
+  }
+
+  TermsIndex guessing() {
+    return guessing;
+  }
+
+  /** Between them they have every instruction here that has no partner. */
+  List<TermsIndex> unmatched() {
+    return unmatched;
   }
 
   TermsIndex alleged() {

@@ -1,13 +1,10 @@
 package org.tidewater.ledger.matching;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.matching.Listing.Owed;
@@ -36,9 +33,12 @@ public final class Matching {
   /** A wrong ISIN puts a trade's two halves far apart in the index. */
   private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
 
+  private static final HashLock NO_HASH = new HashLock(0, 0, 0, 0);
+
   final Listings listings;
   final Outgoing outgoing;
   final Fit fit;
+  final Choices choices;
 
   private final Context context;
   private final Counterparties counterparties;
@@ -53,9 +53,38 @@ public final class Matching {
     listings = new Listings(context);
     outgoing = new Outgoing(counterparties, listings);
     fit = new Fit(context.ladder(), context::rulebook);
+    choices = new Choices(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
     context.whenTheTolerancesChange(this::lookAgainSoon);
+  }
+
+  /**
+   * Takes note of an instruction at once, so that nothing which is meant for it goes to another.
+   */
+  public void enter(long party, int pair, MatchTerms terms, boolean isGuessing) {
+    Listing own = listings.blank(pair, NO_HASH);
+    own.setParty(party);
+    own.setTerms(asListed(terms));
+    listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
+  }
+
+  public boolean knows(long party) {
+    return listings.findOfParty(party) != null;
+  }
+
+  /** Whether a new instruction's other side may be guessing too. */
+  public boolean isWorthAGuess(int pair, MatchTerms terms) {
+    return !choices.isInVain(pair, terms, true);
+  }
+
+  public boolean isGuessingInVain(long party) {
+    Listing own = listings.ofParty(party);
+    return choices.isInVain(own.pair(), own.terms(), false);
+  }
+
+  public void endGuess(long party) {
+    listings.change(listings.ofParty(party), State.WAITING, NO_HASH);
   }
 
   /**
@@ -63,15 +92,15 @@ public final class Matching {
    * matched.
    *
    * @param hash of its own secret
+   * @param allegement the one that it accepts, or 0
    */
-  public void list(long party, int pair, HashLock hash, Order.Settle order) {
-    MatchTerms terms = MatchTerms.of(order, context.hasher());
-    Listing own = listings.blank(pair, hash);
-    own.setParty(party);
-    own.setTerms(terms);
-    listings.add(own, State.OPEN);
-    Listing accepted = listings.allegement(pair, requireNonNull(order.byName()).allegement());
-    if (accepted != null && !terms.holdsSecret() && mayTake(own, accepted)) {
+  public void open(long party, HashLock hash, long allegement) {
+    Listing own = listings.ofParty(party);
+    int pair = own.pair();
+    own.setOffer(hash);
+    listings.change(own, State.OPEN, hash);
+    Listing accepted = listings.allegement(pair, allegement);
+    if (accepted != null && !own.isIssuer() && choices.mayTake(own, accepted)) {
       take(own, accepted);
     } else {
       if (accepted != null) {
@@ -88,7 +117,7 @@ public final class Matching {
     Listing reserved = listings.reservedFor(own);
     if (own.isIssuer()) {
       outgoing.owe(own, Owed.OFFER);
-    } else if (reserved != null && mayTake(own, reserved)) {
+    } else if (reserved != null && choices.mayTake(own, reserved)) {
       take(own, reserved);
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
       listings.setSecondLook(own, secondLookMillis() + counterparties.backlogMillis());
@@ -102,17 +131,12 @@ public final class Matching {
   /** It leaves most of the time for notes and an attempt, and so comes before any lapse. */
   private long secondLookMillis(Listing listing) {
     long leftMillis = context.ladder().expiryMillis(listing.deadline()) - context.nowMillis();
-    return Math.min(secondLookMillis(), context.nowMillis() + leftMillis / 4);
+    return Math.min(secondLookMillis(), context.nowMillis() + Math.max(1, leftMillis / 4));
   }
 
   /** A wider tolerance may let an open taker have a ticket that it had to leave. */
   private void lookAgainSoon() {
-    listings
-        .openTakers()
-        .forEach(taker -> {
-          taker.setPassedOver(true);
-          listings.setSecondLook(taker, secondLookMillis());
-        });
+    listings.openTakers().forEach(taker -> lookAt(taker, secondLookMillis()));
   }
 
   /** The counterparty may not have heard of a listing yet. */
@@ -147,26 +171,30 @@ public final class Matching {
    * One that is only close is passed over at first, since the exact one may be on its way.
    */
   boolean seek(Listing seeker, boolean isFirstLook) {
-    MatchTerms terms = seeker.terms();
-    boolean isTicket = terms.holdsSecret();
-    Listing found =
-        isTicket
-            ? listings.open().best(seeker.pair(), terms, one -> mayTake(one, seeker))
-            : listings.alleged().best(seeker.pair(), terms, one -> mayTake(seeker, one));
+    Listing found = choices.bestFor(seeker);
     if (found == null) {
-      return false;
-    } else if (isFirstLook && !Fit.isSure(terms, found.terms())) {
-      seeker.setPassedOver(true);
-      listings.setSecondLook(seeker, Math.min(secondLookMillis(seeker), secondLookMillis(found)));
+      if (choices.hasAnyFit(seeker)) {
+        lookLater(seeker);
+      }
       return false;
     }
-    take(isTicket ? found : seeker, isTicket ? seeker : found);
+    long laterMillis = Math.min(secondLookMillis(seeker), secondLookMillis(found));
+    long dueMillis =
+        isFirstLook && !Fit.isSure(seeker.terms(), found.terms())
+            ? laterMillis
+            : Math.min(laterMillis, choices.ripeMillis(seeker, found));
+    if (context.nowMillis() < dueMillis) {
+      lookAt(seeker, dueMillis);
+      return false;
+    }
+    Listing taker = seeker.isIssuer() ? found : seeker;
+    boolean mustShowItself = seeker.isStrangerTo(found) && !taker.isOffered();
+    take(taker, seeker.isIssuer() ? seeker : found);
+    if (mustShowItself) {
+      // It goes ahead of the TAKE, which the issuer turns away if it has a better match for this.
+      outgoing.owe(taker, Owed.OFFER);
+    }
     return true;
-  }
-
-  boolean mayTake(Listing taker, Listing ticket) {
-    return fit.matches(ticket.terms(), taker.terms(), context.nowMillis())
-        && (!ticket.isReserved() || ticket.taker() == taker.offer().word0());
   }
 
   void take(Listing taker, Listing ticket) {
@@ -192,12 +220,17 @@ public final class Matching {
   }
 
   void lookLater(Listing listing) {
+    lookAt(listing, secondLookMillis(listing));
+  }
+
+  private void lookAt(Listing listing, long millis) {
     listing.setPassedOver(true);
-    listings.setSecondLook(listing, secondLookMillis(listing));
+    listings.setSecondLook(listing, millis);
   }
 
   /** The ticket that it took will not be confirmed. */
   void release(Listing taker) {
+    outgoing.drop(taker, Owed.OFFER);
     outgoing.drop(taker, Owed.TAKE);
     taker.engage(Engagement.NONE);
     listings.change(taker, State.OPEN, taker.offer());
@@ -251,22 +284,6 @@ public final class Matching {
     return context.nowMillis() >= context.ladder().expiryMillis(deadline);
   }
 
-  public boolean hasAllegements(int pair) {
-    return listings.alleged().hasAny(pair);
-  }
-
-  /** Whether that counterparty has offered what looks like the other side of these terms. */
-  public boolean isAlleged(int pair, MatchTerms terms) {
-    TermsIndex alleged = listings.alleged();
-    return alleged.hasAny(pair)
-        && (alleged.hasNamesake(pair, terms) || hasFit(alleged, pair, terms));
-  }
-
-  boolean hasFit(TermsIndex index, int pair, MatchTerms terms) {
-    return index.best(pair, terms, one -> fit.matches(one.terms(), terms, context.nowMillis()))
-        != null;
-  }
-
   /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
   public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
     Listing theirs = listings.allegement(pair, allegement);
@@ -282,9 +299,8 @@ public final class Matching {
   }
 
   private boolean resemblesOwn(Listing theirs, int reach) {
-    MatchTerms terms = theirs.terms();
-    return nearMisses.resemblesAny(theirs, listings.open(), reach)
-        || principals.hasUnlisted(theirs.pair(), own -> nearMisses.mayBeOneTrade(own, terms));
+    return listings.unmatched().stream()
+        .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
   }
 
   public List<Allegement> allegements(long after, int limit) {

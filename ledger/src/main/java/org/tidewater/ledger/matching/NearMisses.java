@@ -6,7 +6,6 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
-import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
@@ -36,7 +35,7 @@ public final class NearMisses {
     List<Listing> candidates = alleged.namesakes(pair, own);
     if (candidates.isEmpty() && viewer.isWhole()) {
       candidates = alleged.neighbours(pair, own, TermsIndex.NEIGHBOURS);
-      candidates.removeIf(one -> !isNear(own, one.terms()));
+      candidates.removeIf(one -> !isNear(own, one.terms(), fit.differences(own, one.terms())));
     }
     return candidates.stream()
         .sorted(TermsIndex.closestTo(own))
@@ -47,8 +46,7 @@ public final class NearMisses {
   }
 
   /** Another ISIN, id or size means another trade, unless all else agrees. */
-  private boolean isNear(MatchTerms own, MatchTerms theirs) {
-    List<Field> differences = fit.differences(own, theirs);
+  private static boolean isNear(MatchTerms own, MatchTerms theirs, List<Field> differences) {
     boolean isOther =
         differences.contains(Field.ISIN)
             || differences.contains(Field.COMMON_ID)
@@ -75,12 +73,23 @@ public final class NearMisses {
     MatchTerms terms = theirs.terms();
     return !own.namesakes(theirs.pair(), terms).isEmpty()
         || own.neighbours(theirs.pair(), terms, reach).stream()
-            .anyMatch(one -> !one.isAcceptance() && isNear(one.terms(), terms));
+            .anyMatch(one -> !one.isAcceptance() && mayBeOneTrade(one.terms(), terms));
   }
 
-  boolean mayBeOneTrade(MatchTerms own, MatchTerms theirs) {
-    return (own.commonId() != CommonId.NONE && own.commonId() == theirs.commonId())
-        || isNear(own, theirs);
+  /**
+   * A second trade costs more than a refusal, so this is wider than a near miss. Two of an ISIN, a
+   * quantity and an amount are enough, however many other terms differ, unless ids tell them apart.
+   */
+  private boolean mayBeOneTrade(MatchTerms own, MatchTerms theirs) {
+    List<Field> differences = fit.differences(own, theirs);
+    if (differences.contains(Field.COMMON_ID) || differences.contains(Field.SIDE)) {
+      return isNear(own, theirs, differences);
+    }
+    int alike =
+        (differences.contains(Field.ISIN) ? 0 : 1)
+            + (differences.contains(Field.AMOUNT) ? 0 : 1)
+            + (isSlip(own.securities(), theirs.securities()) ? 1 : 0);
+    return (own.isTrade() && theirs.isTrade() && alike >= 2) || isNear(own, theirs, differences);
   }
 
   Allegement allegementOf(Listing listing, boolean resemblesOwn) {

@@ -88,7 +88,7 @@ final class Outgoing {
         return;
       }
       drop(listing, note);
-      setOffered(listing, isNewOffer);
+      setOffered(listing, note == Owed.OFFER && listing.state() != State.MATCHED);
       removeIfDone(listing);
     }
   }

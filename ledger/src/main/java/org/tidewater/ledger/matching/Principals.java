@@ -1,8 +1,6 @@
 package org.tidewater.ledger.matching;
 
-import java.util.function.Predicate;
 import org.tidewater.ledger.command.Match;
-import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.protocol.value.HashLock;
@@ -21,7 +19,7 @@ public interface Principals {
   /** Both sides are bound. */
   void matched(long party, HashLock hash, Match.Agreed agreed);
 
-  /** Its taker had ended. It has no listing any more, and needs a new one. */
+  /** Its taker had ended, so it is to be offered again as it was instructed. */
   void unpaired(long party);
 
   void counterpartyCancels(long party);
@@ -32,11 +30,8 @@ public interface Principals {
   /** Whether an instruction here has used this hash, so that no other may settle under it. */
   boolean hasUsed(HashLock hash);
 
-  /** A counterparty has offered these terms, so it has no guess for them that could be met. */
-  void endGuessAgainst(Counterparty from, MatchTerms theirs);
-
-  /** Whether an open instruction with that counterparty, and such terms, has yet to be listed. */
-  boolean hasUnlisted(int pair, Predicate<MatchTerms> wanted);
+  /** Its other side has been offered, and so is not guessing. */
+  void endGuess(long party);
 
   void holdAllWith(Counterparty counterparty);
 }

@@ -180,20 +180,27 @@ final class TermsIndex {
   }
 
   /**
-   * The best that fits: one with the same id, then the closest amount, then the same deadline or
+   * The best that fits: one of its own kind, then the closest amount, then the same deadline or
    * else the earliest, then the oldest.
    */
   @Nullable Listing best(int pair, MatchTerms terms, Predicate<Listing> fits) {
+    Listing kindred = bestOfItsKind(pair, terms, fits);
+    long strangersId = terms.commonId() == CommonId.NONE ? ANY_ID : CommonId.NONE;
+    return kindred != null ? kindred : bestUnder(pair, strangersId, terms, fits);
+  }
+
+  /** Among those that have the common id of these terms, or like them have none. */
+  @Nullable Listing bestOfItsKind(int pair, MatchTerms terms, Predicate<Listing> fits) {
+    return bestUnder(pair, terms.commonId(), terms, fits);
+  }
+
+  private @Nullable Listing bestUnder(
+      int pair, long id, MatchTerms terms, Predicate<Listing> fits) {
     if (!hasAny(pair)) {
       return null;
     }
     List<Listing> found = new ArrayList<>();
-    collect(mirror(pair, terms.commonId(), terms), fits, found);
-    if (terms.commonId() == CommonId.NONE) {
-      collect(mirror(pair, ANY_ID, terms), fits, found);
-    } else if (found.isEmpty()) {
-      collect(mirror(pair, CommonId.NONE, terms), fits, found);
-    }
+    collect(mirror(pair, id, terms), fits, found);
     if (found.size() > 1) {
       found.sort(closestTo(terms));
     }

@@ -25,8 +25,8 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     BY_TICKET,
     /** It tries the hash that an equal instruction at its counterparty would, and sends no note. */
     GUESSING,
-    /** It will be listed once it has no EXPECT or lock. */
-    UNLISTED,
+    /** It will send notes once it has no EXPECT or lock, and its turn has come. */
+    WAITING,
     /** {@link Matching} is looking for its other side. */
     LISTED,
     MATCHED,
@@ -65,7 +65,7 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     set(INSTRUCTED_DEADLINE, order.deadline().epochMillis());
     set(OFFSET, order.date().offsetMinutes());
     set(ORIGINAL, original);
-    become(Pairing.UNLISTED);
+    become(Pairing.WAITING);
   }
 
   Pairing pairing() {
@@ -87,13 +87,11 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
 
   /** Whether it has no hash to try. */
   boolean awaitsMatch() {
-    return is(PAIRING, Pairing.UNLISTED) || is(PAIRING, Pairing.LISTED);
+    return is(PAIRING, Pairing.WAITING) || is(PAIRING, Pairing.LISTED);
   }
 
   boolean hasListing() {
-    return is(PAIRING, Pairing.LISTED)
-        || is(PAIRING, Pairing.PAIRED)
-        || is(PAIRING, Pairing.MATCHED);
+    return isByName() && !is(PAIRING, Pairing.FOUND);
   }
 
   /** Its {@link Counterparty#number}, or 0 if it goes by ticket. */

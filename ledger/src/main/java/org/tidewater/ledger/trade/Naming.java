@@ -2,18 +2,17 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.matching.Matching;
@@ -22,8 +21,10 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.seal.Seals;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.trade.NamedRow.Pairing;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
@@ -44,7 +45,6 @@ public final class Naming implements Principals {
   private final Guesses guesses;
   private final Counterparties counterparties;
   private final Matching matching;
-  private final Unlisted unlisted;
 
   Naming(
       Context context, Parties parties, Archive archive, Lag lag, Counterparties counterparties) {
@@ -52,7 +52,6 @@ public final class Naming implements Principals {
     this.parties = parties;
     this.table = parties.table();
     this.archive = archive;
-    this.unlisted = new Unlisted(table);
     this.guesses = new Guesses(context, lag, parties.pacer());
     this.counterparties = counterparties;
     this.matching = new Matching(context, counterparties, this);
@@ -75,19 +74,25 @@ public final class Naming implements Principals {
   HashLock begin(PartyRow row, Command.Instruct request, int original) {
     Order.Settle order = (Order.Settle) request.order();
     Counterparty other = requireNonNull(counterpartyOf(order));
-    unlisted.oneBegins();
     row.name(other.number(), requireNonNull(request.secret()), order, original);
-    if (isGuessable(order) && !order.held() && row.notBeforeMillis() <= context.nowMillis()) {
-      MatchTerms terms = MatchTerms.of(order, context.hasher());
+    MatchTerms terms = MatchTerms.of(order, context.hasher());
+    HashLock hash = tryGuess(row, order, other, terms);
+    matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing());
+    return hash != null ? hash : offerOf(row);
+  }
+
+  private @Nullable HashLock tryGuess(
+      PartyRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
+    if (isGuessable(order) && row.notBeforeMillis() <= context.nowMillis()) {
       Secret guess = other.guess(order.holdsSecret(), terms);
       HashLock hash = context.hasher().hash(guess);
-      if (!matching.isAlleged(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
+      if (matching.isWorthAGuess(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
         row.setSecret(guess);
         row.guessUntil(guesses.reviewMillis(row));
         return hash;
       }
     }
-    return offerOf(row);
+    return null;
   }
 
   /** The hash that it would have guessed, if any. */
@@ -150,26 +155,27 @@ public final class Naming implements Principals {
 
   /**
    * For one that has no lock. Funds never end a guess, or its first note would point to a credit.
+   * Nor does a client's hold, or its counterparty could tell that from a shortage.
    */
   void reviewGuess(PartyRow row) {
     if (context.nowMillis() >= row.guessEndMillis()) {
-      row.guessUntil(row.guessEndMillis() == 0 ? 0 : nextReviewMillis(row));
+      boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.number());
+      row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
     }
-    if (context.nowMillis() >= row.guessEndMillis() || row.isHeld()) {
-      row.become(Pairing.UNLISTED);
+    if (context.nowMillis() >= row.guessEndMillis() || mayHaveSettledByNotes(row)) {
+      stopGuessing(row);
     }
   }
 
-  /**
-   * An offer finds only a guess of exactly its terms. So one that a backlog prolongs looks for an
-   * offer itself, since a counterparty that has made one is guessing no more.
-   */
-  private long nextReviewMillis(PartyRow row) {
-    if (matching.hasAllegements(row.pair())
-        && matching.isAlleged(row.pair(), MatchTerms.of(row.order(), context.hasher()))) {
-      return 0;
-    }
-    return guesses.reviewMillis(row);
+  /** In books that were lost. Only one that is not guessing looks for such legs. */
+  private boolean mayHaveSettledByNotes(PartyRow row) {
+    return row.isHeld()
+        && (context.isRaised(Alarm.REBUILT) || row.hold().cause() == Standing.Cause.LOST_WORK);
+  }
+
+  void stopGuessing(PartyRow row) {
+    row.become(Pairing.WAITING);
+    matching.endGuess(row.number());
   }
 
   /** For one that has no EXPECT or lock. */
@@ -178,7 +184,7 @@ public final class Naming implements Principals {
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
-    matching.list(table.enrol(row), row.pair(), row.hash(), row.order());
+    matching.open(row.number(), row.hash(), requireNonNull(row.order().byName()).allegement());
   }
 
   /** By ticket it is noise, so that no ledger on the way can tell the two apart. */
@@ -228,7 +234,7 @@ public final class Naming implements Principals {
   public void unpaired(long party) {
     PartyRow row = table.get(party);
     dropAgreedTerms(row);
-    row.become(Pairing.UNLISTED);
+    row.become(Pairing.WAITING);
     parties.party(row).advance();
   }
 
@@ -266,11 +272,6 @@ public final class Naming implements Principals {
     return hasPlayed(hash, false) || hasPlayed(hash, true);
   }
 
-  @Override
-  public boolean hasUnlisted(int pair, Predicate<MatchTerms> wanted) {
-    return unlisted.hasAny(pair, wanted);
-  }
-
   /** Rule 10: whether an instruction, open or finished, has this hash in this part. */
   boolean hasPlayed(HashLock hash, boolean holdsSecret) {
     return table.firstPlayer(hash, holdsSecret, _ -> true) != null
@@ -278,15 +279,9 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void endGuessAgainst(Counterparty from, MatchTerms theirs) {
-    if (theirs.commonId() == CommonId.NONE || !from.isLive()) {
-      return;
-    }
-    boolean sells = !theirs.holdsSecret();
-    PartyRow row =
-        table.firstPlayer(
-            context.hasher().hash(from.guess(sells, theirs)), sells, PartyRow::isGuessing);
-    if (row != null) {
+  public void endGuess(long party) {
+    PartyRow row = table.find(party);
+    if (row != null && row.isGuessing()) {
       row.guessUntil(0);
       parties.party(row).advance();
     }
@@ -295,5 +290,21 @@ public final class Naming implements Principals {
   @Override
   public void holdAllWith(Counterparty counterparty) {
     parties.holdAll(row -> row.pair() == counterparty.number(), HoldState::heldBy);
+  }
+
+  Section section() {
+    Section listings = matching.section();
+    return new Section(
+        listings.tag(), listings.freezer(), listings.restorer().andThen(_ -> enterTheRest()));
+  }
+
+  /** Version 4 stored no listing for an instruction that had sent no note. */
+  private void enterTheRest() {
+    for (PartyRow row :
+        PartyTable.oldestFirst(
+            table.rows(),
+            one -> one.hasListing() && !one.isFinished() && !matching.knows(one.number()))) {
+      matching.enter(row.number(), row.pair(), MatchTerms.of(row.order()), row.isGuessing());
+    }
   }
 }

@@ -209,7 +209,8 @@ public final class Parties {
     gate.ended(row, settled);
     if (row.hasListing()) {
       naming.matching().close(row.number());
-    } else if (settled && row.isGuessing()) {
+    }
+    if (settled && row.isGuessing()) {
       naming.guesses().settled(row);
     }
   }
@@ -487,7 +488,7 @@ public final class Parties {
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
-    sections.add(naming.matching().section());
+    sections.add(naming.section());
     sections.add(naming.guesses().section());
     sections.add(dateDoors.section());
     sections.add(dateNotes.section());

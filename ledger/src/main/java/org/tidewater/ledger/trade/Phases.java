@@ -127,7 +127,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   }
 
   private Phase unmatched() {
-    if (!row.hasListing()
+    if (row.pairing() == NamedRow.Pairing.WAITING
         && row.getting() == Getting.OPEN
         && parties.lostWork().mayMatch(row)
         && parties.pacer().takeTurn(row)) {
@@ -153,7 +153,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     next.giveTo(row);
     row.setBackoff(0, 0);
     if (row.isGuessing() && isEarly()) {
-      row.become(NamedRow.Pairing.UNLISTED);
+      parties.naming().stopGuessing(row);
     }
     Phase imposed = imposed();
     return imposed == Phase.CHANGING_DAY ? Phase.DUE : imposed;
@@ -189,7 +189,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
 
   /** Unmatched, on hold or before its date, it has no claim and no EXPECT. */
   private Phase standBy(long untilMillis) {
-    parties.setTimer(row, Math.min(untilMillis, expiryMillis()));
+    parties.setTimer(row, Math.min(untilMillis, lastMillis()));
     party.withdraw();
     parties.allocator().leave(row);
     parties.readiness().forget(row);

@@ -1,0 +1,111 @@
+package org.tidewater.ledger.matching;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Deadline;
+
+/**
+ * Which ticket goes with which taker, and when. It changes nothing.
+ *
+ * <p>Two instructions are <em>strangers</em> if only one has a common id. They match last, since
+ * either may be the other side of an instruction of its own kind.
+ */
+record Choices(Context context, Listings listings, Fit fit) {
+  /** Two sides of one execution seldom instruct further apart. */
+  private static final long MARGINS_OF_PATIENCE = 20;
+
+  boolean mayTake(Listing taker, Listing ticket) {
+    return fit.matches(ticket.terms(), taker.terms(), context.nowMillis())
+        && (!ticket.isReserved() || ticket.taker() == taker.offer().word0());
+  }
+
+  /** An open taker's best ticket, or an alleged ticket's best taker. */
+  @Nullable Listing bestFor(Listing seeker) {
+    return best(seeker, (taker, ticket) -> mayTake(taker, ticket) && areFree(taker, ticket));
+  }
+
+  /** Whether it would have one, if nothing had to be left for another. */
+  boolean hasAnyFit(Listing seeker) {
+    return best(seeker, this::mayTake) != null;
+  }
+
+  private @Nullable Listing best(Listing seeker, BiPredicate<Listing, Listing> takes) {
+    return seeker.isIssuer()
+        ? listings.open().best(seeker.pair(), seeker.terms(), one -> takes.test(one, seeker))
+        : listings.alleged().best(seeker.pair(), seeker.terms(), one -> takes.test(seeker, one));
+  }
+
+  private boolean areFree(Listing taker, Listing ticket) {
+    return !taker.isStrangerTo(ticket)
+        || !(hasKin(listings.alleged(), taker) || hasKinHere(ticket));
+  }
+
+  /** Whether an unmatched instruction here has a better right to an allegement than a stranger. */
+  boolean hasKinHere(Listing theirs) {
+    return listings.unmatched().stream().anyMatch(own -> hasKin(own, theirs));
+  }
+
+  /** A namesake counts even if its terms differ, since one of the two is then to be amended. */
+  private boolean hasKin(TermsIndex index, Listing listing) {
+    MatchTerms terms = listing.terms();
+    return terms.commonId() == CommonId.NONE
+        ? index.bestOfItsKind(listing.pair(), terms, fits(terms)) != null
+        : index.hasNamesake(listing.pair(), terms);
+  }
+
+  Predicate<Listing> fits(MatchTerms terms) {
+    return one -> fit.matches(one.terms(), terms, context.nowMillis());
+  }
+
+  /** From when the two may match. Strangers give their own kind time to be instructed. */
+  long ripeMillis(Listing one, Listing other) {
+    long metMillis = Math.max(one.listedMillis(), other.listedMillis());
+    return one.isStrangerTo(other)
+        ? metMillis
+            + Math.min(
+                patienceMillis(one.deadline(), metMillis),
+                patienceMillis(other.deadline(), metMillis))
+        : 0;
+  }
+
+  /** It comes out of the time that an attempt does not need. */
+  private long patienceMillis(Deadline deadline, long fromMillis) {
+    Ladder ladder = context.ladder();
+    long spareMillis = ladder.expiryMillis(deadline) - fromMillis - ladder.longestAttemptMillis();
+    return Math.clamp(spareMillis / 2, 0, MARGINS_OF_PATIENCE * ladder.hopMillis());
+  }
+
+  /**
+   * Whether the other side of a guess seems to have been offered, and so is not guessing.
+   *
+   * @param isNew if so, a stranger counts only where there is no time to try the guess first
+   */
+  boolean isInVain(int pair, MatchTerms guessed, boolean isNew) {
+    TermsIndex alleged = listings.alleged();
+    return alleged.hasAny(pair)
+        && (alleged.hasNamesake(pair, guessed)
+            || (!(isNew && patienceMillis(guessed.deadline(), context.nowMillis()) > 0)
+                && alleged.best(pair, guessed, fits(guessed)) != null));
+  }
+
+  /** The guesses that a new allegement shows to be in vain. */
+  List<Listing> guessesEndedBy(Listing theirs) {
+    int pair = theirs.pair();
+    MatchTerms terms = theirs.terms();
+    TermsIndex guessing = listings.guessing();
+    if (!guessing.hasAny(pair) || listings.open().bestOfItsKind(pair, terms, fits(terms)) != null) {
+      return List.of();
+    }
+    Listing best = guessing.best(pair, terms, fits(terms));
+    if (best == null) {
+      return guessing.namesakes(pair, terms);
+    }
+    return best.isStrangerTo(theirs) && hasKinHere(theirs) ? List.of() : List.of(best);
+  }
+}

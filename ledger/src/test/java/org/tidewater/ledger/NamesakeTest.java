@@ -1,0 +1,120 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Allegement;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Deadline;
+
+/** An instruction with a common id and one with none are strangers, and match last. */
+class NamesakeTest extends NamedDesks {
+  @AfterEach
+  void everythingEnds() {
+    assertNothingIsLeft();
+  }
+
+  private Draft side(boolean sells) {
+    return sells ? sale() : purchase();
+  }
+
+  /** With a near deadline strangers do not wait, so only the namesake's own ledger can object. */
+  @ParameterizedTest
+  @CsvSource({"true,60000", "false,60000", "true,18000", "false,18000"})
+  void aNamesakeThatIsGuessingComesBeforeAStrangerThatIsAlleged(boolean sells, long termMillis) {
+    Deadline until = net.in(termMillis);
+    Consumer<Draft> term = draft -> draft.until = until;
+    Handle stranger = side(sells).cents(10_150).with(term).send();
+    net.pass(2_000);
+    Handle first = side(sells).id("X").with(term).send();
+    net.pass(100);
+    Handle second = side(!sells).id("X").with(term).send();
+    net.pass(8_000);
+
+    assertAll(Status.SETTLED, first, second);
+    assertThat(isMatched(stranger)).isFalse();
+    assertThat(allegements(second.ledger)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNamesakeWhoseTermsDifferKeepsAStrangerOutUntilItEnds(boolean sells) {
+    Handle stranger = side(sells).send();
+    Handle wrong = side(sells).id("X").shares(11).send();
+    Handle other = side(!sells).id("X").send();
+    net.pass(15_000);
+    talk();
+    assertThat(isMatched(other)).isFalse();
+
+    wrong.cancel();
+    talk();
+
+    assertAll(Status.SETTLED, stranger, other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHeldSideMatchesJustWhenAShortOneDoes(boolean sells) {
+    side(sells).id("held").held().send();
+    side(sells).id("short").shares(sells ? 5_000 : 1).cents(sells ? 1 : 5_000_000).send();
+    Handle ofHeld = side(!sells).id("held").send();
+    Handle ofShort =
+        side(!sells).id("short").shares(sells ? 5_000 : 1).cents(sells ? 1 : 5_000_000).send();
+    for (int step = 0; step < 10; step++) {
+      net.pass(700);
+      assertThat(isMatched(ofHeld)).isEqualTo(isMatched(ofShort));
+    }
+    assertThat(isMatched(ofHeld)).isTrue();
+  }
+
+  @Test
+  void desksThatBothAcceptAMismatchOfThreeTermsDoNotTradeTwice() {
+    Consumer<Draft> sellers =
+        draft -> draft.with(_ -> draft.tradeDay = 20_000).fromMillis = 1_700_000_000_001L;
+    Consumer<Draft> buyers =
+        draft ->
+            draft.cents(10_500).with(_ -> draft.tradeDay = 20_001).fromMillis = 1_710_000_000_001L;
+    sale().with(sellers).send();
+    purchase().with(buyers).send();
+    talk();
+
+    for (Draft accepting : List.of(sale().with(buyers), purchase().with(sellers))) {
+      accepting.allegement = allegements(accepting.ledger).getFirst().id();
+      assertThat(net.submit(accepting.ledger, accepting.order()))
+          .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
+    }
+  }
+
+  /** Decoding every guess for each acceptance would allocate megabytes. */
+  @Test
+  void anAcceptanceDoesNotReadEveryGuess() {
+    IntStream.range(0, 50).forEach(n -> purchase().shares(1).cents(1_000L * (n + 1)).send());
+    talk();
+    IntStream.range(0, 10_000).forEach(n -> sale().id("X" + n).shares(2_001).cents(900_000).send());
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (Allegement one : allegements("alpha")) {
+      sale()
+          .shares(1)
+          .cents(one.terms().cashUnits())
+          .with(draft -> draft.allegement = one.id())
+          .send();
+    }
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / 50).isLessThan(3_000_000);
+  }
+}
