@@ -7,9 +7,15 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ApprovalRule;
@@ -18,7 +24,9 @@ import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
@@ -27,6 +35,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.posting.JournalLine;
@@ -38,7 +47,7 @@ import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 
 /**
- * What one person cannot do alone, and what the ledger records of each. Ann and Bob share a client.
+ * What one person cannot do alone, and what the ledger records of each. Ann and Amy share a client.
  */
 class FourEyesTest {
   private static final AccountPath OTHER = new AccountPath("fund/other");
@@ -47,7 +56,8 @@ class FourEyesTest {
 
   private final TestNetwork net = TestNetwork.standard();
   private final Grant ann = issue("ann", "desk", Rights.TRADER, "fund");
-  private final Grant bob = issue("bob", "desk", Rights.TRADER, "fund");
+  private final Grant amy = issue("amy", "desk", Rights.TRADER, "fund");
+  private final Grant bob = issue("bob", "bob", Rights.TRADER, "fund");
   private final Grant eve = issue("eve", "eve", Rights.TRADER, "elsewhere");
   private final Grant olga = issue("olga", "olga", Rights.OPERATOR, null);
   private final Grant otto = issue("otto", "otto", Rights.OPERATOR, null);
@@ -58,7 +68,11 @@ class FourEyesTest {
     net.apply("beta", new Command.Open(OTHER));
     ApprovalRule rule =
         new ApprovalRule(
-            true, true, true, List.of(new ApprovalRule.Ceiling(EURO, new Amount(100))));
+            true,
+            true,
+            true,
+            List.of(new ApprovalRule.Ceiling(EURO, new Amount(100))),
+            new TreeMap<>(Map.of(SHARE.code(), 2L)));
     assertThat(as(olga, new Approving.SetRule(rule, Revision.FIRST))).isNull();
   }
 
@@ -66,7 +80,7 @@ class FourEyesTest {
   void aPaymentLeavesOnlyOnceAnotherPersonApprovesIt() {
     Command.Instruct payment = payment(false);
     as(ann, payment);
-    as(bob, payment);
+    as(amy, payment);
     String id = waiting();
     net.restoreTwin("beta");
 
@@ -75,6 +89,7 @@ class FourEyesTest {
     assertThat(as(olga, new Control.Hold(DESK, REFERENCE, false)))
         .isEqualTo(Refusal.RELEASE_UNAPPROVED);
     assertThat(as(ann, new Approving.Decide(id, true))).isEqualTo(Refusal.OWN_PROPOSAL);
+    assertThat(as(amy, new Approving.Decide(id, true))).isEqualTo(Refusal.OWN_PROPOSAL);
     assertThat(as(eve, new Approving.Decide(id, true))).isEqualTo(Refusal.UNKNOWN_PROPOSAL);
     assertThat(status()).isEqualTo(Status.HELD);
 
@@ -129,12 +144,8 @@ class FourEyesTest {
 
   @Test
   void aMoveInAListIsBookedOnceByItsApproval() {
-    net.withTwin("beta")
-        .forEach(ledger ->
-            ledger.applyAll(
-                net.in(0).epochMillis(),
-                List.of(new Command.InOrder(1, DESK, null), new Access.Signed(ann, move()))));
-    assertThat(as(bob, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
+    sendInOrder(null, List.of(move()));
+    assertThat(as(amy, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
 
     assertThat(as(bob, new Approving.Decide(waiting(), true))).isNull();
@@ -143,18 +154,181 @@ class FourEyesTest {
   }
 
   @Test
-  void whatWasRejectedOrLapsedOrLostItsMakerIsNotCarriedOut() {
+  void aRejectionOutlastsItsDayAndTheRule() {
+    Access.Issue puppet = new Access.Issue(grant("puppet", "puppet", Rights.TRADER, null));
+    as(ann, move());
+    as(bob, new Approving.Decide(waiting(), false));
+    as(olga, puppet);
+    as(otto, new Approving.Decide(waiting(), false));
+
+    for (Runnable change :
+        List.<Runnable>of(() -> {}, () -> net.pass(25 * 3_600_000L), this::endRule)) {
+      change.run();
+      assertThat(as(ann, move())).isEqualTo(Refusal.NOT_APPROVED);
+      assertThat(as(olga, puppet)).isEqualTo(Refusal.NOT_APPROVED);
+    }
+  }
+
+  @Test
+  void aMoveThatLapsedIsNeverBooked() {
     as(ann, move());
     String id = waiting();
-    as(bob, new Approving.Decide(id, false));
-    assertThat(as(ann, move())).isEqualTo(Refusal.NOT_APPROVED);
-
+    endRule();
     net.pass(25 * 3_600_000L);
+
     assertThat(as(bob, new Approving.Decide(id, true))).isEqualTo(Refusal.UNKNOWN_PROPOSAL);
+    assertThat(as(ann, move())).isEqualTo(Refusal.APPROVAL_LAPSED);
+  }
+
+  @Test
+  void aWaitingMoveOwnsItsReferenceUnderAnyRule() {
+    as(ann, move());
+    String id = waiting();
+    endRule();
+
     assertThat(as(ann, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
+    assertThat(books().rehearse(List.of(payment(false)), books().nowMillis()))
+        .containsExactly(new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE));
+    assertThat(as(ann, payment(false))).isEqualTo(Refusal.REFERENCE_CONFLICT);
+    assertThat(as(bob, new Approving.Decide(id, true))).isNull();
+    assertThat(net.holding("beta", OTHER, EURO).balance().units()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatARevokedMakerAskedForIsApprovedOnlyOnceItIsSentAgain(boolean isMove) {
+    Command.Instruct request = isMove ? move() : payment(false);
+    as(ann, request);
     as(olga, new Access.Revoke(ann.name()));
-    assertThat(as(bob, new Approving.Decide(id, true))).isEqualTo(Refusal.MAKER_REVOKED);
-    assertThat(books().lookUp(DESK, REFERENCE)).isNull();
+
+    assertThat(as(bob, new Approving.Decide(waiting(), true))).isEqualTo(Refusal.MAKER_REVOKED);
+    net.run();
+    assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
+
+    as(amy, request);
+    assertThat(as(bob, new Approving.Decide(waiting(), true))).isNull();
+    assertThat(status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void theMovesOfAListWaitInItsOrderAndMayFundEachOther() {
+    List<Command.Instruct> moves =
+        IntStream.range(0, 9)
+            .mapToObj(n ->
+                new Command.Instruct(
+                    DESK,
+                    new Reference("m" + n),
+                    new Order.Move(
+                        n % 2 == 0 ? MAIN : OTHER,
+                        n % 2 == 0 ? OTHER : MAIN,
+                        new Leg(EURO, new Amount(1_000 - n))),
+                    null))
+            .toList();
+    sendInOrder(null, moves.subList(0, 5));
+    sendInOrder(moves.get(4).reference(), moves.subList(5, 9));
+    net.restoreTwin("beta");
+
+    List<Proposal> listed = books().proposals().waiting("", books().nowMillis()).toList();
+    assertThat(listed).map(Proposal::request).isEqualTo(moves);
+    assertThat(as(bob, new Approving.Decide(listed.get(7).id(), false))).isNull();
+    for (int early : new int[] {1, 5, 8}) {
+      assertThat(as(bob, new Approving.Decide(listed.get(early).id(), true)))
+          .isEqualTo(Refusal.APPROVED_OUT_OF_TURN);
+    }
+    for (Proposal next : listed.subList(0, 7)) {
+      assertThat(as(bob, new Approving.Decide(next.id(), true))).isNull();
+    }
+    assertThat(as(bob, new Approving.Decide(waiting(), true)))
+        .isEqualTo(Refusal.INSUFFICIENT_BALANCE);
+  }
+
+  @Test
+  void aMoveThatIsPutOffDoesNotWaitForApproval() {
+    sendInOrder(new Reference("yet to come"), List.of(move()));
+
+    assertThat(books().proposals().waiting("", books().nowMillis())).isEmpty();
+  }
+
+  @Test
+  void aHoldingIsNotSoldForACent() {
+    net.fund("beta", SHARE, 5);
+    assertThat(net.sell("beta", 2, 1).status()).isEqualTo(Status.PENDING);
+    Instruction large = net.sell("beta", 3, 1).now();
+    assertThat(large.status()).isEqualTo(Status.HELD);
+
+    List<ApprovalRule.Ceiling> cash = books().proposals().rule().tradesAbove();
+    assertThat(
+            new ApprovalRule(true, false, false, cash).covers(large.order(), Rulebook.UNPUBLISHED))
+        .isTrue();
+    ApprovalRule wide =
+        new ApprovalRule(true, false, false, cash, new TreeMap<>(Map.of(ApprovalRule.OTHER, 3L)));
+    assertThat(
+            wide.covers(large.order().rescaled(isin -> isin.withDecimals(2)), Rulebook.UNPUBLISHED))
+        .isFalse();
+  }
+
+  @Test
+  void aMatchedTradeThatWasRejectedSaysSoUntilItEnds() {
+    Cards.add(net, "alpha", Cards.of("beta", 1));
+    Cards.add(net, "beta", Cards.of("alpha", 1));
+    as(otto, new Approving.Decide(waiting(), true));
+    Order.Settle sale =
+        new Order.Settle(
+            Side.DELIVER,
+            split(SHARE, 1),
+            split(EURO, 500),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null);
+    net.instruct("alpha", sale.named(new PartyNames(null, new PartyName("beta"), ByName.PLAIN)));
+    as(ann, new Command.Instruct(DESK, REFERENCE, purchaseByName(500), net.drawSecret()));
+    net.pass(10_000);
+    as(bob, new Approving.Decide(waiting(), false));
+    as(olga, new Control.Hold(DESK, REFERENCE, true));
+    net.restoreTwin("beta");
+
+    assertThat(books().lookUp(DESK, REFERENCE).standing().cause())
+        .isEqualTo(Standing.Cause.REJECTED);
+    assertThat(as(olga, new Control.Hold(DESK, REFERENCE, false))).isEqualTo(Refusal.NOT_APPROVED);
+  }
+
+  @Test
+  void aRestoreDropsWhatOperatorsHadAskedFor() {
+    Grant desk = grant("desk", "desk", Rights.TRADER, "fund");
+    net.apply(
+        "beta",
+        new Access.FromFile(new ClientId("first"), Rights.OPERATOR, new Access.Issue(desk)));
+    Approving.Decide word = new Approving.Decide(waiting(), true);
+
+    net.apply("beta", new Command.Restored());
+    books()
+        .config()
+        .neighbours()
+        .forEach(parent -> net.apply("beta", new Command.Compared(parent, 0, 0)));
+
+    assertThat(
+            net.apply("beta", new Access.FromFile(new ClientId("second"), Rights.OPERATOR, word)))
+        .isEqualTo(new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE));
+  }
+
+  private void sendInOrder(Reference after, List<Command.Instruct> moves) {
+    List<Command> entry = new ArrayList<>(List.of(new Command.InOrder(moves.size(), DESK, after)));
+    moves.forEach(move -> entry.add(new Access.Signed(ann, move)));
+    net.withTwin("beta").forEach(ledger -> ledger.applyAll(net.in(0).epochMillis(), entry));
+  }
+
+  private void endRule() {
+    Approving.SetRule off = new Approving.SetRule(ApprovalRule.OFF, books().proposals().revision());
+    as(olga, off);
+    Proposal asked =
+        books()
+            .proposals()
+            .waiting("", books().nowMillis())
+            .filter(one -> one.request().equals(off))
+            .findAny()
+            .orElseThrow();
+    assertThat(as(otto, new Approving.Decide(asked.id(), true))).isNull();
   }
 
   @Test
@@ -195,8 +369,15 @@ class FourEyesTest {
     as(ann, move());
     assertThat(as(ann, new Command.Cancel(DESK, REFERENCE))).isEqualTo(Refusal.MOVE_IS_WAITING);
     assertThat(as(ann, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
-    as(olga, new Access.Revoke(ann.name()));
-    as(bob, new Approving.Decide(waiting(), true));
+    Order all = new Order.Move(MAIN, OTHER, new Leg(EURO, new Amount(1_000)));
+    String id = waiting();
+    net.pass(1);
+    as(ann, new Command.Instruct(DESK, new Reference("all"), all, null));
+    as(
+        bob,
+        new Approving.Decide(
+            books().proposals().waiting("", books().nowMillis()).toList().getLast().id(), true));
+    assertThat(as(bob, new Approving.Decide(id, true))).isEqualTo(Refusal.INSUFFICIENT_BALANCE);
     assertThat(recorded("it")).containsExactly("ann ASK_APPROVAL", "bob APPROVE", "bob FAIL");
   }
 

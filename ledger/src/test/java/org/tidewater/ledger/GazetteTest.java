@@ -68,6 +68,18 @@ class GazetteTest extends NamedDesks {
   }
 
   @Test
+  void theRecordOfActionsHasWhatWasPublished() {
+    Bulletin wide = new Bulletin.Tolerances(List.of(new Tolerance(EURO, 4_750_00, 9_000_00, 1)));
+    for (Bulletin bulletin : List.of(wide, RebuildFixture.closedOn(22_000))) {
+      net.apply("M", new Command.Publish(bulletin, Revision.ANY));
+    }
+
+    assertThat(net.ledgers.get("M").postings().actions(0, Long.MAX_VALUE).toList().toString())
+        .contains(
+            "4750.00 EUR, or 9000.00 EUR above 0.01 EUR", "23:59:59 for trades", "2030-03-27");
+  }
+
+  @Test
   void aWiderToleranceMatchesWhatIsAlreadyOpen() {
     Handle sale = sale().send();
     purchase().cents(10_500).send();

@@ -50,6 +50,8 @@ public record Waiting(
      */
     NETWORK,
     /** It may have settled in books that were lost, and will end once that is known. */
-    REBUILD
+    REBUILD,
+    /** A second person has rejected it. It cannot settle, and ends once the other side cancels. */
+    REJECTED
   }
 }

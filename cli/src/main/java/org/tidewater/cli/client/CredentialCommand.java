@@ -128,7 +128,9 @@ public final class CredentialCommand {
       } catch (CompletionException e) {
         ApiError error = ApiException.errorOf(e);
         if (error != null && error.code() == ErrorCode.AWAITING_APPROVAL) {
-          note("Run this again once it is approved, to write the profile.");
+          note(
+              "Run this again once it is approved, to write the profile. Its token's SHA-256 is "
+                  + Tokens.sha256(ClientProfile.read(pending).token()));
         } else if (!again && error != null && error.code() != ErrorCode.UNKNOWN_OUTCOME) {
           Files.delete(pending);
         } else if (error != null && error.code().isLasting()) {

@@ -44,6 +44,11 @@ abstract class InstructingCommand extends LedgerCommand {
       ApiError error = ApiException.errorOf(e);
       if (error != null && error.code() == ErrorCode.UNKNOWN_OUTCOME) {
         noteDoubt();
+      } else if (error != null && error.code() == ErrorCode.AWAITING_APPROVAL) {
+        note(
+            "To learn the result, run this again with --reference "
+                + reference()
+                + ". Under any other reference it is a second request.");
       }
       throw e;
     }

@@ -3,7 +3,6 @@ package org.tidewater.cli.oversight;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -27,11 +26,11 @@ public final class ApprovalsCommand extends LedgerCommand {
       names = "--out",
       paramLabel = "CSV",
       description =
-          "Writes them for 'approve --file' or 'reject --file'. Keep the rows that you mean.")
+          "Writes them for 'approve --file' or 'reject --file'. Delete the rows that you do not mean, and change nothing else.")
   private @Nullable Path out;
 
-  @Override
-  protected boolean run(LedgerClient client) throws IOException {
+  /** In the order in which they can be approved. */
+  static List<Approval> waiting(LedgerClient client) {
     List<Approval> all = new ArrayList<>();
     String cursor = null;
     do {
@@ -39,7 +38,12 @@ public final class ApprovalsCommand extends LedgerCommand {
       all.addAll(page.approvals());
       cursor = page.next();
     } while (cursor != null);
-    all.sort(Comparator.comparing(Approval::askedAt));
+    return all;
+  }
+
+  @Override
+  protected boolean run(LedgerClient client) throws IOException {
+    List<Approval> all = waiting(client);
     if (out == null) {
       print(
           new Approval.Page(all, null),

@@ -3,7 +3,10 @@ package org.tidewater.cli.oversight;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
@@ -11,6 +14,7 @@ import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.files.csv.CsvRow;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -52,9 +56,21 @@ public abstract class DecideCommand extends LedgerCommand {
   protected boolean run(LedgerClient client) throws IOException {
     require(ids.isEmpty() != (file == null), "give either ids or --file");
     List<String> chosen = new ArrayList<>(ids);
-    if (file != null) {
-      ApprovalsCommand.TABLE.read(file, row -> chosen.add(row.text("id")));
+    List<Approval> waiting = ApprovalsCommand.waiting(client);
+    Map<String, Integer> places = new HashMap<>();
+    for (int place = 0; place < waiting.size(); place++) {
+      places.put(waiting.get(place).id(), place);
     }
+    if (file != null) {
+      ApprovalsCommand.TABLE.read(
+          file,
+          row -> {
+            Integer place = places.get(row.text("id"));
+            checkUnmarked(row, place == null ? null : waiting.get(place));
+            chosen.add(row.text("id"));
+          });
+    }
+    chosen.sort(Comparator.comparing(id -> places.getOrDefault(id, -1)));
     List<ItemResult<Done>> results =
         client
             .approvals()
@@ -68,5 +84,17 @@ public abstract class DecideCommand extends LedgerCommand {
               + Objects.toString(results.get(i).error(), approves ? "approved" : "rejected"));
     }
     return results.stream().allMatch(result -> result.error() == null);
+  }
+
+  /** A mark or a correction means something that this command would not do. */
+  private static void checkUnmarked(CsvRow row, @Nullable Approval listed) {
+    String advice =
+        "; every row of the file is decided as it was listed, so delete the rows that you do not mean, and change nothing else";
+    if (row.hasOtherText()) {
+      throw row.problem("", "has a cell outside the columns that 'approvals --out' wrote" + advice);
+    }
+    if (listed != null && !row.text("what").equals(listed.text().strip())) {
+      throw row.problem("what", "differs from what is waiting" + advice);
+    }
   }
 }

@@ -1,6 +1,8 @@
 package org.tidewater.cli.oversight;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static org.tidewater.ledger.command.ApprovalRule.OTHER;
 
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +22,9 @@ public final class FourEyesCommand extends LedgerCommand {
   @Option(names = "--payments", description = "Transfers out, of cash or of securities.")
   private boolean payments;
 
-  @Option(names = "--moves", description = "Moves, issues and redemptions.")
+  @Option(
+      names = "--moves",
+      description = "Moves, issues, redemptions, and internal instructions that give something.")
   private boolean moves;
 
   @Option(
@@ -28,6 +32,13 @@ public final class FourEyesCommand extends LedgerCommand {
       paramLabel = "CURRENCY=AMOUNT",
       description = "Give it once for each currency. Every trade in any other then needs approval.")
   private Map<String, String> limits = new TreeMap<>();
+
+  @Option(
+      names = "--sales-above",
+      paramLabel = "ISIN=QUANTITY",
+      description =
+          "Give it once for each ISIN, and as other=QUANTITY for the rest. Under any threshold, every sale of an ISIN with no quantity needs approval.")
+  private Map<String, String> quantities = new TreeMap<>();
 
   @Option(names = "--on", description = "Only what every rule covers.")
   private boolean on;
@@ -37,10 +48,10 @@ public final class FourEyesCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) {
-    boolean wanted = on || payments || moves || !limits.isEmpty();
+    boolean wanted = on || payments || moves || !limits.isEmpty() || !quantities.isEmpty();
     require(!(wanted && off), "--off goes with no other choice");
     if (wanted || off) {
-      client.approvals().setRule(new FourEyes(wanted, payments, moves, limits)).join();
+      client.approvals().setRule(new FourEyes(wanted, payments, moves, limits, quantities)).join();
     }
     FourEyes.Current current = client.approvals().rule().join();
     print(current, text(current.rule()));
@@ -57,6 +68,14 @@ public final class FourEyesCommand extends LedgerCommand {
     requireNonNull(rule.tradesAbove())
         .forEach(
             (currency, amount) -> text.append("trades above %s %s, ".formatted(amount, currency)));
+    Map<String, String> sales = requireNonNullElse(rule.salesAbove(), Map.of());
+    sales.forEach((isin, most) ->
+        text.append(
+            "sales above %s of %s, "
+                .formatted(most, isin.equals(OTHER) ? "any other ISIN" : isin)));
+    if (!sales.containsKey(OTHER) && !(sales.isEmpty() && rule.tradesAbove().isEmpty())) {
+      text.append(sales.isEmpty() ? "every sale, " : "every sale of any other ISIN, ");
+    }
     return text + "new credentials, new cards and changes to this rule.";
   }
 }

@@ -7,9 +7,11 @@ import static org.tidewater.cli.live.LiveNetwork.SHARES;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.live.LiveNetwork;
 
 /** Approvals and the record of actions, in the console and the commands, on real processes. */
@@ -20,12 +22,14 @@ class ConsoleOversightTest extends ConsoleFixture {
     live.succeed("counterparty exchange --dir " + live.network().folder().path());
     fund(ALDER, "desk/main");
     String ann = issue("ann --role trader --account desk --client desk");
-    String bob = issue("bob --role trader --account desk --client desk");
+    String bob = issue("bob --role trader --account desk");
     signIn(ALDER, live.network().profile(ALDER).token());
     browser.click("header", "Oversight");
     browser.sees("#oversight", "Set the rule");
     browser.find("#oversight [name=on]").click();
+    browser.find("#oversight [name=moves]").click();
     browser.fill("#oversight", "trades_above", "EUR=0 USD=1000");
+    browser.fill("#oversight", "sales_above", "other=10");
     browser.click("#oversight", "Set the rule");
     browser.sees("#oversight", "second operator");
     browser.photograph("oversight");
@@ -74,6 +78,42 @@ class ConsoleOversightTest extends ConsoleFixture {
     assertThat(Files.readString(actions))
         .isEqualTo(live.succeed("actions --ledger alder"))
         .contains("file:operator,issue_credential,,otto", "bob,approve,desk,big");
+
+    aMarkedFileApprovesNothing(ann, bob);
+    anApproverSeesEveryTerm(ann);
+  }
+
+  private static void aMarkedFileApprovesNothing(String ann, String bob) throws IOException {
+    live.client(ALDER).open("desk/side").join();
+    assertThat(live.fail("move --from desk/main --to desk/side --asset USD --amount 64" + ann))
+        .contains("--reference move-");
+    Path file = folder.resolve("marked.csv");
+    live.succeed("approvals --out " + file + bob);
+    List<String> lines = Files.readAllLines(file);
+
+    Files.write(file, List.of(lines.getFirst() + ",Approved", lines.getLast() + ",NO"));
+    assertThat(live.fail("approve --file " + file + bob)).contains("outside the columns");
+    Files.write(file, List.of(lines.getFirst(), lines.getLast().replace("64.00", "6.40")));
+    assertThat(live.fail("approve --file " + file + bob)).contains("differs from what is waiting");
+    Files.write(file, lines);
+    live.succeed("reject --file " + file + bob);
+    assertThat(live.succeed("actions --ledger alder")).contains("move 64.00 USD from desk/main");
+  }
+
+  private static void anApproverSeesEveryTerm(String ann) throws IOException {
+    live.succeed(
+        "instruct --by-name --side sell --counterparty birch --currency USD --amount 0.01 --quantity 30 --isin "
+            + SHARES
+            + " --allocate desk/main=18 --allocate desk/side=12 --cash-account desk/side --trade-date 2026-01-05"
+            + ann);
+    browser.sees(
+        "#approvals", "desk/main (18) and desk/side (12)", "deadline 20", "trade date 2026-01-05");
+
+    Path carol = folder.resolve("carol");
+    String told = live.fail("credential issue carol --role trader --ledger alder --out " + carol);
+    String hash = Tokens.sha256(ClientProfile.read(folder.resolve("carol.pending")).token());
+    assertThat(List.of(told, live.succeed("approvals --ledger alder")))
+        .allMatch(text -> text.contains(hash));
   }
 
   /** Gives the option with which a command acts as that person. */

@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
@@ -41,6 +42,12 @@ public final class CsvRow {
   /** As {@link #text(String)}, by position. */
   public static String text(List<String> cells, int position) {
     return position < cells.size() ? trim(cells.get(position)) : "";
+  }
+
+  /** Whether any field outside the table's columns is filled in. */
+  public boolean hasOtherText() {
+    return IntStream.range(0, fields.getFieldCount())
+        .anyMatch(at -> !positions.containsValue(at) && !text(fields, at).isEmpty());
   }
 
   /** A field that must be filled in. The parser refuses with an IllegalArgumentException. */

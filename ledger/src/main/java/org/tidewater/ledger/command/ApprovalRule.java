@@ -2,8 +2,11 @@ package org.tidewater.ledger.command;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -20,8 +23,25 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param moves with issues, redemptions, and the internal instructions that could stand for one
  * @param tradesAbove the most that a trade may be in each currency. Unless it is empty, that is
  *     nothing for a currency that it lacks
+ * @param salesAbove the most whole units of each ISIN that a sale may deliver. A ledger knows no
+ *     prices, so a sale's cash says nothing of what it gives away
  */
-public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Ceiling> tradesAbove) {
+public record ApprovalRule(
+    boolean on,
+    boolean payments,
+    boolean moves,
+    List<Ceiling> tradesAbove,
+    SortedMap<String, Long> salesAbove) {
+  /** In place of an ISIN, for all that have no quantity of their own. */
+  public static final String OTHER = "other";
+
+  /** How the rule's first byte is stored. */
+  private enum Form {
+    OFF,
+    ON,
+    WITH_QUANTITIES
+  }
+
   /** Unlike a leg, it may be of nothing. */
   public record Ceiling(Asset asset, Amount amount) {
     boolean admits(Leg cash, boolean mayRise, Rulebook rulebook) {
@@ -48,9 +68,15 @@ public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Cei
   public ApprovalRule {
     tradesAbove =
         tradesAbove.stream().sorted(Comparator.comparing(limit -> limit.asset().code())).toList();
-    if (!on && (payments || moves || !tradesAbove.isEmpty())) {
+    salesAbove = Collections.unmodifiableSortedMap(new TreeMap<>(salesAbove));
+    if (!on && (payments || moves || !tradesAbove.isEmpty() || !salesAbove.isEmpty())) {
       throw new IllegalArgumentException("a rule that is off covers nothing");
     }
+  }
+
+  /** One with no quantities. */
+  public ApprovalRule(boolean on, boolean payments, boolean moves, List<Ceiling> tradesAbove) {
+    this(on, payments, moves, tradesAbove, new TreeMap<>());
   }
 
   public boolean covers(Order order, Rulebook rulebook) {
@@ -60,6 +86,9 @@ public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Cei
       return true;
     } else if (settle.kind() == Kind.TRANSFER) {
       return payments && settle.gives() != null;
+    } else if (settle.side() == Side.DELIVER
+        && isTooMany(requireNonNull(settle.securities()).leg())) {
+      return true;
     } else if (tradesAbove.isEmpty()) {
       return false;
     }
@@ -69,15 +98,34 @@ public record ApprovalRule(boolean on, boolean payments, boolean moves, List<Cei
     return tradesAbove.stream().noneMatch(limit -> limit.admits(cash, mayRise, rulebook));
   }
 
+  private boolean isTooMany(Leg sold) {
+    Long most = salesAbove.getOrDefault(sold.asset().code(), salesAbove.get(OTHER));
+    return most == null
+        ? !(tradesAbove.isEmpty() && salesAbove.isEmpty())
+        : Math.ceilDiv(sold.amount().units(), Math.powExact(10L, sold.asset().decimals())) > most;
+  }
+
   public void write(ByteWriter out) {
-    out.writeBoolean(on)
+    out.writeEnum(!on ? Form.OFF : salesAbove.isEmpty() ? Form.ON : Form.WITH_QUANTITIES)
         .writeBoolean(payments)
         .writeBoolean(moves)
         .writeList(tradesAbove, Ceiling::write);
+    if (!salesAbove.isEmpty()) {
+      out.writeList(
+          salesAbove.entrySet(),
+          (most, _) -> out.writeString(most.getKey()).writeLong(most.getValue()));
+    }
   }
 
   public static ApprovalRule read(ByteReader in) {
-    return new ApprovalRule(
-        in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readList(Ceiling::read));
+    Form form = in.readEnum(Form.values());
+    boolean payments = in.readBoolean();
+    boolean moves = in.readBoolean();
+    List<Ceiling> tradesAbove = in.readList(Ceiling::read);
+    SortedMap<String, Long> salesAbove = new TreeMap<>();
+    for (int left = form == Form.WITH_QUANTITIES ? in.readCount() : 0; left > 0; left--) {
+      salesAbove.put(in.readString(), in.readLong());
+    }
+    return new ApprovalRule(form != Form.OFF, payments, moves, tradesAbove, salesAbove);
   }
 }

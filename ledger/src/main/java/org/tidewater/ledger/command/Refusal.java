@@ -33,16 +33,21 @@ public enum Refusal {
   TICKET_BY_NAME("an instruction goes by name or by ticket, and not by both"),
   /** It may yet be carried out. */
   AWAITS_APPROVAL(
-      "this waits for a second person, and is carried out if one approves it within a day; send it again to learn whether it was"),
+      "this waits for a second person, and is carried out if one approves it within a day; send the same request again to learn whether it was"),
   MOVE_IS_WAITING(
       "nothing changed: a move with this reference waits for a second person; to withdraw it, reject it among the approvals"),
   NOT_APPROVED("this needs a second person, and was rejected"),
+  APPROVAL_LAPSED("this needs a second person, and nobody approved it within a day"),
+  APPROVED_OUT_OF_TURN(
+      "nothing changed: a move ahead of this one in its batch still waits; approve or reject that first"),
   RELEASE_UNAPPROVED("this instruction has not been approved, so it cannot be released"),
-  OWN_PROPOSAL("you asked for this yourself, so another person must approve it"),
+  OWN_PROPOSAL(
+      "you or your client asked for this, so a person with another client must approve it"),
   UNKNOWN_PROPOSAL(
       "nothing that you may decide is waiting under this id; it may have been amended, or have ended"),
   DECIDED_OTHERWISE("this has already been decided the other way"),
-  MAKER_REVOKED("the credential that asked for this has been revoked, so it was dropped"),
+  MAKER_REVOKED(
+      "the credential that asked for this has been revoked; reject it, or have it sent again with a valid one"),
   /** Worth retrying. */
   TOO_MANY_PROPOSALS("too much is waiting for approval; decide some of it first"),
   UNKNOWN_ALLEGEMENT(

@@ -88,6 +88,8 @@ public record Standing(
     /**
      * The ledger holds it, because an operator has booked a lost settlement that may be its own.
      */
-    LOOK_ALIKE
+    LOOK_ALIKE,
+    /** A second person has rejected it, and it is open only until its counterparty cancels too. */
+    REJECTED
   }
 }

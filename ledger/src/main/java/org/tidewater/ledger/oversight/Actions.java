@@ -3,8 +3,13 @@ package org.tidewater.ledger.oversight;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Actor;
@@ -15,13 +20,19 @@ import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.Action.Verb;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tolerance;
 
 /** How each request reads in the record of who did what. */
 public final class Actions {
@@ -41,7 +52,7 @@ public final class Actions {
     Action asked = requireNonNull(of(sender, proposal.request()));
     String what =
         asked.client() != null
-            ? ""
+            ? proposal.request() instanceof Command.Instruct move ? text(move.order()) : ""
             : (asked.verb().name().toLowerCase(Locale.ROOT) + " " + asked.detail()).trim();
     return new Action(sender.actor(), step, asked.client(), asked.subject(), what);
   }
@@ -97,26 +108,23 @@ public final class Actions {
     return plain(
         Verb.ISSUE_CREDENTIAL,
         grant.name().value(),
-        lower(grant.rights()) + " of " + name(grant.subtree()) + ", as client " + grant.client());
+        lower(grant.rights())
+            + " of "
+            + name(grant.subtree())
+            + ", as client "
+            + grant.client()
+            + ", for the token whose SHA-256 is "
+            + grant.tokenSha256());
   }
 
   private Action publish(Bulletin bulletin) {
     return switch (bulletin) {
-      case BusinessCalendar calendar ->
-          plain(
-              Verb.PUBLISH,
-              "calendar",
-              calendar.zone() + ", with " + calendar.holidays().size() + " holidays");
+      case BusinessCalendar calendar -> plain(Verb.PUBLISH, "calendar", text(calendar));
       case Bulletin.Tolerances(var all) ->
-          plain(
-              Verb.PUBLISH,
-              "tolerances",
-              all.stream().map(one -> one.currency().code()).collect(joining(" ")));
+          plain(Verb.PUBLISH, "tolerances", all.stream().map(Actions::text).collect(joining("; ")));
       case Bulletin.Listed(var all, _) ->
           plain(
-              Verb.PUBLISH,
-              "instruments",
-              all.size() == 1 ? all.getFirst().asset() : all.size() + " ISINs");
+              Verb.PUBLISH, "instruments", all.stream().map(Actions::text).collect(joining("; ")));
     };
   }
 
@@ -132,12 +140,64 @@ public final class Actions {
         + (rule.payments() ? ", payments" : "")
         + (rule.moves() ? ", moves" : "")
         + rule.tradesAbove().stream()
-            .map(limit ->
-                ", trades above "
-                    + limit.amount().units()
-                    + " minor units of "
-                    + limit.asset().code())
+            .map(limit -> ", trades above " + text(limit.asset(), limit.amount().units()))
+            .collect(joining())
+        + rule.salesAbove().entrySet().stream()
+            .map(most -> ", sales above " + most.getValue() + " " + most.getKey())
             .collect(joining());
+  }
+
+  private static String text(Asset asset, long units) {
+    int decimals = CurrencyScales.ALL.getOrDefault(asset, asset.decimals());
+    return BigDecimal.valueOf(units, decimals).toPlainString() + " " + asset.code();
+  }
+
+  private static String text(Leg leg) {
+    return text(leg.asset(), leg.amount().units());
+  }
+
+  /** The terms of a move, an issue or a redemption. Empty for an order that can be looked up. */
+  public static String text(Order order) {
+    return switch (order) {
+      case Order.Move(var from, var to, var leg) ->
+          "move " + text(leg) + " from " + from.value() + " to " + to.value();
+      case Order.Issue(var account, var leg) -> "issue " + text(leg) + " into " + account.value();
+      case Order.Redeem(var account, var leg) -> "redeem " + text(leg) + " from " + account.value();
+      case Order.Settle _ -> "";
+    };
+  }
+
+  private static String text(Tolerance one) {
+    Asset currency = one.currency();
+    return text(currency, one.small())
+        + ", or "
+        + text(currency, one.large())
+        + " above "
+        + text(currency, one.largeAbove());
+  }
+
+  private static String text(Instrument one) {
+    return one.asset()
+        + (one.isFaceAmount() ? " as a face amount" : " in units")
+        + " with "
+        + one.asset().decimals()
+        + " decimals";
+  }
+
+  private static String text(BusinessCalendar calendar) {
+    BusinessCalendar.Hours hours = calendar.hours();
+    return "%s, open on %s from %s, with cut-offs at %s for trades, %s for free deliveries and %s for payments, and the holidays %s"
+        .formatted(
+            calendar.zone(),
+            Stream.of(DayOfWeek.values())
+                .filter(day -> (calendar.weekdays() & (1 << (day.getValue() - 1))) != 0)
+                .map(Actions::lower)
+                .toList(),
+            LocalTime.ofSecondOfDay(hours.opens()),
+            LocalTime.ofSecondOfDay(hours.trades()),
+            LocalTime.ofSecondOfDay(hours.freeDeliveries()),
+            LocalTime.ofSecondOfDay(hours.payments()),
+            calendar.holidays().stream().map(LocalDate::ofEpochDay).toList());
   }
 
   private static String name(Subtree subtree) {

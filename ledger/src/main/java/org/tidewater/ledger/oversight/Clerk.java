@@ -16,5 +16,14 @@ public interface Clerk {
   /** What an instruction would be told, or DONE if it would be new. */
   Result rehearse(Command.Request request, long nowMillis);
 
+  /** Makes this the answer to every copy of a move or of a request for a credential. */
+  void refuseForGood(Command.Request request, Result.Refused answer);
+
+  /** Whether this reference has been accepted or refused. */
+  boolean hasAnswered(ClientId client, Reference reference);
+
+  /** Shows on an open instruction that it was rejected. */
+  void markRejected(ClientId client, Reference reference);
+
   @Nullable Instruction lookUpBriefly(ClientId client, Reference reference);
 }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.oversight;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
@@ -12,9 +13,9 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
@@ -30,17 +31,24 @@ import org.tidewater.ledger.posting.Journal;
 public final class Oversight {
   private static final long LAPSE_MILLIS = 24 * 3_600_000L;
   private static final Result AWAITS = new Result.Refused(Refusal.AWAITS_APPROVAL, Field.NONE);
-  private static final Result REJECTED = new Result.Refused(Refusal.NOT_APPROVED, Field.NONE);
+  private static final Result.Refused REJECTED =
+      new Result.Refused(Refusal.NOT_APPROVED, Field.NONE);
+  private static final Result.Refused LAPSED =
+      new Result.Refused(Refusal.APPROVAL_LAPSED, Field.NONE);
   private static final Result FULL = new Result.Refused(Refusal.TOO_MANY_PROPOSALS, Field.NONE);
 
   private final Proposals proposals = new Proposals();
+  private final MoveList list = new MoveList();
+  private final Consumer<Proposal> lapse = this::lapse;
   private final Context context;
   private final Journal journal;
   private final Credentials credentials;
   private final Predicate<Command.Request> isSoAlready;
   private final Clerk clerk;
 
-  /** {@code isSoAlready} tells an account, a credential or a card that the ledger has. */
+  /**
+   * {@code isSoAlready} tells an account, a credential or a card about which nothing can change.
+   */
   public Oversight(
       Context context,
       Journal journal,
@@ -58,16 +66,110 @@ public final class Oversight {
     return proposals;
   }
 
+  public MoveList list() {
+    return list;
+  }
+
   /** The sender's rights have been checked. */
   public Result serve(Command.Request request, Sender sender) {
-    proposals.sweep(context.nowMillis());
+    proposals.sweep(context.nowMillis(), lapse);
+    // What became of a request comes before the rule, which may have changed since.
+    Proposal earlier = proposals.concerning(request);
+    if (earlier != null && earlier.lapsesMillis() <= context.nowMillis()) {
+      lapse(earlier);
+    } else if (earlier != null) {
+      Result answer = answerOf(earlier, request);
+      if (answer != null) {
+        list.waitIn(queueOf(earlier));
+        adopt(earlier, request, sender);
+        return answer;
+      }
+    }
     return switch (request) {
       case Command.Instruct sent when sent.order() instanceof Order.Settle order ->
           settle(sent, order, sender);
+      case Command.InOrder items -> begin(items);
       case Control control -> control(control, sender);
       case Approving.Decide word -> decide(word, sender);
       default -> needsApproval(request) ? propose(request, sender) : carryOut(request, sender);
     };
+  }
+
+  /** What an instruction would be told because a proposed move has its reference, or null. */
+  public @Nullable Result rehearse(Command.Instruct request, long nowMillis) {
+    Proposal earlier = proposals.concerning(request);
+    if (earlier == null) {
+      return null;
+    }
+    return earlier.lapsesMillis() <= nowMillis ? endOf(earlier) : answerOf(earlier, request);
+  }
+
+  /** Null if the request is to be judged afresh, or by the books. */
+  private @Nullable Result answerOf(Proposal earlier, Command.Request request) {
+    if (isOvertaken(earlier)) {
+      return null;
+    }
+    boolean isCopy = earlier.id().equals(Proposal.idOf(request));
+    return switch (earlier.state()) {
+      case WAITING ->
+          isCopy ? AWAITS : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+      case REJECTED -> {
+        Result answer =
+            isCopy ? REJECTED : new Result.Refused(Refusal.REFERENCE_REFUSED, Field.REFERENCE);
+        yield earlier.endsForGood() ? answer : null;
+      }
+      case APPROVED -> null;
+    };
+  }
+
+  /** Whether the books have what it asks for, or its reference, as 0.4.0 could leave them. */
+  private boolean isOvertaken(Proposal proposal) {
+    return proposal.request() instanceof Command.Instruct move
+        ? clerk.lookUpBriefly(move.client(), move.reference()) != null
+        : isSoAlready.test(proposal.request());
+  }
+
+  /** Whoever sends again what a revoked credential had asked for becomes its maker. */
+  private void adopt(@Nullable Proposal earlier, Command.Request request, Sender sender) {
+    if (earlier != null
+        && earlier.state() == Proposal.State.WAITING
+        && earlier.maker().isRevoked(credentials)
+        && earlier.id().equals(Proposal.idOf(request))) {
+      ask(earlier.with(sender, earlier.place()));
+    }
+  }
+
+  private void lapse(Proposal proposal) {
+    proposals.remove(proposal);
+    if (proposal.state() != Proposal.State.APPROVED) {
+      refuseCopies(proposal, endOf(proposal));
+    }
+  }
+
+  private static Result.Refused endOf(Proposal lapsed) {
+    return lapsed.state() == Proposal.State.REJECTED ? REJECTED : LAPSED;
+  }
+
+  private void refuseCopies(Proposal proposal, Result.Refused answer) {
+    if (proposal.endsForGood() && !isOvertaken(proposal)) {
+      clerk.refuseForGood(proposal.request(), answer);
+    }
+  }
+
+  private Result begin(Command.InOrder items) {
+    Reference after = items.after();
+    Proposal ahead = after == null ? null : proposals.move(items.client(), after);
+    list.begin(
+        items.items(),
+        after != null && ahead == null && !clerk.hasAnswered(items.client(), after),
+        ahead == null ? null : queueOf(ahead));
+    return Result.DONE;
+  }
+
+  /** Null if nothing waits in it any more. */
+  private @Nullable String queueOf(Proposal move) {
+    String queue = move.place().queue();
+    return proposals.ahead(proposals.endOf(queue), context.nowMillis()) == null ? null : queue;
   }
 
   /** Whether a trade or a transfer must start on hold. No amendment ends the need for approval. */
@@ -88,6 +190,11 @@ public final class Oversight {
           sender,
           new Command.Cancel(request.client(), request.reference()),
           order.latestDeadline().epochMillis());
+    } else if (stopped) {
+      adopt(
+          proposals.stopping(request.client(), request.reference(), context.nowMillis()),
+          request,
+          sender);
     }
     return result;
   }
@@ -100,7 +207,9 @@ public final class Oversight {
         && isOpen(before)
         && control instanceof Control.Hold hold
         && !hold.held()) {
-      return new Result.Refused(Refusal.RELEASE_UNAPPROVED, Field.NONE);
+      return stopping.state() == Proposal.State.REJECTED
+          ? REJECTED
+          : new Result.Refused(Refusal.RELEASE_UNAPPROVED, Field.NONE);
     }
     Result result = clerk.carryOut(control, sender.grant());
     if (before != null
@@ -127,10 +236,14 @@ public final class Oversight {
 
   private boolean needsApproval(Command.Request request) {
     ApprovalRule rule = proposals.rule();
+    if (request instanceof Command.Instruct move) {
+      return !list.isOutOfTurn()
+          && (list.queue() == null
+              ? rule.covers(move.order(), context.rulebook()) && isNew(move)
+              : mayQueue(move));
+    }
     return rule.on()
         && switch (request) {
-          case Command.Instruct sent ->
-              rule.covers(sent.order(), context.rulebook()) && isNew(sent);
           case Access.Issue _, Carding.Add _ -> !isSoAlready.test(request);
           case Approving.SetRule change ->
               !change.rule().equals(rule)
@@ -140,36 +253,43 @@ public final class Oversight {
         };
   }
 
+  /** One that is behind a waiting move is judged in its turn, since that move may fund it. */
+  private boolean mayQueue(Command.Instruct move) {
+    return switch (clerk.rehearse(move, context.nowMillis())) {
+      case Result.Done _ -> true;
+      case Result.Accepted _ -> false;
+      case Result.Refused refused ->
+          refused.reason().usesUpReferenceOf(move.order())
+              && !clerk.hasAnswered(move.client(), move.reference());
+    };
+  }
+
   private boolean isNew(Command.Instruct request) {
     return clerk.rehearse(request, context.nowMillis()) instanceof Result.Done;
   }
 
   private Result propose(Command.Request request, Sender sender) {
-    String id = Proposal.idOf(request);
-    Proposal earlier = proposals.find(id, context.nowMillis());
-    // A rule or a card has no new reference or token under which to be asked for again.
-    boolean staysRejected = request instanceof Command.Instruct || request instanceof Access.Issue;
-    if (earlier != null && earlier.state() == Proposal.State.WAITING) {
-      return AWAITS;
-    } else if (earlier != null && earlier.state() == Proposal.State.REJECTED && staysRejected) {
-      return REJECTED;
-    } else if (request instanceof Command.Instruct move
-        && proposals.hasMove(move.client(), move.reference(), context.nowMillis())) {
-      return new Result.Refused(Refusal.MOVE_IS_WAITING, Field.REFERENCE);
-    } else if (!proposals.makeRoom(request instanceof Command.Instruct)) {
+    if (!proposals.makeRoom(request instanceof Command.Instruct)) {
       return FULL;
     } else if (request instanceof Command.Instruct && !context.memory().hasRoomForInstruction()) {
       return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
     }
-    ask(id, sender, request, context.nowMillis() + LAPSE_MILLIS);
+    ask(Proposal.idOf(request), sender, request, context.nowMillis() + LAPSE_MILLIS);
     return AWAITS;
   }
 
   private void ask(String id, Sender maker, Command.Request request, long lapsesMillis) {
-    Proposal proposal =
-        new Proposal(id, maker, request, context.nowMillis(), lapsesMillis, Proposal.State.WAITING);
+    String queue = list.queue();
+    Proposal.Place place = queue == null ? Proposal.Place.first(id) : proposals.endOf(queue);
+    list.waitIn(place.queue());
+    ask(
+        new Proposal(
+            id, maker, request, context.nowMillis(), lapsesMillis, Proposal.State.WAITING, place));
+  }
+
+  private void ask(Proposal proposal) {
     proposals.put(proposal);
-    record(Actions.of(maker, Verb.ASK_APPROVAL, proposal));
+    record(Actions.of(proposal.maker(), Verb.ASK_APPROVAL, proposal));
   }
 
   private Result decide(Approving.Decide word, Sender sender) {
@@ -177,7 +297,7 @@ public final class Oversight {
     Proposal.State wanted = word.approves() ? Proposal.State.APPROVED : Proposal.State.REJECTED;
     if (proposal == null || !proposal.isFor(sender.rights(), sender.subtree())) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
-    } else if (word.approves() && sender.name().equals(proposal.maker().name())) {
+    } else if (word.approves() && sender.mayBe(proposal.maker())) {
       return new Result.Refused(Refusal.OWN_PROPOSAL, Field.NONE);
     } else if (proposal.state() != Proposal.State.WAITING) {
       return proposal.state() == wanted
@@ -186,6 +306,13 @@ public final class Oversight {
     } else if (proposal.request() instanceof Command.Cancel named
         && !isOpen(clerk.lookUpBriefly(named.client(), named.reference()))) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
+    } else if (isOvertaken(proposal)) {
+      proposals.remove(proposal);
+      return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
+    } else if (word.approves() && proposal.maker().isRevoked(credentials)) {
+      return new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE);
+    } else if (word.approves() && proposals.ahead(proposal.place(), context.nowMillis()) != null) {
+      return new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE);
     }
     record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);
@@ -211,10 +338,7 @@ public final class Oversight {
           ? clerk.carryOut(new Control.Hold(client, reference, false), null)
           : Result.DONE;
     }
-    Grant grant = proposal.maker().grant();
-    return grant != null && !credentials.isValid(grant)
-        ? new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE)
-        : carryOut(asListed(proposal.request()), proposal.maker());
+    return carryOut(asListed(proposal.request()), proposal.maker());
   }
 
   /** Its ISIN may have been listed while it waited. */
@@ -225,9 +349,15 @@ public final class Oversight {
   }
 
   private Result reject(Proposal proposal) {
-    return proposal.request() instanceof Command.Cancel cancel
-        ? clerk.carryOut(cancel, null)
-        : Result.DONE;
+    if (proposal.request() instanceof Command.Cancel cancel) {
+      Result result = clerk.carryOut(cancel, null);
+      if (result instanceof Result.Accepted after && isOpen(after.instruction())) {
+        clerk.markRejected(cancel.client(), cancel.reference());
+      }
+      return result;
+    }
+    refuseCopies(proposal, REJECTED);
+    return Result.DONE;
   }
 
   private Result carryOut(Command.Request request, Sender sender) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.oversight;
 
+import java.util.Comparator;
 import java.util.HexFormat;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Carding;
@@ -26,7 +27,28 @@ public record Proposal(
     Command.Request request,
     long madeMillis,
     long lapsesMillis,
-    Proposal.State state) {
+    Proposal.State state,
+    Proposal.Place place) {
+  /**
+   * The moves of one list wait in one queue, and are approved in its order. Anything else is alone
+   * in its queue. Nothing here counts another client's work.
+   *
+   * @param queue the id of its first
+   */
+  public record Place(String queue, int number) implements Comparable<Place> {
+    private static final Comparator<Place> ORDER =
+        Comparator.comparing(Place::queue).thenComparingInt(Place::number);
+
+    static Place first(String id) {
+      return new Place(id, 0);
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
   /** One that is decided is kept until it lapses, as the answer to copies. */
   public enum State {
     WAITING,
@@ -43,9 +65,26 @@ public record Proposal(
     return subtree.covers(maker.subtree()) && (forTraders || rights == Rights.OPERATOR);
   }
 
+  /** Sorts as proposals are listed: the oldest first, and a queue in its order. */
+  public String cursor() {
+    HexFormat hex = HexFormat.of();
+    return hex.toHexDigits(madeMillis) + place.queue() + hex.toHexDigits(place.number()) + id;
+  }
+
+  /**
+   * Whether its end answers all its copies. A rule or a card has no other name to be asked under.
+   */
+  boolean endsForGood() {
+    return request instanceof Command.Instruct || request instanceof Access.Issue;
+  }
+
   Proposal in(State next, long atMostUntilMillis) {
     return new Proposal(
-        id, maker, request, madeMillis, Math.min(lapsesMillis, atMostUntilMillis), next);
+        id, maker, request, madeMillis, Math.min(lapsesMillis, atMostUntilMillis), next, place);
+  }
+
+  Proposal with(Sender asker, Place at) {
+    return new Proposal(id, asker, request, madeMillis, lapsesMillis, state, at);
   }
 
   /** Leaves out what the server draws afresh for each copy. */
@@ -71,12 +110,14 @@ public record Proposal(
   }
 
   static Proposal read(ByteReader in) {
+    String id = in.readString();
     return new Proposal(
-        in.readString(),
+        id,
         Sender.read(in),
         (Command.Request) CommandCodec.read(in),
         in.readLong(),
         in.readLong(),
-        in.readEnum(State.values()));
+        in.readEnum(State.values()),
+        Place.first(id));
   }
 }

@@ -7,10 +7,13 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -20,6 +23,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
 
 /** A ledger's rule for approvals, and the proposals that it has brought about. */
 public final class Proposals {
@@ -37,8 +41,9 @@ public final class Proposals {
   private final NavigableMap<Command.Cancel, Proposal> byInstruction =
       new TreeMap<>(
           Comparator.comparing(Command.Cancel::client).thenComparing(Command.Cancel::reference));
-  private final Map<Command.Cancel, Proposal> waitingMoves =
-      new TreeMap<>(byInstruction.comparator());
+  private final Map<Command.Cancel, Proposal> moves = new TreeMap<>(byInstruction.comparator());
+  private final NavigableMap<String, Proposal> waitingByCursor = new TreeMap<>();
+  private final NavigableMap<Proposal.Place, Proposal> waitingByPlace = new TreeMap<>();
   private final NavigableSet<Proposal> approved = new TreeSet<>(byLapse.comparator());
   private ApprovalRule rule = ApprovalRule.OFF;
   private Revision revision = Revision.FIRST;
@@ -62,10 +67,42 @@ public final class Proposals {
         });
   }
 
-  /** Those that are waiting, in order of id, from the one after this. */
+  /** Those that are waiting, from the one after this {@link Proposal#cursor}. */
   public Stream<Proposal> waiting(String after, long nowMillis) {
-    return byId.tailMap(after, false).values().stream()
-        .filter(one -> one.state() == Proposal.State.WAITING && one.lapsesMillis() > nowMillis);
+    return waitingByCursor.tailMap(after, false).values().stream()
+        .filter(one -> one.lapsesMillis() > nowMillis);
+  }
+
+  /** The nearest that waits ahead of this place. If that has lapsed, so have all before it. */
+  @Nullable Proposal ahead(Proposal.Place place, long nowMillis) {
+    return unlapsed(ahead(place), nowMillis);
+  }
+
+  private @Nullable Proposal ahead(Proposal.Place place) {
+    Map.Entry<Proposal.Place, Proposal> before = waitingByPlace.lowerEntry(place);
+    return before != null && before.getKey().queue().equals(place.queue())
+        ? before.getValue()
+        : null;
+  }
+
+  Proposal.Place endOf(String queue) {
+    Proposal last = ahead(new Proposal.Place(queue, Integer.MAX_VALUE));
+    return new Proposal.Place(queue, last == null ? 1 : last.place().number() + 1);
+  }
+
+  /** The one for this very request, or the move that has its reference. It may have lapsed. */
+  @Nullable Proposal concerning(Command.Request request) {
+    return switch (request) {
+      case Command.Instruct sent -> move(sent.client(), sent.reference());
+      case Command.Invalid item -> move(item.client(), item.reference());
+      case Access.Issue _, Carding.Add _, Approving.SetRule _ -> byId.get(Proposal.idOf(request));
+      default -> null;
+    };
+  }
+
+  /** The move, issue or redemption under this reference, in any state. It may have lapsed. */
+  @Nullable Proposal move(ClientId client, Reference reference) {
+    return moves.isEmpty() ? null : moves.get(new Command.Cancel(client, reference));
   }
 
   @Nullable Proposal find(String id, long nowMillis) {
@@ -81,7 +118,8 @@ public final class Proposals {
 
   /** Whether a move, an issue or a redemption is waiting under this reference. */
   public boolean hasMove(ClientId client, Reference reference, long nowMillis) {
-    return unlapsed(waitingMoves.get(new Command.Cancel(client, reference)), nowMillis) != null;
+    Proposal found = unlapsed(move(client, reference), nowMillis);
+    return found != null && found.state() == Proposal.State.WAITING;
   }
 
   private static Command.Cancel keyOf(Command.Instruct move) {
@@ -109,10 +147,14 @@ public final class Proposals {
     } else if (proposal.request() instanceof Command.Cancel instruction) {
       remove(byInstruction.get(instruction));
       byInstruction.put(instruction, proposal);
-    } else if (proposal.state() == Proposal.State.WAITING
-        && proposal.request() instanceof Command.Instruct move) {
-      remove(waitingMoves.get(keyOf(move)));
-      waitingMoves.put(keyOf(move), proposal);
+    } else if (proposal.request() instanceof Command.Instruct move
+        && (proposal.state() == Proposal.State.WAITING || !moves.containsKey(keyOf(move)))) {
+      // Books of 0.4.0 may have a rejected move and a waiting one under one reference.
+      moves.put(keyOf(move), proposal);
+    }
+    if (proposal.state() == Proposal.State.WAITING) {
+      waitingByCursor.put(proposal.cursor(), proposal);
+      waitingByPlace.put(proposal.place(), proposal);
     }
     byId.put(proposal.id(), proposal);
     byLapse.add(proposal);
@@ -123,19 +165,33 @@ public final class Proposals {
       byId.remove(proposal.id());
       byLapse.remove(proposal);
       approved.remove(proposal);
+      waitingByCursor.remove(proposal.cursor());
+      waitingByPlace.remove(proposal.place(), proposal);
       if (proposal.request() instanceof Command.Cancel instruction) {
         byInstruction.remove(instruction, proposal);
       } else if (proposal.request() instanceof Command.Instruct move) {
-        waitingMoves.remove(keyOf(move), proposal);
+        moves.remove(keyOf(move), proposal);
       }
     }
   }
 
-  void sweep(long nowMillis) {
+  /**
+   * For restored books. What operators had asked for may since have been approved and then undone,
+   * and an approval would now bring back a revoked token or card.
+   */
+  public void dropOperatorsRequests() {
+    List.copyOf(waitingByCursor.values()).stream()
+        .filter(one ->
+            !(one.request() instanceof Command.Instruct || one.request() instanceof Command.Cancel))
+        .forEach(this::remove);
+  }
+
+  /** {@code end} must remove what it is given. */
+  void sweep(long nowMillis, Consumer<Proposal> end) {
     for (int swept = 0;
         swept < SWEPT_AT_ONCE && !byLapse.isEmpty() && byLapse.first().lapsesMillis() <= nowMillis;
         swept++) {
-      remove(byLapse.first());
+      end.accept(byLapse.first());
     }
   }
 
@@ -144,7 +200,30 @@ public final class Proposals {
   }
 
   public List<Section> sections() {
-    return List.of(new Section("approvals", this::freeze, this::restore));
+    return List.of(
+        new Section("approvals", this::freeze, this::restore),
+        new Section("approval-queues", this::freezePlaces, this::restorePlaces));
+  }
+
+  private Frozen freezePlaces() {
+    List<Proposal> all = List.copyOf(byId.values());
+    return out ->
+        out.writeList(
+            all.stream().filter(one -> one.place().number() > 0).toList(),
+            (one, _) ->
+                out.writeString(one.id())
+                    .writeString(one.place().queue())
+                    .writeInt(one.place().number()));
+  }
+
+  private void restorePlaces(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      Proposal queued = byId.get(in.readString());
+      if (queued == null) {
+        throw new MalformedException("a queue holds a move that is not proposed");
+      }
+      put(queued.with(queued.maker(), new Proposal.Place(in.readString(), in.readInt())));
+    }
   }
 
   private Frozen freeze() {

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.oversight;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.Actor;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Grant;
@@ -28,6 +29,19 @@ public record Sender(String name, Rights rights, @Nullable Grant grant) {
 
   Actor actor() {
     return new Actor(name, grant == null);
+  }
+
+  /** Credentials that share a name or a client may be one person's. */
+  boolean mayBe(Sender other) {
+    return name.equals(other.name) || client().equals(other.client());
+  }
+
+  private String client() {
+    return grant == null ? name : grant.client().value();
+  }
+
+  public boolean isRevoked(Credentials credentials) {
+    return grant != null && !credentials.isValid(grant);
   }
 
   Subtree subtree() {

@@ -23,7 +23,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   /** Snapshots store a hold's cause by its place here, from 1. */
   private static final List<Cause> CAUSES =
-      List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK, Cause.LOOK_ALIKE);
+      List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK, Cause.LOOK_ALIKE, Cause.REJECTED);
 
   static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
 
@@ -35,6 +35,10 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return isHeld() && cause != Cause.APPROVAL
         ? heldBy(sender)
         : new HoldState(sender, revision.next(), Cause.APPROVAL);
+  }
+
+  HoldState rejected() {
+    return new HoldState(Subtree.WHOLE, revision.next(), Cause.REJECTED);
   }
 
   HoldState doubtedBy(Subtree sender) {
@@ -72,7 +76,7 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return new HoldState(
         placedBy != null && placedBy.covers(sender) ? placedBy : sender,
         revision.next(),
-        cause == Cause.LOOK_ALIKE ? cause : next);
+        cause == Cause.LOOK_ALIKE || cause == Cause.REJECTED ? cause : next);
   }
 
   void write(ByteWriter out) {

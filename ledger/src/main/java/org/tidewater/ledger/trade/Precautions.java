@@ -23,6 +23,7 @@ public final class Precautions {
     parties.holdAll(_ -> true, HoldState::doubtedBy);
     parties.allocator().pauses().policies().forgetAll();
     reception.credentials().revokeAllAfterRestore();
+    reception.proposals().dropOperatorsRequests();
     archive.resumeFromBackup();
   }
 }

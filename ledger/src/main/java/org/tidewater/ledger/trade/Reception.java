@@ -38,6 +38,7 @@ import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.oversight.Clerk;
+import org.tidewater.ledger.oversight.MoveList;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.oversight.Sender;
@@ -76,12 +77,6 @@ public final class Reception implements Clerk {
   private final Amendments amendments;
   private final Oversight oversight;
 
-  /** How many items of a {@link Command.InOrder} list are still to come in this entry. */
-  private int listed;
-
-  /** Whether they must wait, because one that is ahead of them has no answer. */
-  private boolean outOfTurn;
-
   public Reception(
       Context context,
       Restrictions restrictions,
@@ -114,17 +109,16 @@ public final class Reception implements Clerk {
   }
 
   public Result serve(Command.Request request) {
-    boolean inList = listed > 0;
-    listed -= inList ? 1 : 0;
-    outOfTurn &= inList;
+    MoveList list = oversight.list();
+    boolean inList = list.next();
     Result result = oversee(request);
     if (inList && result instanceof Result.Refused refused) {
       if (refused.reason().putsOff()) {
-        outOfTurn = true;
-      } else if (outOfTurn) {
+        list.putOff();
+      } else if (list.isOutOfTurn()) {
         return OUT_OF_TURN;
-      } else if (refused.reason() != Refusal.AWAITS_APPROVAL
-          && refused.reason() != Refusal.MOVE_IS_WAITING) {
+      } else if (list.queue() == null) {
+        // Behind a waiting move it gets no lasting answer, or a batch after it would go ahead.
         refusals.noteItem(request, refused);
       }
     }
@@ -133,7 +127,7 @@ public final class Reception implements Clerk {
 
   /** No list runs on into the next entry, so no snapshot need hold one. */
   public void endEntry() {
-    listed = 0;
+    oversight.list().end();
   }
 
   private Result oversee(Command.Request request) {
@@ -151,7 +145,9 @@ public final class Reception implements Clerk {
     return switch (request) {
       case Command.Open open ->
           book.has(open.account()) && book.whyUnusable(open.account()) == null;
-      case Access.Issue issue -> credentials.findByToken(issue.grant().tokenSha256()) != null;
+      case Access.Issue issue ->
+          credentials.findByToken(issue.grant().tokenSha256()) != null
+              || refusals.binding(Subject.issue(issue)) != null;
       case Carding.Add add -> counterparties.trusts(add.card());
       case Command.Publish change -> context.rulebook().has(change.bulletin());
       default -> false;
@@ -167,14 +163,14 @@ public final class Reception implements Clerk {
     return switch (request) {
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> instruct(instruct);
-      case Command.InOrder list -> begin(list);
+
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.Admit admit -> admit(admit.child());
       case Carding change -> counterparties.change(change);
       case Control control -> control(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
-      case Access.Signed _, Access.FromFile _, Approving _ ->
+      case Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Clearing word -> rebuild.clear(word);
@@ -199,14 +195,26 @@ public final class Reception implements Clerk {
         : oversight.serve(signed.request(), Sender.of(signer));
   }
 
-  private Result begin(Command.InOrder list) {
-    Reference after = list.after();
-    listed = list.items();
-    outOfTurn =
-        after != null
-            && lookUpBriefly(list.client(), after) == null
-            && refusals.binding(Subject.reference(list.client(), after)) == null;
-    return Result.DONE;
+  @Override
+  public boolean hasAnswered(ClientId client, Reference reference) {
+    return lookUpBriefly(client, reference) != null
+        || refusals.binding(Subject.reference(client, reference)) != null;
+  }
+
+  @Override
+  public void refuseForGood(Command.Request request, Result.Refused answer) {
+    if (request instanceof Command.Instruct move) {
+      archive.seed(move.entropy());
+      refusals.note(move, answer);
+    } else {
+      refusals.keep(Subject.issue((Access.Issue) request), answer);
+    }
+  }
+
+  @Override
+  public void markRejected(ClientId client, Reference reference) {
+    PartyRow row = requireNonNull(parties.table().find(client, reference));
+    parties.party(row).setHold(row.hold().rejected());
   }
 
   private Result restrict(Command.Restrict request) {
@@ -291,6 +299,9 @@ public final class Reception implements Clerk {
   public Result rehearse(Command.Request request, long nowMillis) {
     Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
     Command.Instruct instruct = (Command.Instruct) Access.unsigned(request);
+    if (answer == null) {
+      answer = oversight.rehearse(instruct, nowMillis);
+    }
     if (answer == null) {
       answer = answerUnvetted(instruct);
     }
@@ -398,7 +409,7 @@ public final class Reception implements Clerk {
       return answer;
     }
     Refusal full = whyFull(archive.trim());
-    if (full != null || outOfTurn) {
+    if (full != null || oversight.list().isOutOfTurn()) {
       return new Result.Refused(full != null ? full : Refusal.OUT_OF_TURN, Field.NONE);
     }
     if (request.secret() == null

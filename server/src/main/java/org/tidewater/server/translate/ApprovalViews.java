@@ -1,21 +1,27 @@
 package org.tidewater.server.translate;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.FourEyes;
+import org.tidewater.api.json.InstructionField;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Command;
@@ -27,9 +33,26 @@ import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
 
 /** The rule for approvals, and what waits under it, between the API's words and the ledger's. */
 public final class ApprovalViews {
+  /** An approver is shown every other field under its title. */
+  private static final EnumSet<InstructionField> IN_WORDS =
+      EnumSet.of(
+          InstructionField.REFERENCE,
+          InstructionField.SIDE,
+          InstructionField.ISIN,
+          InstructionField.QUANTITY,
+          InstructionField.AMOUNT,
+          InstructionField.CURRENCY,
+          InstructionField.SECURITIES_ACCOUNT,
+          InstructionField.CASH_ACCOUNT,
+          InstructionField.SECURITIES_ALLOCATIONS,
+          InstructionField.CASH_ALLOCATIONS,
+          InstructionField.COUNTERPARTY,
+          InstructionField.BY_NAME);
+
   private ApprovalViews() {}
 
   public static ApprovalRule rule(FourEyes given) {
@@ -43,6 +66,14 @@ public final class ApprovalViews {
                   amount,
                   text -> new ApprovalRule.Ceiling(currency, Decimals.parse(currency, text))));
         });
+    SortedMap<String, Long> quantities = new TreeMap<>();
+    Objects.requireNonNullElse(given.salesAbove(), Map.<String, String>of())
+        .forEach((code, most) ->
+            quantities.put(
+                code.equals(ApprovalRule.OTHER)
+                    ? code
+                    : Fields.required("sales_above", code, AssetCodes::isin).code(),
+                Fields.required("sales_above", most, ApprovalViews::wholeQuantity)));
     return Fields.required(
         "on",
         given.on(),
@@ -51,7 +82,15 @@ public final class ApprovalViews {
                 on,
                 Objects.requireNonNullElse(given.payments(), false),
                 Objects.requireNonNullElse(given.moves(), false),
-                limits));
+                limits,
+                quantities));
+  }
+
+  private static long wholeQuantity(String text) {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw new IllegalArgumentException("a quantity here is a whole number, in plain digits");
+    }
+    return Long.parseLong(text);
   }
 
   public static FourEyes view(ApprovalRule rule) {
@@ -60,7 +99,10 @@ public final class ApprovalViews {
         .forEach(limit ->
             limits.put(
                 limit.asset().code(), Decimals.format(limit.asset(), limit.amount().units())));
-    return new FourEyes(rule.on(), rule.payments(), rule.moves(), limits);
+    Map<String, String> quantities = new TreeMap<>();
+    rule.salesAbove().forEach((code, most) -> quantities.put(code, most.toString()));
+    return new FourEyes(
+        rule.on(), rule.payments(), rule.moves(), limits, quantities.isEmpty() ? null : quantities);
   }
 
   public static Approving.Decide decision(Approval.Decision given) {
@@ -77,7 +119,10 @@ public final class ApprovalViews {
             Instruction held = books.lookUp(client, reference);
             yield held == null || held.standing() == null ? null : text(held.order());
           }
-          case Command.Instruct sent -> text(sent.order());
+          case Command.Instruct sent ->
+              books.lookUpBriefly(sent.client(), sent.reference()) == null
+                  ? text(sent.order())
+                  : null;
           case Approving.SetRule change ->
               "set the rule for approvals to "
                   + Json.MAPPER.writeValueAsString(view(change.rule()));
@@ -93,35 +138,58 @@ public final class ApprovalViews {
                 proposal.maker().name(),
                 Objects.toString(asked.client(), null),
                 asked.client() == null ? null : asked.subject(),
-                words,
+                proposal.maker().isRevoked(books.credentials())
+                    ? words + " (its maker's credential has been revoked)"
+                    : words,
                 Instant.ofEpochMilli(proposal.madeMillis()),
                 Instant.ofEpochMilli(proposal.lapsesMillis())));
   }
 
   private static String text(Order order) {
-    return switch (order) {
-      case Order.Move move ->
-          "move %s from %s to %s"
-              .formatted(text(move.leg()), move.from().value(), move.to().value());
-      case Order.Issue issue ->
-          "issue %s into %s".formatted(text(issue.leg()), issue.account().value());
-      case Order.Redeem redeem ->
-          "redeem %s from %s".formatted(text(redeem.leg()), redeem.account().value());
-      case Order.Settle settle ->
-          text("give %s from %s, ", settle.gives())
-              + text("get %s into %s, ", settle.gets())
-              + (settle.byName() == null ? "by ticket" : "with " + settle.names().counterparty());
-    };
+    if (!(order instanceof Order.Settle settle)) {
+      return Actions.text(order);
+    }
+    return text("give %s from %s, ", settle.gives())
+        + text("get %s into %s, ", settle.gets())
+        + otherSide(settle)
+        + otherTerms(InstructionViews.request("", settle));
+  }
+
+  /** Whoever issued a ticket is paid, and chose any name that it bears. */
+  private static String otherSide(Order.Settle order) {
+    PartyName named = order.names().counterparty();
+    if (order.byName() != null) {
+      return "with " + named;
+    }
+    return (order.ticket() == null
+            ? "with whoever takes its ticket"
+            : "with whoever issued the ticket")
+        + (named == null ? "" : ", said to be " + named);
+  }
+
+  private static String otherTerms(InstructionRequest terms) {
+    return EnumSet.complementOf(IN_WORDS).stream()
+        .filter(field -> field.textOf(terms) != null)
+        .map(field -> "; " + field.title().replace('_', ' ') + " " + field.textOf(terms))
+        .collect(joining());
   }
 
   private static String text(String form, @Nullable Split split) {
     if (split == null) {
       return "";
     }
-    int accounts = split.allocations().size();
+    List<Allocation> shares = split.allocations();
     return form.formatted(
         text(split.leg()),
-        accounts == 1 ? split.allocations().getFirst().account().value() : accounts + " accounts");
+        shares.size() == 1
+            ? shares.getFirst().account().value()
+            : shares.stream()
+                .map(one ->
+                    "%s (%s)"
+                        .formatted(
+                            one.account().value(),
+                            Decimals.format(split.asset(), one.amount().units())))
+                .collect(joining(" and ")));
   }
 
   private static String text(Leg leg) {

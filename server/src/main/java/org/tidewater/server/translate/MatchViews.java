@@ -17,6 +17,7 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.SettlementDate;
 
@@ -117,7 +118,9 @@ public final class MatchViews {
     if (nearest != null) {
       return " The nearest allegement differs: " + nearest.text() + ".";
     } else if (instruction.cancelRequested()) {
+      Standing standing = instruction.standing();
       return lacksConsent(instruction)
+              && (standing == null || standing.cause() != Standing.Cause.REJECTED)
           ? " You have asked to cancel, but it may settle until the counterparty does too."
           : "";
     }

@@ -96,6 +96,7 @@ final class WaitingViews {
       case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
       case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
       case APPROVAL -> "a second person to approve it";
+      case REJECTED -> "the counterparty to cancel it too: it was rejected here, and cannot settle";
       case REBUILD -> "word of whether it settled before this ledger was rebuilt";
       case HOLD -> "you to release it from hold";
       case LOST_WORK ->
@@ -176,6 +177,7 @@ final class WaitingViews {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL -> Waiting.Cause.APPROVAL;
+      case REJECTED -> Waiting.Cause.REJECTED;
       case REBUILD -> Waiting.Cause.REBUILD;
       case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;

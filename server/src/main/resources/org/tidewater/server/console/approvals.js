@@ -9,7 +9,7 @@ export function watchApprovals(session) {
   const root = byId('approvals');
   const verdict = byId('approvals-verdict');
   const pager = new Pager();
-  const decide = ({ id, text }, approve) => confirm(`${approve ? 'Approve' : 'Reject'} this? ${text}`) &&
+  const decide = ({ id, text }, verb, approve) => confirm(`${verb} this? ${text}`) &&
     session.ledger.post('approvals', {}, { id, approve })
       .then(() => say(verdict, null), (error) => say(verdict, `${error.message} (${text})`))
       .then(session.changed);
@@ -22,8 +22,8 @@ export function watchApprovals(session) {
 }
 
 function row(session, approval, decide) {
-  const isOwn = approval.maker === (session.me.credential ?? session.me.client);
-  const button = (name, approve) => el('button', { 'data-key': name + approval.id, click: () => decide(approval, approve) }, name);
+  const isOwn = approval.maker === (session.me.credential ?? session.me.client) || approval.client === session.me.client;
+  const button = (name, approve) => el('button', { 'data-key': name + approval.id, click: () => decide(approval, name, approve) }, name);
   return el('tr', {},
     el('td', {}, approval.maker),
     el('td', { class: 'clipped' }, approval.reference && quoted(approval.reference)),

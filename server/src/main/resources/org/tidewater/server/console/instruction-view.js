@@ -81,7 +81,7 @@ export class InstructionView {
     return link(kind, save, `Download the ${kind} (${name})`);
   }
 
-  #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling, matching, client }) {
+  #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling, matching, client, waiting }) {
     const amend = () => {
       const { instruction } = this.#state;
       this.#session.instruct('Amend an instruction', { ...instruction, priority: this.#state.priority, hold: this.#state.waiting?.cause === 'hold', allegement: '', amendment: (instruction.amendment ?? 0) + 1 });
@@ -90,7 +90,8 @@ export class InstructionView {
     const hold = () => this.#hold(held ? RELEASE : HOLD, revision);
     const change = ({ target }) => this.#prioritise(Number(target.value));
     return [
-      el('button', { 'data-key': 'hold', 'data-revision': revision, 'aria-disabled': String(this.#holdRests), click: hold }, held ? 'Release' : 'Hold'),
+      !['approval', 'rejected'].includes(waiting?.cause) &&
+        el('button', { 'data-key': 'hold', 'data-revision': revision, 'aria-disabled': String(this.#holdRests), click: hold }, held ? 'Release' : 'Hold'),
       el('label', {}, 'Priority', el('select', { 'data-key': 'priority', change },
         PRIORITIES.map((level) => el('option', { selected: level === (priority ?? 0) }, String(level))))),
       matching === 'unmatched' && client === this.#session.me.client && el('button', { 'data-key': 'amend', click: amend }, 'Amend'),

@@ -15,6 +15,7 @@ const CAUSES = {
   own_cash: 'Our cash',
   hold: 'Release',
   approval: 'A second person',
+  rejected: 'Their cancel; it was rejected',
   settlement_date: 'Its date',
   other_side: 'The other side',
   rebuild: 'A rebuild',

@@ -12,7 +12,7 @@ export function offerOversight({ ledger, me, changed }) {
     const { rule, rule_revision: seen } = await ledger.get('approvals/rule');
     revision = seen;
     for (const name of ['on', 'payments', 'moves']) form.elements[name].checked = rule[name];
-    form.elements.trades_above.value = Object.entries(rule.trades_above).map((limit) => limit.join('=')).join(' ');
+    for (const name of ['trades_above', 'sales_above']) form.elements[name].value = Object.entries(rule[name] ?? {}).map((limit) => limit.join('=')).join(' ');
   };
   byId('show-oversight').hidden = me.role !== 'operator';
   byId('show-oversight').addEventListener('click', async () => {
@@ -21,6 +21,12 @@ export function offerOversight({ ledger, me, changed }) {
     await show().catch((error) => say(form.querySelector('.problem'), error.message));
     dialog.showModal();
   });
+  // Enter would press the form's first button, which sets the rule.
+  form.elements.from.addEventListener('keydown', (event) => {
+    if (event.key !== 'Enter') return;
+    event.preventDefault();
+    form.requestSubmit(form.querySelector('[value=actions]'));
+  });
   onSubmit(form, async (typed, action) => {
     if (action === 'actions') return download(`actions-${me.ledger}.csv`, await ledger.file('actions', { from: typed.from, format: 'csv' }));
     await ledger.post('approvals/rule', { rule_revision: revision }, ruleOf(typed)).finally(changed);
@@ -28,8 +34,18 @@ export function offerOversight({ ledger, me, changed }) {
   });
 }
 
-function ruleOf({ on, payments, moves, trades_above: text }) {
+function ruleOf({ on, payments, moves, trades_above: cash, sales_above: quantities }) {
+  return {
+    on: Boolean(on),
+    payments: Boolean(payments),
+    moves: Boolean(moves),
+    trades_above: limitsOf(cash, 'trades_above', 'CURRENCY=AMOUNT'),
+    sales_above: limitsOf(quantities, 'sales_above', 'ISIN=QUANTITY'),
+  };
+}
+
+function limitsOf(text, field, form) {
   const limits = text.split(/\s+/).filter(Boolean).map((limit) => limit.split('='));
-  if (limits.some((limit) => limit.length !== 2)) throw new ApiError({ field: 'trades_above', message: 'write each as CURRENCY=AMOUNT' });
-  return { on: Boolean(on), payments: Boolean(payments), moves: Boolean(moves), trades_above: Object.fromEntries(limits) };
+  if (limits.some((limit) => limit.length !== 2)) throw new ApiError({ field, message: `write each as ${form}` });
+  return Object.fromEntries(limits);
 }

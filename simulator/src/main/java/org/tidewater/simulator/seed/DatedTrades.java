@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -114,7 +116,13 @@ final class DatedTrades {
     send(
         overseen,
         new Approving.SetRule(
-            new ApprovalRule(true, false, false, List.of(ceiling)), Revision.FIRST));
+            new ApprovalRule(
+                true,
+                false,
+                false,
+                List.of(ceiling),
+                new TreeMap<>(Map.of(ApprovalRule.OTHER, (long) trades))),
+            Revision.FIRST));
     awaitAnswers();
     endTheDayIn(dice.between(9, 20));
     for (int number = 1; number <= trades; number++) {

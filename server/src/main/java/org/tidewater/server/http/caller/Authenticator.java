@@ -142,7 +142,7 @@ public final class Authenticator {
     Stream<String> issued =
         ledger.replica().inspect().credentials().all().stream()
             .filter(one -> !one.isRevoked() && one.grant().rights() == Rights.OPERATOR)
-            .map(one -> one.grant().name().value());
+            .map(one -> one.grant().client().value());
     Stream<String> own =
         fromFile.values().stream()
             .filter(one -> one.rights() == Rights.OPERATOR)

@@ -1,6 +1,8 @@
 package org.tidewater.server.http.control;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -12,6 +14,7 @@ import org.tidewater.api.json.FourEyes;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
@@ -22,8 +25,10 @@ import org.tidewater.server.translate.Documents;
 
 /** Shows and sets what needs a second person, and lists what waits for one. */
 public final class ApprovalEndpoints {
-  /** Each may be a block, which is read on the loop. */
   private static final int PAGE_SIZE = 100;
+
+  /** A block's accounts are written out on the loop, so a page ends once it has so much text. */
+  private static final int PAGE_CHARACTERS = 100_000;
 
   private ApprovalEndpoints() {}
 
@@ -54,7 +59,7 @@ public final class ApprovalEndpoints {
                 throw new ApiException(
                     ErrorCode.FORBIDDEN,
                     "on",
-                    "issue a second operator's credential first, or nobody could approve a change to this rule");
+                    "issue a second operator's credential first, with a client of its own, or nobody could approve a change to this rule");
               }
               Write.submit(caller, change, reply);
             }));
@@ -67,16 +72,24 @@ public final class ApprovalEndpoints {
   }
 
   private static Approval.Page page(Caller caller, String after, LedgerReader books) {
-    List<Approval> found =
+    Iterator<Proposal> waiting =
         books
             .proposals()
             .waiting(after, caller.replica().agreedMillis())
             .filter(one -> one.isFor(caller.rights(), caller.subtree()))
-            .flatMap(one -> ApprovalViews.view(one, books).stream())
-            .limit(PAGE_SIZE + 1)
-            .toList();
-    return found.size() > PAGE_SIZE
-        ? new Approval.Page(found.subList(0, PAGE_SIZE), found.get(PAGE_SIZE - 1).id())
-        : new Approval.Page(found, null);
+            .iterator();
+    List<Approval> found = new ArrayList<>();
+    String cursor = null;
+    int characters = 0;
+    while (waiting.hasNext() && found.size() < PAGE_SIZE && characters < PAGE_CHARACTERS) {
+      Proposal next = waiting.next();
+      cursor = next.cursor();
+      Approval view = ApprovalViews.view(next, books).orElse(null);
+      if (view != null) {
+        found.add(view);
+        characters += view.text().length();
+      }
+    }
+    return new Approval.Page(found, waiting.hasNext() ? cursor : null);
   }
 }
