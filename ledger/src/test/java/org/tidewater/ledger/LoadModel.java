@@ -344,7 +344,7 @@ final class LoadModel {
                   Scope.NETWORK,
                   0,
                   null)
-              .deferred(sale.notBeforeMillis(), false)
+              .deferred(sale.date().encodedMillis(), false)
               .named(
                   new PartyNames(null, new PartyName(trade.seller), lacksId ? ByName.PLAIN : id));
       unsent.get(buyer).add(unsent(trade, purchase));
@@ -462,7 +462,7 @@ final class LoadModel {
       if (screened.get(place)) {
         putOff(name, one);
       } else {
-        tradesAhead.merge(name, one.order().notBeforeMillis() == 0 ? 1 : 0, Integer::sum);
+        tradesAhead.merge(name, one.order().date().encodedMillis() == 0 ? 1 : 0, Integer::sum);
         waiting.add(new Request(now(), () -> log(name, one)));
       }
     }
@@ -470,7 +470,7 @@ final class LoadModel {
   }
 
   private void log(String name, Unsent one) {
-    tradesAhead.merge(name, one.order().notBeforeMillis() == 0 ? -1 : 0, Integer::sum);
+    tradesAhead.merge(name, one.order().date().encodedMillis() == 0 ? -1 : 0, Integer::sum);
     Trade trade = one.trade;
     if (!(apply(name, one.request) instanceof Result.Accepted accepted)) {
       putOff(name, one);
@@ -483,7 +483,7 @@ final class LoadModel {
           unsent(
               trade,
               TestNetwork.answer(accepted.instruction().ticket(), Scope.NETWORK, 0)
-                  .deferred(trade.sale.notBeforeMillis(), false));
+                  .deferred(trade.sale.date().encodedMillis(), false));
       Runnable buy = () -> screen(trade.buyer, new ArrayList<>(List.of(purchase)));
       if (shufflesBuyers && trade.dueMillis > now()) {
         shuffled.add(buy);

@@ -111,7 +111,7 @@ class OverloadTest {
 
     assertThat(model.trades).allMatch(Trade::isSettled);
     assertThat(dated).allMatch(trade -> trade.waitMillis() <= 10_000);
-    assertThat(model.p99(trade -> trade.sale.notBeforeMillis() == 0)).isLessThan(1_000);
+    assertThat(model.p99(trade -> trade.sale.date().encodedMillis() == 0)).isLessThan(1_000);
   }
 
   @Test
@@ -165,7 +165,7 @@ class OverloadTest {
     model.openDate(4 * CAPACITY, 60, CAPACITY / 50, 5_000);
 
     assertThat(model.trades).allMatch(Trade::isSettled);
-    assertThat(model.p99(trade -> trade.sale.notBeforeMillis() == 0)).isLessThan(1_000);
+    assertThat(model.p99(trade -> trade.sale.date().encodedMillis() == 0)).isLessThan(1_000);
   }
 
   @Test

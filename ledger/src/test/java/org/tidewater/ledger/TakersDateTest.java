@@ -29,10 +29,10 @@ class TakersDateTest {
   private final TestNetwork net = TestNetwork.standard();
   private final SettlementDate tomorrow =
       SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS + 1);
-  private final Deadline deadline = new Deadline(tomorrow.notBeforeMillis() + 10_000_000);
+  private final Deadline deadline = new Deadline(tomorrow.encodedMillis() + 10_000_000);
 
   TakersDateTest() {
-    net.tickAt(tomorrow.notBeforeMillis() - 120_000);
+    net.tickAt(tomorrow.encodedMillis() - 120_000);
     net.fund("alpha", SHARE, 10);
     net.fund("beta", EURO, 10);
   }
@@ -91,7 +91,7 @@ class TakersDateTest {
     net.run();
     assertThat(sale.now().takersDate()).isEqualTo(SettlementDate.NONE);
 
-    SettlementDate later = SettlementDate.utc(tomorrow.notBeforeMillis() + 5_000);
+    SettlementDate later = SettlementDate.utc(tomorrow.encodedMillis() + 5_000);
     take("gamma", sale, later);
     assertThat(heardBy(sale)).isEqualTo(later);
   }

@@ -23,7 +23,7 @@ public record InstructionRequest(
     @Nullable String quantity,
     @Nullable String amount,
     @Nullable String currency,
-    String deadline,
+    @Nullable String deadline,
     @Nullable String securitiesAccount,
     @Nullable String cashAccount,
     @Nullable List<Share> securitiesAllocations,

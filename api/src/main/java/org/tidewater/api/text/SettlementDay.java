@@ -7,13 +7,9 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import org.tidewater.protocol.value.SettlementDate;
 
-/**
- * The settlement day, which is the UTC day at every ledger: two parties that name only a date must
- * arrive at the same deadline.
- */
+/** Settlement dates as the API spells them. */
 public final class SettlementDay {
   private static final LocalTime CUT_OFF = LocalTime.of(23, 59, 59);
-  private static final int DATE_LENGTH = "2030-01-31".length();
 
   private SettlementDay() {}
 
@@ -21,17 +17,7 @@ public final class SettlementDay {
     return day.atStartOfDay().toInstant(ZoneOffset.UTC);
   }
 
-  /**
-   * The cut-off of the day that a settlement date names. East of Greenwich that day starts while
-   * the UTC day before is still open, and in the west its evening falls in the UTC day after.
-   */
-  public static Instant cutOffOf(String settlementDate) {
-    LocalDate opening = of(parse(settlementDate));
-    LocalDate written = LocalDate.parse(settlementDate.substring(0, DATE_LENGTH));
-    return cutOff(written.isAfter(opening) ? written : opening);
-  }
-
-  /** The deadline of an instruction that names this day and no deadline of its own. */
+  /** Beside this day, a deadline that stands for the calendar's cut-off, as no deadline does. */
   public static Instant cutOff(LocalDate day) {
     return day.atTime(CUT_OFF).toInstant(ZoneOffset.UTC);
   }
@@ -40,7 +26,7 @@ public final class SettlementDay {
     return LocalDate.ofInstant(moment, ZoneOffset.UTC);
   }
 
-  /** The first moment at which a trade with this settlement date may settle. */
+  /** Its time, or midnight UTC if it has none. That is not when the calendar opens the day. */
   public static Instant parse(String settlementDate) {
     try {
       String moment = settlementDate + (settlementDate.indexOf(':') < 0 ? "T00:00:00Z" : "");
@@ -51,24 +37,25 @@ public final class SettlementDay {
     }
   }
 
-  /** As {@link #parse}, with the day as it is written. */
+  /** A day if no time is written, and otherwise a moment. */
   public static SettlementDate stated(String settlementDate) {
-    Instant moment = parse(settlementDate);
-
-    int offsetSeconds =
-        settlementDate.indexOf(':') < 0
-            ? 0
-            : Times.asWritten(settlementDate).getOffset().getTotalSeconds();
-    return new SettlementDate(moment.toEpochMilli(), offsetSeconds / 60);
+    long millis = parse(settlementDate).toEpochMilli();
+    return settlementDate.indexOf(':') < 0 || millis == 0
+        ? SettlementDate.utc(millis)
+        : new SettlementDate.Moment(
+            millis, Times.asWritten(settlementDate).getOffset().getTotalSeconds() / 60);
   }
 
   /** The plainest text that {@link #stated} reads as this date. */
   public static String format(SettlementDate date) {
-    Instant moment = Instant.ofEpochMilli(date.notBeforeMillis());
-    if (date.offsetMinutes() != 0) {
-      return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
-          moment.atOffset(ZoneOffset.ofTotalSeconds(60 * date.offsetMinutes())));
+
+    if (!(date instanceof SettlementDate.Moment time)) {
+      return LocalDate.ofEpochDay(date.epochDay()).toString();
     }
-    return moment.equals(opens(of(moment))) ? of(moment).toString() : moment.toString();
+    Instant moment = Instant.ofEpochMilli(time.statedMillis());
+    return time.offsetMinutes() == 0
+        ? moment.toString()
+        : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+            moment.atOffset(ZoneOffset.ofTotalSeconds(60 * time.offsetMinutes())));
   }
 }

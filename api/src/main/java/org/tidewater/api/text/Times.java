@@ -45,7 +45,7 @@ public final class Times {
     return asWritten(text).toInstant();
   }
 
-  static OffsetDateTime asWritten(String text) {
+  public static OffsetDateTime asWritten(String text) {
     String known =
         text.endsWith(UNKNOWN_OFFSET)
             ? text.substring(0, text.length() - UNKNOWN_OFFSET.length()) + "Z"

@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -22,11 +21,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Receipt;
-import org.tidewater.api.text.SettlementDay;
-import org.tidewater.api.text.Times;
 import org.tidewater.cli.local.Polling;
-import org.tidewater.protocol.value.Ticket;
-import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -59,6 +54,10 @@ abstract class SettlingCommand extends InstructingCommand {
         InstructionRequest.of(
                 field -> ownFields().contains(field) ? own.apply(field) : terms.value(field))
             .with(InstructionField.REFERENCE, reference());
+    if (request.deadline() == null
+        && (request.ticket() != null || request.settlementDate() != null)) {
+      return follow(client, report(client.instructAfresh(() -> request)));
+    }
     return follow(
         client, send(client, deadline -> request.with(InstructionField.DEADLINE, deadline)));
   }
@@ -125,16 +124,10 @@ abstract class SettlingCommand extends InstructingCommand {
 
   private Supplier<String> deadline(LedgerClient client) {
     String deadline = terms.text(InstructionField.DEADLINE);
-    String ticket = terms.text(InstructionField.TICKET);
-    String settlementDate = terms.text(InstructionField.SETTLEMENT_DATE);
-    if (deadline == null && ticket == null && settlementDate != null) {
-      return Fields.required("settlement_date", settlementDate, SettlementDay::cutOffOf)::toString;
-    }
     if (deadline == null) {
-      return ticket == null
-          ? fromNow(client, RelativeDeadline.DEFAULT)
-          : Times.format(Fields.required("ticket", ticket, Ticket::parse).deadline())::toString;
+      return fromNow(client, RelativeDeadline.DEFAULT);
     }
+
     RelativeDeadline term = RelativeDeadline.parse(deadline);
     return term == null ? deadline::toString : fromNow(client, term);
   }
@@ -146,15 +139,16 @@ abstract class SettlingCommand extends InstructingCommand {
   private Supplier<String> fromNow(LedgerClient client, RelativeDeadline term) {
     InstructionState earlier = earlier(client);
     if (earlier != null && earlier.instruction() != null && earlier.timeline() != null) {
-      String first = requireNonNull(earlier.instruction().deadline());
-      if (term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
+      String first = earlier.instruction().deadline();
+      if (first != null
+          && term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
         return first::toString;
       }
       throw new ApiException(
           ErrorCode.REFERENCE_CONFLICT,
           "deadline",
-          "this reference was first sent with another term; to send it unchanged, give --deadline "
-              + first);
+          "this reference was first sent with another term; to send it unchanged, "
+              + (first == null ? "leave out --deadline" : "give --deadline " + first));
     }
     countsFromNow = true;
     return () -> term.from(Instant.now()).toString();

@@ -103,7 +103,7 @@ final class TermOptions {
           given(InstructionField.CASH_ALLOCATIONS) != null
               || (given(InstructionField.SECURITIES_ACCOUNT) != null
                   && Objects.equals(base.cashAccount(), base.securitiesAccount()));
-      case DEADLINE -> given(InstructionField.SETTLEMENT_DATE) != null;
+
       default -> false;
     };
   }

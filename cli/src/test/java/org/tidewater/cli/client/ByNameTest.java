@@ -8,6 +8,8 @@ import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -119,6 +121,20 @@ class ByNameTest {
 
     assertThat(termsOf("'+44").quantity()).isEqualTo("65");
     assertThat(termsOf("+44").quantity()).isEqualTo("75");
+  }
+
+  @Test
+  void aNewDateKeepsAStatedDeadlineAndBringsNoOther() throws IOException {
+    LocalDate day = LocalDate.now(ZoneOffset.UTC).plusDays(3);
+    String deadline = day + "T12:00:00Z";
+    live.succeed(sell("due", 51, "5100") + " --settlement-date " + day + " --deadline " + deadline);
+    live.succeed("amend due --ledger alder --settlement-date " + day.minusDays(1));
+    assertThat(termsOf("due").deadline()).isEqualTo(deadline);
+
+    live.succeed(sell("dated", 52, "5200") + " --settlement-date " + day);
+    correctInWorksheet("," + day + ",", "," + day.minusDays(1) + ",");
+    assertThat(live.client(ALDER).lookUp("dated").join().businessDay().date())
+        .isEqualTo(day.minusDays(1).toString());
   }
 
   /** Sends back only the rows that have the wrong text. */

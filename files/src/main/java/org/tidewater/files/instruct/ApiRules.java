@@ -1,7 +1,11 @@
 package org.tidewater.files.instruct;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Ticket;
 
 /**
  * What a ledger's API demands of any instruction, however it arrives. Several threads may ask at
@@ -23,6 +27,9 @@ public interface ApiRules {
 
   /** Whether a longer account starts with this one, and its sender could use both. */
   boolean startsAnotherAccount(String account);
+
+  /** Null if the ticket ends on that business day, and otherwise the deadline that the day has. */
+  @Nullable Deadline endOfDayUnless(Ticket ticket, SettlementDate date);
 
   /** The instruction in its plainest spelling. Refuses with an ApiException. */
   InstructionRequest plainest(InstructionRequest instruction);

@@ -198,7 +198,7 @@ final class CsvInstructions {
 
   private String deadline(String text) {
     if (!text.equals(lastDeadline)) {
-      lastPlainDeadline = times.parse(text).toString();
+      lastPlainDeadline = times.parse(text);
       lastDeadline = text;
     }
     return lastPlainDeadline;

@@ -10,15 +10,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.FileReport.Line;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.text.Times;
 import org.tidewater.files.csv.Cells;
+import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.Sese024;
 import org.tidewater.files.iso.Writer;
+import org.tidewater.protocol.value.Ticket;
 
 /** One verdict for each instruction of a file, in the file's order. */
 public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
@@ -72,7 +76,7 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     return (int) all.stream().filter(which).count();
   }
 
-  public void write(FileReport.Format format, OutputStream bytes, Predicate<String> isFaceAmount) {
+  public void write(FileReport.Format format, OutputStream bytes, Market market) {
     switch (format) {
       case JSON ->
           Json.MAPPER.writeValue(
@@ -86,7 +90,7 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
                   all.stream().map(FileAnswers::line).toList()));
       case CSV -> writeCsv(bytes);
       case SESE024 ->
-          Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict, isFaceAmount)));
+          Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict, market)));
     }
   }
 
@@ -111,7 +115,7 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
                     terms.quantity(),
                     terms.amount(),
                     terms.currency(),
-                    terms.deadline(),
+                    deadline(terms, line.ticket()),
                     line.ticket(),
                     error == null ? null : Json.name(error.code()),
                     error == null ? null : error.field(),
@@ -125,6 +129,13 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A ticket has one though its issuer stated none, and the other side's file may need it. */
+  private static @Nullable String deadline(InstructionRequest terms, @Nullable String issued) {
+    return issued == null || terms.deadline() != null
+        ? terms.deadline()
+        : Times.format(Ticket.parse(issued).deadline());
   }
 
   private static String result(RowVerdict verdict) {
@@ -147,10 +158,10 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     };
   }
 
-  private void advise(Writer out, RowVerdict verdict, Predicate<String> isFaceAmount) {
+  private void advise(Writer out, RowVerdict verdict, Market market) {
     String reference = verdict.row().instruction().reference();
     switch (verdict) {
-      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state(), now, isFaceAmount);
+      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state(), now, market);
       case RowVerdict.Acceptable _ -> Sese024.writeChecked(out, reference);
       case RowVerdict.Refused refused -> Sese024.writeRefused(out, reference, refused.error());
     }

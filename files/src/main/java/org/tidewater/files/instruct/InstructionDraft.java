@@ -2,7 +2,6 @@ package org.tidewater.files.instruct;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -19,10 +18,12 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
+import org.tidewater.api.text.Times;
 import org.tidewater.files.Encoding;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Ticket;
 
 /** One row or message on its way to being an instruction, with the first fault of each field. */
@@ -124,7 +125,7 @@ final class InstructionDraft {
       return null;
     }
     try {
-      return rules.plainest(request());
+      return rules.plainest(withinItsDay(request(), rules));
     } catch (ApiException e) {
       refuse(Objects.requireNonNullElse(e.error().field(), ""), e.error().message());
       return null;
@@ -189,8 +190,7 @@ final class InstructionDraft {
   }
 
   private InstructionRequest request() {
-    return InstructionRequest.of(
-        field -> field == InstructionField.DEADLINE ? deadline() : value(field));
+    return InstructionRequest.of(this::value);
   }
 
   private @Nullable Object value(InstructionField field) {
@@ -207,20 +207,17 @@ final class InstructionDraft {
     };
   }
 
-  /** The ticket's only within the date, since a file that states no deadline means that day's. */
-  private String deadline() {
-    String stated = get(Column.DEADLINE);
-    if (stated != null) {
-      return stated;
+  /**
+   * A file that states no deadline means that day's. So it does not take the deadline of a ticket
+   * that ends on another, and the ledger refuses the difference.
+   */
+  private static InstructionRequest withinItsDay(InstructionRequest row, ApiRules rules) {
+    if (row.deadline() != null || row.ticket() == null || row.settlementDate() == null) {
+      return row;
     }
-    String date = requireNonNull(get(Column.SETTLEMENT_DATE));
-    Instant cutOff = SettlementDay.cutOffOf(date);
-    String ticket = get(Column.TICKET);
-    Instant due =
-        ticket == null
-            ? cutOff
-            : Instant.ofEpochMilli(Ticket.parse(ticket).deadline().epochMillis());
-    return (due.isAfter(SettlementDay.parse(date)) && due.isBefore(cutOff) ? due : cutOff)
-        .toString();
+    Deadline own =
+        rules.endOfDayUnless(
+            Ticket.parse(row.ticket()), SettlementDay.stated(row.settlementDate()));
+    return own == null ? row : row.with(InstructionField.DEADLINE, Times.format(own));
   }
 }

@@ -86,7 +86,12 @@ final class TimeSpelling {
     if (moment.matches()) {
       OffsetDateTime stated = parseWithOffset(text);
       checkYear(moment.group("date"), stated.toLocalDate(), deadline);
-      return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(stated);
+      // Spreadsheets and databases write a plain date with a time of 00:00, and no offset.
+      boolean isPlain =
+          moment.group("zone") == null && stated.toLocalTime().equals(LocalTime.MIDNIGHT);
+      return isPlain
+          ? stated.toLocalDate().toString()
+          : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(stated);
     }
     try {
       String capitals = text.toUpperCase(Locale.ROOT);
@@ -124,8 +129,9 @@ final class TimeSpelling {
         && !month.atDay(dayOfMonth).isAfter(last.plusDays(1));
   }
 
-  Instant parse(String text) {
-    return parseWithOffset(text).toInstant();
+  /** As the API spells it. */
+  String parse(String text) {
+    return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(parseWithOffset(text));
   }
 
   private OffsetDateTime parseWithOffset(String text) {

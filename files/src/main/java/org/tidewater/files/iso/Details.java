@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BusinessDay;
 import org.tidewater.api.json.InstructionField;
@@ -14,6 +13,7 @@ import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.text.SettlementDay;
+import org.tidewater.protocol.value.SettlementDate;
 
 /**
  * An instruction's terms as both a status advice and a confirmation spell them.
@@ -21,10 +21,13 @@ import org.tidewater.api.text.SettlementDay;
  * @param settlementDate null while only the other side can know it
  */
 record Details(
-    InstructionRequest instruction, @Nullable String settlementDate, @Nullable BusinessDay day) {
+    InstructionRequest instruction,
+    @Nullable String settlementDate,
+    @Nullable BusinessDay day,
+    Market market) {
   /** Only for a trade or a transfer. */
-  Details(InstructionState state) {
-    this(asMatched(state), settlementDate(state), state.businessDay());
+  Details(InstructionState state, Market market) {
+    this(asMatched(state), settlementDate(state, market), state.businessDay(), market);
   }
 
   /** Within the tolerance, a buyer pays the seller's figure and not its own. */
@@ -65,36 +68,42 @@ record Details(
     if (day != null) {
       return day.failedOn() != null || !now.isBefore(day.cutOffAt());
     }
-    return settlementDate != null
-        && !now.isBefore(SettlementDay.parse(settlementDate).plus(Duration.ofDays(1)));
+    if (settlementDate == null) {
+      return false;
+    }
+    SettlementDate date = SettlementDay.stated(settlementDate);
+    return date.isDay()
+        ? market.dayAt(now).toEpochDay() > date.epochDay()
+        : !now.isBefore(market.opens(date).plus(Duration.ofDays(1)));
   }
 
   boolean isBeforeItsDate(Instant now) {
     if (day != null) {
       return day.failedOn() == null && now.isBefore(day.opensAt());
     }
-    return settlementDate != null && now.isBefore(SettlementDay.parse(settlementDate));
+    return settlementDate != null
+        && now.isBefore(market.opens(SettlementDay.stated(settlementDate)));
   }
 
   /**
    * With no date on either side, it is due from the day on which it was instructed. But a ticket's
    * issuer may not have heard the other side's date, which may be any day up to the deadline's.
    */
-  private static @Nullable String settlementDate(InstructionState state) {
+  private static @Nullable String settlementDate(InstructionState state, Market market) {
     if (state.settlesFrom() != null) {
       return state.settlesFrom();
     } else if (state.status() == InstructionStatus.SETTLED) {
-      return SettlementDay.of(requireNonNull(state.finishedAt())).toString();
+      return market.dayAt(requireNonNull(state.finishedAt())).toString();
     }
-    LocalDate first = SettlementDay.of(requireNonNull(state.timeline()).instructedAt());
+    LocalDate first = market.dayAt(requireNonNull(state.timeline()).instructedAt());
     LocalDate last =
-        SettlementDay.of(Instant.parse(requireNonNull(state.instruction()).deadline()));
+        market.dayAt(Instant.parse(requireNonNull(requireNonNull(state.instruction()).deadline())));
     return state.ticket() != null && last.isAfter(first) ? null : first.toString();
   }
 
-  void writeQuantity(Writer out, String path, Predicate<String> isFaceAmount) {
+  void writeQuantity(Writer out, String path) {
     out.quantity(
-        path, isFaceAmount.test(requireNonNull(instruction.isin())), instruction.quantity());
+        path, market.isFaceAmount(requireNonNull(instruction.isin())), instruction.quantity());
   }
 
   void writeCash(Writer out, String path) {

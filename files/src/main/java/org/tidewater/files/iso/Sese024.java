@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
@@ -30,8 +29,7 @@ public final class Sese024 {
   private Sese024() {}
 
   /** Only for a trade or a transfer. */
-  public static void write(
-      Writer out, InstructionState state, Instant now, Predicate<String> isFaceAmount) {
+  public static void write(Writer out, InstructionState state, Instant now, Market market) {
     InstructionRequest instruction = requireNonNull(state.instruction());
     String ticket = state.ticket() == null ? null : "TICKET/" + state.ticket();
     advice(
@@ -41,9 +39,9 @@ public final class Sese024 {
           // A cash payment has no TxDtls in which its ticket could travel.
           processing(out, state, instruction.isin() == null ? ticket : null);
           matching(out, state, instruction);
-          settlement(out, state, now);
+          settlement(out, state, now, market);
           if (instruction.isin() != null) {
-            out.group("TxDtls", () -> details(out, new Details(state), ticket, isFaceAmount));
+            out.group("TxDtls", () -> details(out, new Details(state, market), ticket));
           }
         });
   }
@@ -149,7 +147,7 @@ public final class Sese024 {
     };
   }
 
-  private static void settlement(Writer out, InstructionState state, Instant now) {
+  private static void settlement(Writer out, InstructionState state, Instant now, Market market) {
     Waiting waiting = state.waiting();
     if (state.status() == InstructionStatus.IRREGULAR) {
       status(out, "SttlmSts/Flng", OTHER, "only one leg was booked");
@@ -158,7 +156,7 @@ public final class Sese024 {
       out.proprietary("SttlmSts/Prtry/PrtrySts", "SETT");
       out.put("SttlmSts/Prtry/PrtryRsn/AddtlRsnInf", waiting == null ? null : waiting.text());
     } else if (waiting != null) {
-      Details details = new Details(state);
+      Details details = new Details(state, market);
       SettlementFail.Cause lastFail =
           state.businessDay() == null ? null : state.businessDay().failCause();
       String code =
@@ -167,7 +165,8 @@ public final class Sese024 {
             case OWN_CASH -> "MONY";
             case HOLD, APPROVAL, REJECTED -> "PREA";
             case SETTLEMENT_DATE -> lastFail == null ? "FUTU" : overnight(lastFail);
-            case OTHER_SIDE, NETWORK, REBUILD -> details.isBeforeItsDate(now) ? "FUTU" : OTHER;
+            case OTHER_SIDE, NETWORK, REBUILD ->
+                state.settlesFrom() != null && details.isBeforeItsDate(now) ? "FUTU" : OTHER;
           };
       String mark = state.consistency() == Consistency.AS_IT_STANDS ? "As it stands: " : "";
       boolean failing =
@@ -192,12 +191,11 @@ public final class Sese024 {
     return state.status() == InstructionStatus.SETTLED || state.isDecided();
   }
 
-  private static void details(
-      Writer out, Details details, @Nullable String ticket, Predicate<String> isFaceAmount) {
+  private static void details(Writer out, Details details, @Nullable String ticket) {
     InstructionRequest instruction = details.instruction();
     out.account("SfkpgAcct", instruction.securitiesAccount());
     out.put("FinInstrmId/ISIN", instruction.isin());
-    details.writeQuantity(out, "SttlmQty/Qty", isFaceAmount);
+    details.writeQuantity(out, "SttlmQty/Qty");
     details.writeCash(out, "SttlmAmt");
     details.writeSettlementDate(out, "SttlmDt");
     out.put("SctiesMvmntTp", details.movement());

@@ -2,7 +2,6 @@ package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
@@ -20,9 +19,9 @@ public final class Sese025 {
   }
 
   /** Only for what it {@link #confirms}. */
-  public static void write(Writer out, InstructionState state, Predicate<String> isFaceAmount) {
+  public static void write(Writer out, InstructionState state, Market market) {
     InstructionRequest instruction = requireNonNull(state.instruction());
-    Details details = new Details(state);
+    Details details = new Details(state, market);
     String cashAccount = instruction.cashAccount();
     out.document(
         VERSION,
@@ -34,7 +33,7 @@ public final class Sese025 {
           details.writeSettlementDate(out, "TradDtls/SttlmDt");
           out.put("TradDtls/FctvSttlmDt/Dt/DtTm", state.finishedAt());
           out.put("FinInstrmId/ISIN", instruction.isin());
-          details.writeQuantity(out, "QtyAndAcctDtls/SttldQty/Qty", isFaceAmount);
+          details.writeQuantity(out, "QtyAndAcctDtls/SttldQty/Qty");
           out.account("QtyAndAcctDtls/SfkpgAcct", instruction.securitiesAccount());
           out.put(
               "QtyAndAcctDtls/CshAcct/Prtry",

@@ -26,9 +26,14 @@ public record Match(
    *
    * @param cashUnits the seller's amount, or 0 if no cash moves
    * @param deadline the earlier of the two
-   * @param date the later of the two
+   * @param date as in {@link SettlementDate#orLater}
    */
   public record Agreed(long cashUnits, Deadline deadline, SettlementDate date) {
+    /** Whether neither side has stated a time or a deadline. */
+    public boolean isByTheDay() {
+      return date.isDayThatEndsAt(deadline.epochMillis() - Order.Settle.MOST_LATE_MILLIS);
+    }
+
     /** {@code nearMillis} is the deadline that it most likely has. */
     public void write(long nearMillis, ByteWriter out) {
       Compact.writeNear(deadline.epochMillis(), nearMillis, out.writeVarint(cashUnits));

@@ -64,9 +64,12 @@ public record MatchTerms(
 
   /** The deadline that its instruction has. */
   public Deadline statedDeadline() {
-    return date.isDayThatEndsAt(deadline.epochMillis() - Order.Settle.MOST_LATE_MILLIS)
-        ? date.nominalDeadline()
-        : deadline;
+    return isByTheDay() ? date.nominalDeadline() : deadline;
+  }
+
+  /** Whether it names a day and no deadline, and so settles only in business hours. */
+  public boolean isByTheDay() {
+    return date.isDayThatEndsAt(deadline.epochMillis() - Order.Settle.MOST_LATE_MILLIS);
   }
 
   /** 0 if no cash moves. */

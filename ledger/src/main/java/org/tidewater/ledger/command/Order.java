@@ -2,6 +2,7 @@ package org.tidewater.ledger.command;
 
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Dialect;
@@ -50,6 +51,8 @@ public sealed interface Order {
    *     changes
    * @param accruedUnits the part of a trade's cash that is accrued interest, or 0. It stays in this
    *     ledger
+   * @param endsWithItsDay whether it states a settlement time and no deadline, and so was given the
+   *     end of that day by the calendar
    */
   record Settle(
       Side side,
@@ -63,7 +66,8 @@ public sealed interface Order {
       boolean held,
       PartyNames names,
       int level,
-      long accruedUnits)
+      long accruedUnits,
+      boolean endsWithItsDay)
       implements Order {
     /** No calendar carries an instruction further past its date. */
     public static final int MOST_DAYS_LATE = 180;
@@ -109,7 +113,20 @@ public sealed interface Order {
         boolean held,
         PartyNames names,
         int level) {
-      this(side, securities, cash, deadline, scope, priority, ticket, date, held, names, level, 0);
+      this(
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          date,
+          held,
+          names,
+          level,
+          0,
+          false);
     }
 
     /** One that is to settle as soon as it can. */
@@ -135,11 +152,7 @@ public sealed interface Order {
           Ticket.LEVEL);
     }
 
-    /** The start of its settlement date, or 0. */
-    public long notBeforeMillis() {
-      return date.notBeforeMillis();
-    }
-
+    /** {@code untilMillis} is as in {@link SettlementDate#utc}. */
     public Settle deferred(long untilMillis, boolean onHold) {
       return deferred(SettlementDate.utc(untilMillis), onHold);
     }
@@ -157,7 +170,8 @@ public sealed interface Order {
           onHold,
           names,
           level,
-          accruedUnits);
+          accruedUnits,
+          endsWithItsDay);
     }
 
     public Settle withAccrued(long units) {
@@ -173,10 +187,20 @@ public sealed interface Order {
           held,
           names,
           level,
-          units);
+          units,
+          endsWithItsDay);
     }
 
     public Settle withDeadline(Deadline other) {
+      return ending(other, false);
+    }
+
+    /** Its deadline is one that it did not state, but the end of its settlement time's day. */
+    public Settle endingWithItsDay() {
+      return ending(deadline, true);
+    }
+
+    private Settle ending(Deadline other, boolean withItsDay) {
       return new Settle(
           side,
           securities,
@@ -189,7 +213,13 @@ public sealed interface Order {
           held,
           names,
           level,
-          accruedUnits);
+          accruedUnits,
+          withItsDay);
+    }
+
+    /** Null if it leaves its end to the calendar. */
+    public @Nullable Deadline statedDeadline() {
+      return endsWithItsDay || isByTheDay() ? null : deadline;
     }
 
     /** Whether its deadline is the calendar's cut-off on the day that it or its ticket names. */
@@ -221,7 +251,8 @@ public sealed interface Order {
           held,
           parties,
           level,
-          accruedUnits);
+          accruedUnits,
+          endsWithItsDay);
     }
 
     public Settle withTicket(@Nullable Ticket other) {
@@ -237,7 +268,8 @@ public sealed interface Order {
           held,
           names,
           level,
-          accruedUnits);
+          accruedUnits,
+          endsWithItsDay);
     }
 
     /**
@@ -246,16 +278,32 @@ public sealed interface Order {
      */
     @Override
     public boolean isRepeatedBy(Order later) {
-      if (!(later instanceof Settle again) || again.notBeforeMillis() != notBeforeMillis()) {
+      if (!(later instanceof Settle again) || !hasTimesOf(again)) {
         return false;
       }
       Settle respelt =
           again
+              .ending(deadline, endsWithItsDay)
               .deferred(date, again.held)
               .named(again.names.between(names.ledgers()).reachedBy(names.replyKey()));
       return level > 0
           ? again.level > 0 && means(respelt.atLevel(level))
           : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).means(atLevel(Ticket.LEVEL));
+    }
+
+    /**
+     * The calendar may have moved the end of the day since. Up to 0.4.0, that end was stored by
+     * UTC, and a time at midnight UTC as a day.
+     */
+    private boolean hasTimesOf(Settle again) {
+      if (!(again.date instanceof SettlementDate.Moment time)) {
+        return date.equals(again.date) && deadline.equals(again.deadline);
+      }
+      boolean leftToTheDay =
+          again.endsWithItsDay
+              && (endsWithItsDay || deadline.equals(BusinessCalendar.ALWAYS_OPEN.endOfDay(time)));
+      return (date.meansTheSameAs(time) || date.encodedMillis() == time.statedMillis())
+          && (leftToTheDay || deadline.equals(again.deadline));
     }
 
     private boolean means(Settle other) {
@@ -278,7 +326,8 @@ public sealed interface Order {
           held,
           names,
           level,
-          accruedUnits);
+          accruedUnits,
+          endsWithItsDay);
     }
 
     /** As a ledger whose route has that level takes it. */
@@ -300,7 +349,8 @@ public sealed interface Order {
           held,
           names,
           other,
-          accruedUnits);
+          accruedUnits,
+          endsWithItsDay);
     }
 
     /** The later of its own settlement date and its ticket's. */

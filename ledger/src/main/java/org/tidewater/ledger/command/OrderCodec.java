@@ -52,21 +52,27 @@ public final class OrderCodec {
       boolean held,
       SettlementDate date,
       PartyNames names,
-      long accruedUnits) {
+      long accruedUnits,
+      boolean endsWithItsDay) {
     private static final int HELD = 1;
     private static final int ACCRUES = 2;
+    private static final int ENDS_WITH_ITS_DAY = 4;
 
     static final Options USUAL =
-        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE, 0);
+        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE, 0, false);
 
     void write(int level, ByteWriter out) {
       scope.write(out);
-      out.writeByte(priority).writeByte((held ? HELD : 0) | (accruedUnits == 0 ? 0 : ACCRUES));
+      out.writeByte(priority)
+          .writeByte(
+              (held ? HELD : 0)
+                  | (accruedUnits == 0 ? 0 : ACCRUES)
+                  | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);
         names.write(out);
       } else {
-        Compact.writeNumber(date.notBeforeMillis(), out);
+        Compact.writeNumber(date.encodedMillis(), out);
       }
       if (accruedUnits != 0) {
         out.writeVarint(accruedUnits);
@@ -83,7 +89,8 @@ public final class OrderCodec {
           has(flags, HELD),
           level > 0 ? SettlementDate.read(in) : SettlementDate.utc(Compact.readNumber(in)),
           level > 0 ? PartyNames.read(in) : PartyNames.NONE,
-          has(flags, ACCRUES) ? in.readVarint() : 0);
+          has(flags, ACCRUES) ? in.readVarint() : 0,
+          has(flags, ENDS_WITH_ITS_DAY));
     }
   }
 
@@ -131,8 +138,10 @@ public final class OrderCodec {
               var held,
               var names,
               var level,
-              var accruedUnits) -> {
-        Options options = new Options(scope, priority, held, date, names, accruedUnits);
+              var accruedUnits,
+              var endsWithItsDay) -> {
+        Options options =
+            new Options(scope, priority, held, date, names, accruedUnits, endsWithItsDay);
         int flags =
             SETTLE
                 | (side == Side.RECEIVE ? RECEIVES : 0)
@@ -237,7 +246,8 @@ public final class OrderCodec {
             options.held,
             options.names,
             level,
-            options.accruedUnits);
+            options.accruedUnits,
+            options.endsWithItsDay);
     return has(flags, MATCHING_TICKET)
         ? order.withTicket(order.ticketFor(HashLock.read(in)))
         : order;

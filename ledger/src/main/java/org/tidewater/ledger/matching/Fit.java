@@ -8,9 +8,11 @@ import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.SettlementDate;
 
 /** Whether two instructions are the two sides of one trade. */
 record Fit(Ladder ladder, Supplier<Rulebook> rulebook) {
@@ -24,7 +26,7 @@ record Fit(Ladder ladder, Supplier<Rulebook> rulebook) {
     compare(one.cash(), other.cash(), one.isTrade(), Field.CURRENCY, Field.AMOUNT, found);
     if (!one.date().agreesWith(other.date())) {
       found.add(Field.SETTLEMENT_DATE);
-    } else if (!leavesTime(one.agreedWith(other.deadline(), other.date()), 0)) {
+    } else if (!overlap(one, other, 0)) {
       found.add(Field.DEADLINE);
     }
     if (differ(one.tradeDay(), other.tradeDay())) {
@@ -37,13 +39,33 @@ record Fit(Ladder ladder, Supplier<Rulebook> rulebook) {
   }
 
   boolean matches(MatchTerms one, MatchTerms other, long nowMillis) {
-    return leavesTime(one.agreedWith(other.deadline(), other.date()), nowMillis)
-        && differences(one, other).isEmpty();
+    return overlap(one, other, nowMillis) && differences(one, other).isEmpty();
   }
 
+  /** Whether there is a moment from now on at which both would settle. */
+  private boolean overlap(MatchTerms one, MatchTerms other, long nowMillis) {
+    BusinessCalendar calendar = rulebook.get().calendar();
+    long fromMillis =
+        Math.max(
+            nowMillis,
+            Math.max(calendar.opensMillis(one.date()), calendar.opensMillis(other.date())));
+    long untilMillis =
+        ladder.expiryMillis(one.agreedWith(other.deadline(), other.date()).deadline());
+    if (fromMillis < untilMillis && one.isByTheDay() != other.isByTheDay()) {
+      int cutOff = calendar.hours().cutOff(one.securities() != null, one.cash() != null);
+      return calendar.opensMillis(calendar.firstOpenAfter(fromMillis, cutOff)) < untilMillis;
+    }
+    return fromMillis < untilMillis;
+  }
+
+  /** Under any calendar, since the taker that chose these times may have had another. */
   boolean leavesTime(Match.Agreed agreed, long nowMillis) {
-    return Math.max(nowMillis, agreed.date().notBeforeMillis())
-        < ladder.expiryMillis(agreed.deadline());
+    SettlementDate date = agreed.date();
+    long fromMillis =
+        date instanceof SettlementDate.Moment time
+            ? time.epochMillis()
+            : (date.epochDay() - 1) * SettlementDate.DAY_MILLIS;
+    return Math.max(nowMillis, fromMillis) < ladder.expiryMillis(agreed.deadline());
   }
 
   /** Whether no other instruction could fit better than one that matches. */

@@ -181,7 +181,7 @@ final class Listing extends Row {
         leg(ISIN, QUANTITY),
         leg(CURRENCY, AMOUNT),
         deadline(),
-        new SettlementDate(get(NOT_BEFORE), (short) get(OFFSET)),
+        SettlementDate.decode(get(NOT_BEFORE), (short) get(OFFSET)),
         (int) get(TRADE_DAY),
         get(COMMON_ID));
   }
@@ -192,7 +192,7 @@ final class Listing extends Row {
     setLeg(ISIN, QUANTITY, terms.securities());
     setLeg(CURRENCY, AMOUNT, terms.cash());
     set(DEADLINE, terms.deadline().epochMillis());
-    set(NOT_BEFORE, terms.date().notBeforeMillis());
+    set(NOT_BEFORE, terms.date().encodedMillis());
     set(OFFSET, terms.date().offsetMinutes());
     set(TRADE_DAY, terms.tradeDay());
     set(COMMON_ID, terms.commonId());
@@ -252,7 +252,7 @@ final class Listing extends Row {
     return new Match.Agreed(
         get(AGREED_AMOUNT),
         new Deadline(get(AGREED_DEADLINE)),
-        new SettlementDate(get(AGREED_NOT_BEFORE), (short) get(AGREED_OFFSET)));
+        SettlementDate.decode(get(AGREED_NOT_BEFORE), (short) get(AGREED_OFFSET)));
   }
 
   Engagement engagement() {
@@ -273,7 +273,7 @@ final class Listing extends Row {
   private void setAgreed(Match.Agreed agreed) {
     set(AGREED_AMOUNT, agreed.cashUnits());
     set(AGREED_DEADLINE, agreed.deadline().epochMillis());
-    set(AGREED_NOT_BEFORE, agreed.date().notBeforeMillis());
+    set(AGREED_NOT_BEFORE, agreed.date().encodedMillis());
     set(AGREED_OFFSET, agreed.date().offsetMinutes());
   }
 

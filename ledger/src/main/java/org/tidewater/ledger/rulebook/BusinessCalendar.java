@@ -2,6 +2,7 @@ package org.tidewater.ledger.rulebook;
 
 import java.util.Collections;
 import java.util.List;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -93,6 +94,29 @@ public record BusinessCalendar(
 
   public long opensMillis(int day) {
     return millisAt(day, hours.opens);
+  }
+
+  /** When a date opens, or 0 if there is none. A day that has been closed opens with the next. */
+  public long opensMillis(SettlementDate date) {
+    return switch (date) {
+      case SettlementDate.None _ -> 0;
+      case SettlementDate.Day day -> opensMillis(after((int) day.epochDay() - 1, 1));
+      case SettlementDate.Moment moment -> moment.epochMillis();
+    };
+  }
+
+  /** The day that it is in this zone at that moment, whether or not it is open. */
+  public int dayAt(long millis) {
+    int day = (int) (millis / SettlementDate.DAY_MILLIS);
+    return millis >= millisAt(day + 1, 0) ? day + 1 : millis >= millisAt(day, 0) ? day : day - 1;
+  }
+
+  /**
+   * The last second of the day on which a time was written, or on which it falls if that is later.
+   */
+  public Deadline endOfDay(SettlementDate.Moment moment) {
+    int day = Math.max((int) moment.epochDay(), dayAt(moment.epochMillis()));
+    return new Deadline(millisAt(day, Hours.LAST_SECOND));
   }
 
   public long millisAt(int day, int second) {

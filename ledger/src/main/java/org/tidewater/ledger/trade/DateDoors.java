@@ -88,7 +88,7 @@ final class DateDoors implements Mailbox.Owner {
     Door door =
         byParty.getOrDefault(
             row.number(), new Door(table.enrol(row), Timers.NEVER, null, TakersDate.UNHEARD));
-    long fromMillis = word.date().notBeforeMillis();
+    long fromMillis = opensMillis(word.date());
     if (word.saidMillis() > door.heard.saidMillis()
         && fromMillis >= 0
         && fromMillis < row.deadline().epochMillis() + SettlementDate.DAY_MILLIS) {
@@ -114,9 +114,7 @@ final class DateDoors implements Mailbox.Owner {
   }
 
   private long opensMillis(SettlementDate date) {
-    return date.isDay()
-        ? context.rulebook().calendar().opensMillis((int) date.epochDay())
-        : date.notBeforeMillis();
+    return context.rulebook().calendar().opensMillis(date);
   }
 
   @Override

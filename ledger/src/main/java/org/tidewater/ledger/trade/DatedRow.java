@@ -22,6 +22,7 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
   private static final RowLayout.Field FAIL_CAUSE = LAYOUT.bits(3);
   private static final RowLayout.Field OPENS_WITH_DAY = LAYOUT.flag();
   private static final RowLayout.Field AMENDED = LAYOUT.flag();
+  private static final RowLayout.Field KEEPS_HOURS = LAYOUT.flag();
 
   /** In a snapshot, beside the cause of its last fail: {@link EarlierVersions} follow. */
   private static final int HAS_EARLIER = 0x80;
@@ -54,6 +55,15 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
 
   void setOpensWithItsDay(boolean does) {
     set(OPENS_WITH_DAY, does);
+  }
+
+  /** Whether it goes by name with a day and no deadline, whatever its counterparty has stated. */
+  boolean keepsBusinessHours() {
+    return is(KEEPS_HOURS);
+  }
+
+  void setKeepsBusinessHours(boolean does) {
+    set(KEEPS_HOURS, does);
   }
 
   /** The last day for which a fail is on record, or 0. */

@@ -12,6 +12,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
@@ -74,14 +75,24 @@ final class Days {
 
   /** A new order, with the times that it would start with. */
   Order.Settle timed(Order.Settle order, long nowMillis) {
-    int day = dayOf(order);
-    if (day == 0) {
+    if (dayOf(order) == 0) {
       return order;
     }
+    Window first = firstWindow(order, nowMillis);
+    return order
+        .deferred(new SettlementDate.Moment(first.opensMillis, 0), order.held())
+        .withDeadline(first.deadline);
+  }
+
+  private Window firstWindow(Order.Settle order, long nowMillis) {
     int dueDay = firstDueDay(order, nowMillis);
-    Order.Settle opened =
-        order.date().isDay() ? order.deferred(calendar().opensMillis(dueDay), order.held()) : order;
-    return order.isByTheDay() ? opened.withDeadline(cutOff(dueDay, cutOffSecond(order))) : opened;
+    long opensMillis =
+        order.date().isDay()
+            ? calendar().opensMillis(dueDay)
+            : calendar().opensMillis(order.date());
+    return order.isByTheDay()
+        ? new Window(dueDay, opensMillis, cutOff(dueDay, cutOffSecond(order)))
+        : new Window(0, opensMillis, order.deadline());
   }
 
   private int firstDueDay(Order.Settle order, long nowMillis) {
@@ -100,27 +111,32 @@ final class Days {
     return order.level() > 0 && date.isDay() ? (int) date.epochDay() : 0;
   }
 
-  /** For a new row. */
+  /** For a new row, or one that goes back to its own times. */
   void begin(PartyRow row, Order.Settle order) {
-    int day = dayOf(order);
-    if (day != 0) {
-      Order.Settle timed = timed(order, context.nowMillis());
-      row.setDays(day, order.isByTheDay() ? firstDueDay(order, context.nowMillis()) : 0);
-      row.setOpensWithItsDay(order.date().isDay());
-      row.setTimes(timed.notBeforeMillis(), timed.deadline());
+    row.setDays(dayOf(order), 0);
+    if (row.day() == 0) {
+      // Only an order of level 0 has a day here, and that opens at midnight UTC.
+      row.setTimes(BusinessCalendar.ALWAYS_OPEN.opensMillis(order.date()), order.deadline());
+      return;
     }
+    row.setOpensWithItsDay(order.date().isDay());
+    row.setKeepsBusinessHours(order.isRecycled());
+    firstWindow(order, context.nowMillis()).giveTo(row);
   }
 
   /**
-   * Its counterparty may have brought a date, a time, or a deadline that ends the carrying over.
+   * Its counterparty may have brought a day, a time, or a deadline that ends the carrying over.
+   * None of those lets it settle outside its own hours.
    */
   void matched(PartyRow row, Match.Agreed agreed) {
-    int day = agreed.date().isDay() ? (int) agreed.date().epochDay() : 0;
-    // A deadline that a side states is within the horizon, and the one that stands for none is not.
+    // No parent would take a deadline past the horizon, which only a cheat can have stated.
     boolean statesNone =
-        agreed.deadline().epochMillis()
-            > context.nowMillis() + Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS;
-    row.setDays(day, day != 0 && statesNone ? row.dueDay() : 0);
+        agreed.isByTheDay()
+            || agreed.deadline().epochMillis()
+                > context.nowMillis() + Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS;
+    int day = agreed.date().isDay() ? (int) agreed.date().epochDay() : row.day();
+    row.setDays(day, statesNone ? row.dueDay() : 0);
+    row.setTimes(calendar().opensMillis(agreed.date()), agreed.deadline());
   }
 
   /**
@@ -129,7 +145,7 @@ final class Days {
    */
   Window review(PartyRow row) {
     if (row.dueDay() == 0) {
-      return new Window(0, firstOpeningMillis(row), row.deadline());
+      return new Window(0, nextOpeningMillis(row), row.deadline());
     }
     int second = cutOffSecond(row);
     if (!row.isByName()) {
@@ -150,17 +166,43 @@ final class Days {
 
   /** Its date may have been closed since it was instructed. */
   private long firstOpeningMillis(PartyRow row) {
-    return calendar().opensMillis(calendar().after(row.day() - 1, 1));
+    return calendar().opensMillis(SettlementDate.ofDay(row.day()));
+  }
+
+  /** Of one that has a day, and a deadline that either side has stated. */
+  private long nextOpeningMillis(PartyRow row) {
+    long agreedMillis = row.isByName() ? calendar().opensMillis(row.jointDate()) : 0;
+    long firstMillis = Math.max(firstOpeningMillis(row), agreedMillis);
+    return row.keepsBusinessHours()
+        ? Math.max(
+            firstMillis,
+            calendar().opensMillis(firstNotOver(cutOffSecond(row), context.nowMillis())))
+        : firstMillis;
+  }
+
+  /** When a cut-off that is not its deadline next stops it, or {@link Timers#NEVER}. */
+  long closesMillis(PartyRow row) {
+    if (!row.keepsBusinessHours() || row.dueDay() != 0 || row.day() == 0) {
+      return Timers.NEVER;
+    }
+    int second = cutOffSecond(row);
+    long nowMillis = context.nowMillis();
+    return calendar().millisAt(firstNotOver(second, nowMillis), second) - marginMillis(nowMillis);
+  }
+
+  /** The first business day that still leaves time for an attempt. */
+  private int firstNotOver(int second, long nowMillis) {
+    return calendar().firstOpenAfter(nowMillis + marginMillis(nowMillis), second);
+  }
+
+  private long marginMillis(long nowMillis) {
+    return nowMillis - context.headroom().expiryMillis(Scope.NETWORK, new Deadline(nowMillis));
   }
 
   /** The first business day from its date on that is not over, or else its last. */
   private int dueDay(int day, int second, BooleanSupplier isMatched, long nowMillis) {
-    long marginMillis =
-        nowMillis - context.headroom().expiryMillis(Scope.NETWORK, new Deadline(nowMillis));
-    int due =
-        Math.max(
-            calendar().after(day - 1, 1),
-            calendar().firstOpenAfter(nowMillis + marginMillis, second));
+    int due = Math.max(calendar().after(day - 1, 1), firstNotOver(second, nowMillis));
+
     return due - day <= UNMATCHED_BUSINESS_DAYS
         ? due
         : Math.min(due, lastDay(day, isMatched.getAsBoolean()));

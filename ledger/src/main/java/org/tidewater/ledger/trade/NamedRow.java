@@ -50,8 +50,8 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   private static final Field HAS_BID = LAYOUT.flag();
   private static final RowLayout.Wide OWN_SECRET = LAYOUT.wide();
 
-  /** One that goes by ticket makes no guess, so its taker's date takes that place. */
-  private static final Field TAKERS_DATE = GUESS_END;
+  /** By name, the date that both sides have agreed on. By ticket, the one that its taker states. */
+  private static final Field JOINT_DATE = LAYOUT.word();
 
   static final int NAMED_WORDS = LAYOUT.words();
 
@@ -63,7 +63,7 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     set(PAIR, pair);
     set(OWN_SECRET, own);
     set(INSTRUCTED_DEADLINE, order.deadline().epochMillis());
-    set(OFFSET, order.date().offsetMinutes());
+    setJointDate(order.date());
     set(ORIGINAL, original);
     become(Pairing.WAITING);
   }
@@ -130,20 +130,27 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
         .epochMillis();
   }
 
+  /** {@link Days} says when that date opens. */
   void agreeOn(Deadline deadline, SettlementDate date) {
-    setTimes(date.notBeforeMillis(), deadline);
-    set(OFFSET, date.offsetMinutes());
+    setTimes(notBeforeMillis(), deadline);
+    setJointDate(date);
   }
 
   SettlementDate takersDate() {
-    return isByName() || !is(TAKERS_DATE)
-        ? SettlementDate.NONE
-        : new SettlementDate(get(TAKERS_DATE), (short) get(OFFSET));
+    return isByName() ? SettlementDate.NONE : jointDate();
   }
 
   /** Only {@link DateDoors} calls it, which stores it too. */
   void setTakersDate(SettlementDate date) {
-    set(TAKERS_DATE, date.notBeforeMillis());
+    setJointDate(date);
+  }
+
+  SettlementDate jointDate() {
+    return SettlementDate.decode(get(JOINT_DATE), (short) get(OFFSET));
+  }
+
+  private void setJointDate(SettlementDate date) {
+    set(JOINT_DATE, date.encodedMillis());
     set(OFFSET, date.offsetMinutes());
   }
 
@@ -164,12 +171,7 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   }
 
   private Match.Agreed agreed() {
-    return new Match.Agreed(
-        cashUnits(),
-        deadline(),
-        day() != 0
-            ? SettlementDate.ofDay(day())
-            : new SettlementDate(notBeforeMillis(), (short) get(OFFSET)));
+    return new Match.Agreed(cashUnits(), deadline(), jointDate());
   }
 
   /** Its client has cancelled, and its counterparty has a say. */

@@ -226,7 +226,6 @@ public final class Naming implements Principals {
     Order.Settle order = row.order();
     parties.setTimer(row, Timers.NEVER);
     row.agreeOn(order.deadline(), order.date());
-    row.setDays(0, 0);
     parties.days().begin(row, order);
   }
 

@@ -78,7 +78,7 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
   void fill(long number, ClientId client, Command.Instruct request, Book book, ByteWriter scratch) {
     Order.Settle order = (Order.Settle) request.order();
     set(NUMBER, number);
-    setTimes(order.notBeforeMillis(), order.deadline());
+
     set(STEPS_UP, order.scope().stepsUp() + 1);
 
     set(WEIGHT, order.weight());

@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
@@ -80,18 +81,18 @@ public final class Pacer {
   }
 
   /** Whether this is one side of an outside trade that would start at once. */
-  public static boolean paces(Command.Request request, long nowMillis) {
+  public static boolean paces(Command.Request request, BusinessCalendar calendar, long nowMillis) {
     return Access.unsigned(request) instanceof Command.Instruct instruct
         && instruct.order() instanceof Order.Settle order
         && order.kind() == Kind.TRADE
-        && mayRefuse(order, nowMillis);
+        && mayRefuse(order, calendar, nowMillis);
   }
 
-  private static boolean mayRefuse(Order.Settle order, long nowMillis) {
+  private static boolean mayRefuse(Order.Settle order, BusinessCalendar calendar, long nowMillis) {
     return (order.kind() == Kind.TRADE || !order.holdsSecret())
         && !order.scope().isInternal()
         && !order.held()
-        && order.notBeforeMillis() <= nowMillis;
+        && calendar.opensMillis(order.date()) <= nowMillis;
   }
 
   /** Whether {@link #admits} could be false for a trade. */
@@ -117,7 +118,8 @@ public final class Pacer {
         byName != null
             && byName.commonId() == null
             && lane.window().calmMillis() < context.ladder().longestAttemptMillis();
-    if (!(needsNotes || isOn(lane, ahead, nowMillis)) || !mayRefuse(order, nowMillis)) {
+    if (!(needsNotes || isOn(lane, ahead, nowMillis))
+        || !mayRefuse(order, context.rulebook().calendar(), nowMillis)) {
       return true;
     }
     long leftMillis = context.headroom().expiryMillis(order.scope(), order.deadline()) - nowMillis;

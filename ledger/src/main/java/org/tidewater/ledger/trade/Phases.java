@@ -234,7 +234,8 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
 
   /** When any wait of its ends. */
   private long lastMillis() {
-    return Math.min(row.guessEndMillis(), expiryMillis());
+    return Math.min(
+        Math.min(row.guessEndMillis(), expiryMillis()), parties.days().closesMillis(row));
   }
 
   private long expiryMillis() {

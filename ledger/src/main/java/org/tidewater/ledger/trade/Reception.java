@@ -282,7 +282,7 @@ public final class Reception implements Clerk {
     for (int place = 0;
         place < requests.size() && parties.pacer().isOn(ahead, nowMillis);
         place++) {
-      if (Pacer.paces(requests.get(place), nowMillis)) {
+      if (Pacer.paces(requests.get(place), context.rulebook().calendar(), nowMillis)) {
         Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
         if (parties.pacer().admits((Order.Settle) sale.order(), ahead, nowMillis)) {
           ahead = new Pacer.Ahead(ahead.trades() + 1, ahead.queuedMillis());

@@ -26,6 +26,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
@@ -35,7 +36,6 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 
@@ -43,7 +43,7 @@ import org.tidewater.protocol.value.Tree;
 final class Vetting {
   private static final Optional<Refused> PASSED = Optional.empty();
 
-  /** A ticket that ends so soon is for one business day, even if midnight UTC falls within it. */
+  /** A ticket that ends so soon is for one business day, even if midnight falls within it. */
   private static final long INTRADAY_MILLIS = 2 * 3_600_000;
 
   private final Context context;
@@ -75,8 +75,7 @@ final class Vetting {
     Branch branch = context.config().securities();
     long deadlineMillis = order.deadline().epochMillis();
     return deadlineMillis > context.nowMillis() + INTRADAY_MILLIS
-        && deadlineMillis / SettlementDate.DAY_MILLIS
-            > context.nowMillis() / SettlementDate.DAY_MILLIS
+        && calendar().dayAt(deadlineMillis) > calendar().dayAt(context.nowMillis())
         && order.holdsSecret()
         && order.byName() == null
         && order.level() > 0
@@ -180,7 +179,7 @@ final class Vetting {
     return checkDeadline(order, nowMillis)
         .or(() ->
             unless(
-                order.notBeforeMillis() < expiryMillis(order),
+                calendar().opensMillis(order.date()) < expiryMillis(order),
                 Refusal.DATE_TOO_LATE,
                 Field.SETTLEMENT_DATE))
         .or(() -> checkRoom(order));
@@ -203,6 +202,10 @@ final class Vetting {
         !near && context.ladder().admits(nowMillis, order.deadline()),
         near ? Refusal.DEADLINE_TOO_NEAR : Refusal.DEADLINE_TOO_FAR,
         Field.DEADLINE);
+  }
+
+  private BusinessCalendar calendar() {
+    return context.rulebook().calendar();
   }
 
   private long expiryMillis(Order.Settle order) {

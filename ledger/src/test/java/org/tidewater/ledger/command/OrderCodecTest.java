@@ -76,7 +76,8 @@ class OrderCodecTest {
     assertThat(old.ticketFor(HASH).text()).startsWith("tw1.");
     assertThat(today.ticketFor(HASH).text()).startsWith("tw2.");
     assertThat(old.isRepeatedBy(today) && old.isRepeatedBy(named)).isTrue();
-    assertThat(old.isRepeatedBy(today.deferred(today.notBeforeMillis(), !today.held()))).isFalse();
+    assertThat(old.isRepeatedBy(today.deferred(today.date().encodedMillis(), !today.held())))
+        .isFalse();
     assertThat(today.isRepeatedBy(named)).isFalse();
   }
 
@@ -104,7 +105,7 @@ class OrderCodecTest {
         random.nextInt(3) == 0 ? random.nextInt(10) : 0,
         null,
         random.nextInt(3) == 0
-            ? new SettlementDate(random.nextLong(), level * random.nextInt(-720, 840))
+            ? SettlementDate.decode(random.nextLong(), level * random.nextInt(-720, 840))
             : SettlementDate.NONE,
         random.nextInt(3) == 0,
         level == 0 ? PartyNames.NONE : new PartyNames(name(random), name(random)),

@@ -17,7 +17,7 @@ class TicketTest {
           new Leg(Asset.of("ZZZZZZZZZZZ9"), new Amount(Long.MAX_VALUE)),
           new Leg(Asset.of("EUR"), new Amount(Long.MAX_VALUE)),
           new Deadline(1_800_000_000_000L),
-          new SettlementDate(1_799_000_000_000L, 840),
+          SettlementDate.decode(1_799_000_000_000L, 840),
           -1,
           -3,
           new ReplyKey(-1, -2));
@@ -68,7 +68,8 @@ class TicketTest {
 
   private static SettlementDate throughATicket(OffsetDateTime time) {
     int minutes = time.getOffset().getTotalSeconds() / 60;
-    return Ticket.parse(dated(new SettlementDate(time.toInstant().toEpochMilli(), minutes)).text())
+    return Ticket.parse(
+            dated(SettlementDate.decode(time.toInstant().toEpochMilli(), minutes)).text())
         .date();
   }
 

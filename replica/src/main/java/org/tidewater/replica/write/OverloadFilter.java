@@ -14,6 +14,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.replica.answer.Answer;
 
@@ -62,7 +63,9 @@ public final class OverloadFilter {
         done,
         group::catchUp,
         (rest, answered) -> {
-          int trades = (int) rest.stream().filter(one -> Pacer.paces(one, wallMillis)).count();
+          BusinessCalendar calendar = group.books().rulebook().calendar();
+          int trades =
+              (int) rest.stream().filter(one -> Pacer.paces(one, calendar, wallMillis)).count();
           tradesAhead += trades;
           group.log(
               rest,

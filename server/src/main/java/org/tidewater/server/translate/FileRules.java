@@ -1,18 +1,24 @@
 package org.tidewater.server.translate;
 
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Ticket;
 
 /** Holds a file's rows to the same rules as the API's JSON. */
 public final class FileRules implements ApiRules {
   private final InstrumentList listed;
+  private final BusinessCalendar calendar;
   private final Predicate<AccountPath> startsAnother;
 
   /** As on a network that has listed nothing. */
@@ -25,7 +31,13 @@ public final class FileRules implements ApiRules {
   }
 
   public FileRules(InstrumentList listed, Predicate<AccountPath> startsAnother) {
+    this(listed, BusinessCalendar.ALWAYS_OPEN, startsAnother);
+  }
+
+  public FileRules(
+      InstrumentList listed, BusinessCalendar calendar, Predicate<AccountPath> startsAnother) {
     this.listed = listed;
+    this.calendar = calendar;
     this.startsAnother = startsAnother;
   }
 
@@ -60,6 +72,17 @@ public final class FileRules implements ApiRules {
   @Override
   public void checkAccount(String text) {
     var _ = new AccountPath(text);
+  }
+
+  @Override
+  public @Nullable Deadline endOfDayUnless(Ticket ticket, SettlementDate date) {
+    long dueMillis = ticket.deadline().epochMillis();
+    Deadline end = Deadlines.of(null, null, date, calendar);
+    boolean endsThen =
+        date instanceof SettlementDate.Moment time
+            ? dueMillis > time.epochMillis() && dueMillis <= end.epochMillis()
+            : calendar.dayAt(dueMillis) == date.epochDay();
+    return endsThen ? null : end;
   }
 
   @Override

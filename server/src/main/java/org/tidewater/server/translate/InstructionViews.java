@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
@@ -127,15 +128,17 @@ public final class InstructionViews {
           .allegement(terms.allegement() == 0 ? null : Long.toString(terms.allegement()))
           .amendment(terms.amendment());
     }
-    return request
-        .priority(order.priority() == 0 ? null : order.priority())
-        .internal(order.scope().isInternal() ? order.scope().stepsUp() : null)
-        .ticket(order.ticket() == null ? null : order.ticket().text())
-        .settlementDate(date(order.date()))
-        .hold(order.held())
-        .party(Objects.toString(order.names().party(), null))
-        .counterparty(Objects.toString(order.names().counterparty(), null))
-        .build();
+    InstructionRequest built =
+        request
+            .priority(order.priority() == 0 ? null : order.priority())
+            .internal(order.scope().isInternal() ? order.scope().stepsUp() : null)
+            .ticket(order.ticket() == null ? null : order.ticket().text())
+            .settlementDate(date(order.date()))
+            .hold(order.held())
+            .party(Objects.toString(order.names().party(), null))
+            .counterparty(Objects.toString(order.names().counterparty(), null))
+            .build();
+    return order.statedDeadline() == null ? built.with(InstructionField.DEADLINE, null) : built;
   }
 
   static @Nullable String date(SettlementDate date) {

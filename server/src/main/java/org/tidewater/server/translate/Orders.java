@@ -1,7 +1,5 @@
 package org.tidewater.server.translate;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -24,7 +22,6 @@ import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
-import org.tidewater.api.text.Times;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ByName;
@@ -34,7 +31,9 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
@@ -84,7 +83,13 @@ public final class Orders {
     return settle(request, InstrumentList.NONE);
   }
 
+  /** For judging its form, in which the calendar has no part. */
   public static Order.Settle settle(InstructionRequest request, InstrumentList listed) {
+    return settle(request, listed, BusinessCalendar.ALWAYS_OPEN);
+  }
+
+  private static Order.Settle settle(
+      InstructionRequest request, InstrumentList listed, BusinessCalendar calendar) {
     Side side = Fields.required("side", request.side(), Orders::side);
     Split securities =
         split(
@@ -109,9 +114,11 @@ public final class Orders {
           "an instruction needs isin and quantity, or currency and amount, or all four");
     }
     SettlementDate date =
-        Fields.optional("settlement_date", request.settlementDate(), SettlementDay::stated);
+        Objects.requireNonNullElse(
+            Fields.optional("settlement_date", request.settlementDate(), SettlementDay::stated),
+            SettlementDate.NONE);
     Ticket ticket = Fields.optional("ticket", request.ticket(), Ticket::parse);
-    Deadline deadline = deadline(request.deadline(), ticket, request.settlementDate());
+    Deadline deadline = Deadlines.of(request.deadline(), ticket, date, calendar);
     Scope scope =
         Objects.requireNonNullElse(
             Fields.optional("internal", request.internal(), Scope::internal), Scope.NETWORK);
@@ -124,10 +131,11 @@ public final class Orders {
                 Objects.requireNonNullElse(request.priority(), 0),
                 priority ->
                     new Order.Settle(side, securities, cash, deadline, scope, priority, ticket))
-            .deferred(
-                Objects.requireNonNullElse(date, SettlementDate.NONE),
-                Objects.requireNonNullElse(request.hold(), false))
+            .deferred(date, Objects.requireNonNullElse(request.hold(), false))
             .named(names);
+    if (request.deadline() == null && ticket == null && !date.isDay()) {
+      order = order.endingWithItsDay();
+    }
     return request.accruedInterest() == null ? order : accruing(order, request.accruedInterest());
   }
 
@@ -147,9 +155,8 @@ public final class Orders {
    * this one. Beside a BIC or an LEI it does not, as the other side would give a code for it too.
    * Nor does it between two desks of that ledger.
    */
-  public static Order.Settle settle(
-      InstructionRequest request, LedgerName ledger, InstrumentList listed) {
-    Order.Settle order = settle(request, listed);
+  public static Order.Settle settle(InstructionRequest request, LedgerName ledger, Rulebook rules) {
+    Order.Settle order = settle(request, rules.instruments(), rules.calendar());
     PartyName other = order.names().counterparty();
     return order.byName() == null
             && order.names().party() == null
@@ -208,19 +215,6 @@ public final class Orders {
   private static boolean isCode(String name) {
     Matcher bic = BIC.matcher(name);
     return LEI.matcher(name).matches() || (bic.matches() && COUNTRIES.contains(bic.group(1)));
-  }
-
-  /** Left out, it is the ticket's, or else the settlement date's cut-off. */
-  private static Deadline deadline(
-      @Nullable String stated, @Nullable Ticket ticket, @Nullable String settlementDate) {
-    if (stated == null && ticket != null) {
-      return ticket.deadline();
-    }
-    boolean byDate = stated == null && settlementDate != null;
-    return Fields.required(
-        "deadline",
-        byDate ? SettlementDay.cutOffOf(requireNonNull(settlementDate)).toString() : stated,
-        Times::parse);
   }
 
   public static Order.Move move(MoveRequest request, InstrumentList listed) {

@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Tree;
 
 /** Says what an open instruction waits for, from nothing but this side's own state. */
@@ -113,9 +114,7 @@ final class WaitingViews {
               + pausedUntil(standing)
               + ": it is funded, and must not show by which credit";
       case OTHER_SIDE ->
-          order.byName() == null
-                  && MatchViews.settlesFrom(instruction).notBeforeMillis()
-                      > Math.max(nowMillis, order.notBeforeMillis())
+          order.byName() == null && mayAwaitTheirDate(instruction, order, nowMillis)
               ? "the other side, whose settlement date is "
                   + SettlementDay.format(MatchViews.settlesFrom(instruction))
               : MatchViews.matching(instruction.match()) == Matching.UNMATCHED
@@ -123,6 +122,13 @@ final class WaitingViews {
                   : "the other side";
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
+  }
+
+  private static boolean mayAwaitTheirDate(
+      Instruction instruction, Order.Settle order, long nowMillis) {
+    SettlementDate binds = MatchViews.settlesFrom(instruction);
+    return !binds.equals(order.date())
+        && !(binds instanceof SettlementDate.Moment time && time.epochMillis() <= nowMillis);
   }
 
   private static String needed(Order.Settle order, @Nullable Shortfall found) {

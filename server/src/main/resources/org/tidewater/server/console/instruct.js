@@ -86,8 +86,7 @@ function fillIn(form, { side, hold, by_name: _, securities_allocations: securiti
     action: actionOf({ side, ...terms }).toLowerCase(),
     securities_account: terms.securities_account ?? block(securities),
     cash_account: block(cash) ?? (terms.cash_account === terms.securities_account ? '' : terms.cash_account),
-    // A date's own cut-off is left empty, so that it follows a change of the date.
-    deadline: terms.deadline === `${terms.settlement_date}T23:59:59Z` ? '' : terms.deadline.replace('Z', ''),
+    deadline: terms.deadline?.replace('Z', ''),
   };
   if (terms.settlement_date?.includes('T')) form.elements.settlement_date.type = 'text';
   for (const [name, value] of Object.entries(values)) form.elements[name].value = value ?? '';

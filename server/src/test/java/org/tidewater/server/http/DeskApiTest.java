@@ -153,7 +153,7 @@ class DeskApiTest {
             Stream.of(
                     "/status",
                     "/waiting/cause",
-                    "/instruction/deadline",
+                    "/business_day/cut_off_at",
                     "/instruction/settlement_date")
                 .map(field -> state.at(field).asString()))
         .containsExactly("scheduled", "settlement_date", day + "T23:59:59Z", "" + day);

@@ -212,7 +212,8 @@ class CsvInstructionsTest {
         .first(MAP)
         .containsEntry("quantity", "100")
         .containsEntry("amount", "1000.30")
-        .containsEntry("deadline", "2030-01-31T23:59:59Z")
+        .containsEntry("settlement_date", "2030-01-31")
+        .containsEntry("deadline", "")
         .containsEntry("hold", "true")
         .containsEntry("securities_allocations", "f/a=60 f/b=40")
         .containsEntry("cash_account", "f/cash");

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.text.Times;
 import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
@@ -433,16 +434,21 @@ class CsvMeaningTest {
   @ParameterizedTest
   @CsvSource({
     "2031-03-18T00:00:00+01:00, UTC, 2031-03-17T23:00:00Z, 2031-03-18T23:59:59Z",
-    "2031-03-18 00:00:00, Asia/Tokyo, 2031-03-17T15:00:00Z, 2031-03-18T23:59:59Z",
+    "2031-03-18 00:01:00, Asia/Tokyo, 2031-03-17T15:01:00Z, 2031-03-18T23:59:59Z",
+    "2031-03-18 00:00:00, Asia/Tokyo, 2031-03-18, 2031-03-18T23:59:59Z",
+    "2031-03-18 00:00:00, UTC, 2031-03-18, 2031-03-18T23:59:59Z",
     "2031-03-18T00:00:00-05:00, UTC, 2031-03-18T05:00:00Z, 2031-03-18T23:59:59Z",
     "2031-03-18T21:00:00-05:00, UTC, 2031-03-19T02:00:00Z, 2031-03-19T23:59:59Z"
   })
   void theCutOffIsThatOfTheDayAsWritten(String cell, String zone, String opens, String deadline) {
     Conventions local = new Conventions(null, null, ZoneId.of(zone), List.of(), List.of());
     String row = A.replace("2031-03-20T17:00:00Z", cell);
-    assertThat(read(local, HEADER.replace("deadline", "settlement_date"), row).getFirst())
-        .containsEntry("settlement_date", opens)
-        .containsEntry("deadline", deadline);
+    byte[] file =
+        (HEADER.replace("deadline", "settlement_date") + "\n" + row + "\n").getBytes(UTF_8);
+    InstructionRow read =
+        InstructionFile.read("day", file, local, Declared.NOTHING, new FileRules(), 1).getFirst();
+    assertThat(read.columns()).containsEntry("settlement_date", opens);
+    assertThat(Times.format(Orders.settle(read.instruction()).deadline())).isEqualTo(deadline);
   }
 
   @ParameterizedTest

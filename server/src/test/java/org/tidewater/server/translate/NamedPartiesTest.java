@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.ledger.command.PartyNames;
-import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
@@ -47,7 +47,7 @@ class NamedPartiesTest {
     return Orders.settle(
             request.with(InstructionField.COUNTERPARTY, counterparty),
             new LedgerName("alder"),
-            InstrumentList.NONE)
+            Rulebook.UNPUBLISHED)
         .names();
   }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.SettlementDay;
+import org.tidewater.api.text.Times;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.Conventions;
@@ -161,7 +162,7 @@ class Sese023Test {
 
     assertThat(sale.settlementDate()).isEqualTo(written);
     assertThat(SettlementDay.parse(sale.settlementDate())).isEqualTo(notBefore);
-    assertThat(sale.deadline()).isEqualTo("2030-01-31T23:59:59Z");
+    assertThat(Times.format(Orders.settle(sale).deadline())).isEqualTo("2030-01-31T23:59:59Z");
   }
 
   @Test

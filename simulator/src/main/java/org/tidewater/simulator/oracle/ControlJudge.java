@@ -34,7 +34,7 @@ final class ControlJudge implements ClientHistory.Listener {
     if (settled && held.contains(party) && !party.mayBeReleased()) {
       throw Promise.CONTROL.broken(party + " was held with no lock, and settled unreleased");
     }
-    if (told.status() == Status.SETTLED && told.finishedMillis() < order.notBeforeMillis()) {
+    if (told.status() == Status.SETTLED && told.finishedMillis() < order.date().encodedMillis()) {
       throw Promise.CONTROL.broken(party + " settled before its date: " + told);
     }
   }

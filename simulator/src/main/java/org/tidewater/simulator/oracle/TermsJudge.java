@@ -27,7 +27,7 @@ final class TermsJudge implements ClientHistory.Listener {
         && (differ(maker.names().party(), taker.names().counterparty())
             || differ(maker.names().counterparty(), taker.names().party())
             || isUnnamed(maker, taker, party.ledger())
-            || differ(maker.notBeforeMillis(), taker.notBeforeMillis()))) {
+            || differ(maker.date().encodedMillis(), taker.date().encodedMillis()))) {
       throw Promise.CONTROL.broken(party + " was accepted as " + taker + " against " + maker);
     }
   }

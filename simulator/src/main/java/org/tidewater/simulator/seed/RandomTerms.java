@@ -41,7 +41,7 @@ record RandomTerms(SimulatedClients clients, Dice dice) {
     SimulatedParty taker =
         clients.rival(
             deal, new DealSide(deal.taker().ledger(), terms.securities(), terms.cash(), 0));
-    long dateMillis = ((Order.Settle) deal.maker().order()).notBeforeMillis();
+    long dateMillis = ((Order.Settle) deal.maker().order()).date().encodedMillis();
     if (dateMillis != 0) {
       taker.defer(dateMillis - 2 * DAY_MILLIS, false);
     } else if (dice.nextBoolean()) {

@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.replica.Replica;
@@ -144,7 +145,11 @@ public record Caller(
    * As this replica has them. Any thread may ask, since the ledger checks again what it is sent.
    */
   public InstrumentList instruments() {
-    return replica().inspect().rulebook().instruments();
+    return rulebook().instruments();
+  }
+
+  public Rulebook rulebook() {
+    return replica().inspect().rulebook();
   }
 
   public Asset asset(String code) {

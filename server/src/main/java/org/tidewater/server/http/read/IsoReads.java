@@ -15,6 +15,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Wire;
 import org.tidewater.files.iso.Aliases;
+import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.Semt002;
 import org.tidewater.files.iso.Sese024;
 import org.tidewater.files.iso.Sese025;
@@ -30,6 +31,7 @@ import org.tidewater.server.http.side.ByteChunks;
 import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.PublishedMarket;
 
 /** The endpoints that say in ISO 20022 what {@link ReadEndpoints} says in JSON. */
 public final class IsoReads {
@@ -46,7 +48,7 @@ public final class IsoReads {
             throw noMessage("only a trade or a transfer has a status advice");
           }
           Instant now = Instant.ofEpochMilli(request.caller().replica().agreedMillis());
-          send(reply, Writer.one(out -> Sese024.write(out, state, now, faceAmounts(request))));
+          send(reply, Writer.one(out -> Sese024.write(out, state, now, market(request))));
         });
   }
 
@@ -62,7 +64,7 @@ public final class IsoReads {
           if (!Sese025.confirms(state)) {
             throw noMessage("only securities that have settled have a confirmation");
           }
-          send(reply, Writer.one(out -> Sese025.write(out, state, faceAmounts(request))));
+          send(reply, Writer.one(out -> Sese025.write(out, state, market(request))));
         });
   }
 
@@ -78,7 +80,7 @@ public final class IsoReads {
                   .headers()
                   .set(Wire.NEXT_HEADER, outcomes.isEmpty() ? after : outcomes.getLast().event())
                   .set(Wire.NEWEST_HEADER, events.last());
-              sendLong(request, reply, () -> advise(client, outcomes, faceAmounts(request)));
+              sendLong(request, reply, () -> advise(client, outcomes, market(request)));
             });
   }
 
@@ -94,7 +96,9 @@ public final class IsoReads {
         snapshot -> {
           Instant now = Instant.ofEpochMilli(caller.replica().agreedMillis());
           WholeListing.send(
-              request, reply, () -> statement(name, snapshot.get(), now, faceAmounts(request)));
+              request,
+              reply,
+              () -> statement(name, snapshot.get(), now, market(request)::isFaceAmount));
         });
   }
 
@@ -115,22 +119,19 @@ public final class IsoReads {
     reply.ok(new Alias(account, Aliases.of(account)));
   }
 
-  private static byte[] advise(
-      ClientId client, List<Instruction> outcomes, Predicate<String> isFaceAmount) {
+  private static byte[] advise(ClientId client, List<Instruction> outcomes, Market market) {
     ByteChunks bytes = new ByteChunks();
-    Writer.many(
-        bytes, out -> outcomes.forEach(outcome -> advise(out, client, outcome, isFaceAmount)));
+    Writer.many(bytes, out -> outcomes.forEach(outcome -> advise(out, client, outcome, market)));
     return bytes.take();
   }
 
   /** Moves, issues and redemptions have no message. */
-  private static void advise(
-      Writer out, ClientId client, Instruction outcome, Predicate<String> isFaceAmount) {
+  private static void advise(Writer out, ClientId client, Instruction outcome, Market market) {
     InstructionState state = InstructionViews.state(client, outcome, outcome.finishedMillis());
     if (Sese025.confirms(state)) {
-      Sese025.write(out, state, isFaceAmount);
+      Sese025.write(out, state, market);
     } else if (state.instruction() != null) {
-      Sese024.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()), isFaceAmount);
+      Sese024.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()), market);
     }
   }
 
@@ -144,8 +145,8 @@ public final class IsoReads {
         });
   }
 
-  private static Predicate<String> faceAmounts(Request request) {
-    return request.caller().instruments()::isFaceAmount;
+  private static Market market(Request request) {
+    return new PublishedMarket(request.caller().rulebook());
   }
 
   private static void send(Reply reply, byte[] xml) {

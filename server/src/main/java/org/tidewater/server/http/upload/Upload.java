@@ -55,6 +55,7 @@ import org.tidewater.server.http.side.ByteChunks;
 import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.FileRules;
+import org.tidewater.server.translate.PublishedMarket;
 
 /** One instruction file: gathered on the loop, then read, carried out and answered off it. */
 public final class Upload implements Body {
@@ -212,7 +213,10 @@ public final class Upload implements Body {
                 file.take(),
                 conventions,
                 declared,
-                new FileRules(caller.instruments(), account -> startsAnother(account, sideJob)),
+                new FileRules(
+                    caller.instruments(),
+                    caller.rulebook().calendar(),
+                    account -> startsAnother(account, sideJob)),
                 room.maxRows()),
             caller.confine("account", null),
             caller.instruments(),
@@ -221,7 +225,7 @@ public final class Upload implements Body {
         new FileSubmission(
             caller, sideJob, SpacedReferences.resolve(rows, caller, sideJob), commands);
     FileAnswers answers = dryRun ? submission.rehearse() : carryOut(submission);
-    answers.write(format, out, caller.instruments()::isFaceAmount);
+    answers.write(format, out, new PublishedMarket(caller.rulebook()));
     return new DefaultHttpHeaders()
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())
         .setInt(Wire.REFUSED_HEADER, answers.refused())

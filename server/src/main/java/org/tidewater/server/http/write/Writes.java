@@ -46,7 +46,7 @@ public final class Writes {
       instructing(
           InstructionRequest.class,
           InstructionRequest::reference,
-          (terms, caller) -> Orders.settle(terms, caller.replica().name(), caller.instruments()));
+          (terms, caller) -> Orders.settle(terms, caller.replica().name(), caller.rulebook()));
   public final Write<MoveRequest> moves =
       instructing(
           MoveRequest.class,
