@@ -43,6 +43,11 @@
 #define LATE_CARD 0
 #endif
 
+/* How often a side must wait for boxes of its own, as a fund does that borrows them (loans.pml). */
+#ifndef LOANS
+#define LOANS 0
+#endif
+
 #define FEWEST  4
 #define KEPT    8
 #define RETRIES 2
@@ -61,7 +66,7 @@ typedef Note { mtype kind; byte address, from, to, received, backlog, first, end
 
 chan path[2] = [12] of { Note };
 chan stock[2] = [32] of { byte };
-bool ready[2], calling[2], mustReach[2], owes[2], written[2], rebuilt[2];
+bool ready[2], calling[2], mustReach[2], owes[2], written[2], rebuilt[2], borrowing[2];
 mtype errand[2];
 byte oldest[2] = 1, fresh[2] = 1;    /* the boxes that it has granted and are open */
 byte epoch[2] = 1, theirs[2];
@@ -69,7 +74,7 @@ byte acknowledged[2], sent[2], queued[2], received[2], backlog[2], failures[2];
 byte said[2];                        /* bodies in all. Those up to `dropped` a restart has given up */
 byte dropped[2], heard[2];
 Note lastCall;
-byte losses, replays, rebuilds, earlyTimers, waits;
+byte losses, replays, rebuilds, earlyTimers, loans, waits;
 
 hidden Note out, got;
 hidden byte count, box, isReplay;
@@ -80,8 +85,9 @@ hidden byte count, box, isReplay;
 #define waiting(k) (mustReach[k] || queued[k])
 #define wanted (FEWEST + backlog[me])
 #define lacking (wanted - (fresh[me] - oldest[me]))
-#define mayAnswer(k) (owes[k] && len(stock[k]) > 0)
-#define still (len(path[0]) + len(path[1]) == 0 && !mayAnswer(0) && !mayAnswer(1) && ready[1])
+#define mayAnswer(k) (!borrowing[k] && owes[k] && len(stock[k]) > 0)
+#define still (len(path[0]) + len(path[1]) == 0 && !mayAnswer(0) && !mayAnswer(1) && ready[1] && \
+               !borrowing[0] && !borrowing[1])
 
 inline emptyStock() { do :: len(stock[me]) > 0 -> stock[me] ? _ :: len(stock[me]) == 0 -> break od; skip }
 
@@ -104,6 +110,7 @@ inline post(what) {
 
 inline advance(answers) {
   do
+  :: borrowing[me] -> break
   :: errand[me] == CALL ->
      calling[me] = 1; keepNewest(KEPT); emptyStock(); stock[me] ! DOOR; errand[me] = 0; sent[me] = 0;
      if
@@ -206,6 +213,8 @@ active [2] proctype Side() {
        advance(false) }
   :: d_step { path[me] ? got; receive() }
   :: d_step { mayAnswer(me) -> advance(true) }
+  :: d_step { loans < LOANS && !borrowing[me] -> loans++; borrowing[me] = 1 }
+  :: d_step { borrowing[me] -> borrowing[me] = 0; advance(false) }
   :: d_step { waiting(me) && still -> waits++; require(waits <= MOST_WAITS, stalled); retry() }
   :: d_step { waiting(me) && earlyTimers < EARLY_TIMERS -> earlyTimers++; waits = 0; retry() }
   :: d_step { losses < LOSSES && len(path[me]) > 0 ->

@@ -18,7 +18,6 @@ import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Envelope;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 
 /** Bodies arrive once and in order, whatever becomes of the notes that carry them. */
@@ -231,21 +230,11 @@ class ChannelTest {
     introduce();
     alpha.sendRange("beta", 0, 5);
     net.pass(1_000);
-    reopen("cust2", "M");
+    net.reopenMail("cust2", "M");
     alpha.sendRange("beta", 5, 10);
     net.pass(1_000);
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 10));
     assertFallsSilent();
-  }
-
-  private void reopen(String child, String parent) {
-    for (String end : List.of(child, parent)) {
-      LedgerName other = new LedgerName(end.equals(child) ? parent : child);
-      net.apply(end, new Command.Tick());
-      for (Ledger copy : net.withTwin(end)) {
-        copy.counterparties().mailbox().reopened(copy.links().get(other));
-      }
-    }
   }
 
   private void rebuild(String ledger) {
@@ -321,7 +310,7 @@ class ChannelTest {
   private void makeMischief(Random random, Correspondent one, String other, String custodian) {
     List<Message> seen = notes(custodian, "M");
     switch (random.nextInt(12)) {
-      case 0 -> reopen(custodian, "M");
+      case 0 -> net.reopenMail(custodian, "M");
       case 1 -> one.restoreTwin();
       case 2 -> net.hold(hop -> hop.to().equals(one.name));
       case 3 -> net.hold(hop -> hop.from().equals(one.name));

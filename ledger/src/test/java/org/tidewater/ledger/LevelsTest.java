@@ -27,7 +27,7 @@ class LevelsTest {
   private static final Rules NEXT = new Rules(2, new Dialect(1, 2, 1, 2));
   private static final Message.Speaks SECOND = new Message.Speaks(2, 2);
 
-  private final TestNetwork net = TestNetwork.standard();
+  private final TestNetwork net = TestNetwork.ofTheFirstLevel();
 
   LevelsTest() {
     net.fund("alpha", SHARE, 100);

@@ -18,7 +18,17 @@ import org.tidewater.protocol.value.LedgerName;
 class MailboxTest {
   private static final int ROOM = 4_096;
 
-  private final TestNetwork net = TestNetwork.standard(Limits.DEFAULT.withMemoryAtLeast(2));
+  private final TestNetwork net =
+      new TestNetwork(
+          Limits.DEFAULT.withMemoryAtLeast(2),
+          "cust1 M -",
+          "cust2 M -",
+          "bank1 - C",
+          "alpha cust1 bank1",
+          "beta cust2 bank1",
+          "gamma cust1 bank1",
+          "delta cust1 bank1",
+          "fund2 alpha alpha");
   private final Correspondent alpha = new Correspondent(net, "alpha");
   private final Correspondent beta = new Correspondent(net, "beta");
   private final Random random = new Random(1);
@@ -36,17 +46,17 @@ class MailboxTest {
 
   @Test
   void floodsBesideItAndInAnotherBranchCostAnInstitutionNoBox() {
-    Correspondent fund = new Correspondent(net, "fund1");
-    Cards.exchange(net, "alpha", "fund1");
+    Correspondent delta = new Correspondent(net, "delta");
+    Cards.exchange(net, "alpha", "delta");
     flood("gamma", "cust1");
     assertThat(boxesAt("M")).isEqualTo(ROOM);
     net.pass(300);
     flood("beta", "cust2");
     assertThat(List.of(boxesAt("cust1"), boxesAt("cust2"))).containsOnly(ROOM / 2);
 
-    alpha.sendRange("fund1", 0, 100);
+    alpha.sendRange("delta", 0, 100);
     net.run();
-    assertThat(fund.heard).isEqualTo(range("alpha", 0, 100));
+    assertThat(delta.heard).isEqualTo(range("alpha", 0, 100));
     assertThat(net.health("alpha").alarms()).isEmpty();
     assertThat(net.health("cust1").alarms()).containsOnlyKeys(Alarm.MAIL_FLOOD);
     assertThat(boxesAt("M")).isEqualTo(boxesAt("cust1") + boxesAt("cust2"));

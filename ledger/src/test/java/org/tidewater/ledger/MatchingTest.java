@@ -6,7 +6,6 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -128,20 +127,6 @@ class MatchingTest extends NamedDesks {
                 && hop.message() instanceof Message.Lock lock
                 && lock.tag().isPresent())
         .count();
-  }
-
-  @Test
-  void fundsOfOneInstitutionThatHaveCardsTradeThroughTheRoots() {
-    Cards.exchange(net, "alpha", "fund1");
-    net.fund("fund1", EURO, 20_000);
-    talk();
-    for (String id : Arrays.asList("X", null)) {
-      new Draft("alpha", Side.DELIVER, "fund1").id(id).send();
-      new Draft("fund1", Side.RECEIVE, "alpha").id(id).send();
-    }
-    talk();
-
-    assertThat(net.balance("fund1", SHARE)).isEqualTo(20);
   }
 
   @Test

@@ -38,6 +38,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
@@ -91,6 +92,10 @@ final class TestNetwork {
 
   /** Rows of "name securities-parent cash-parent", with "-" for none, below the roots M and C. */
   TestNetwork(Limits limits, String... rows) {
+    this(Rules.UNSTAMPED, limits, rows);
+  }
+
+  TestNetwork(Rules rules, Limits limits, String... rows) {
     Map<String, String[]> parents = new LinkedHashMap<>();
     parents.put("M", new String[] {"M", "-", "-"});
     parents.put("C", new String[] {"C", "-", "-"});
@@ -110,7 +115,14 @@ final class TestNetwork {
       LedgerName otherRoot = role.isRoot() ? new LedgerName(name.equals("M") ? "C" : "M") : null;
       LedgerConfig config =
           new LedgerConfig(
-              new LedgerName(name), role, securities, cash, otherRoot, Ladder.DEFAULT, limits);
+              new LedgerName(name),
+              role,
+              securities,
+              cash,
+              otherRoot,
+              Ladder.DEFAULT,
+              limits,
+              rules);
       ledgers.put(name, new Ledger(config));
       twins.put(name, new Ledger(config));
       apply(name, new Command.Open(MAIN));
@@ -137,7 +149,17 @@ final class TestNetwork {
 
   /** Two custodians and banks; "alpha" and "gamma" share theirs; "alpha" has two funds. */
   static TestNetwork standard(Limits limits) {
+    return standard(Rules.UNSTAMPED, limits);
+  }
+
+  /** Every ledger speaks only the first level. */
+  static TestNetwork ofTheFirstLevel() {
+    return standard(new Rules(1, new Dialect(1, 1, 1, 1)), Limits.DEFAULT);
+  }
+
+  private static TestNetwork standard(Rules rules, Limits limits) {
     return new TestNetwork(
+        rules,
         limits,
         "cust1 M -",
         "cust2 M -",
@@ -259,6 +281,17 @@ final class TestNetwork {
   /** Sends a message that the sender's own ledger knows nothing of, as a cheat would. */
   void forge(String from, String to, Message message) {
     withTwin(from).forEach(copy -> copy.links().get(new LedgerName(to)).send(message));
+  }
+
+  /** Both ends of a link lose their boxes, as when one of them is rebuilt. */
+  void reopenMail(String child, String parent) {
+    for (String end : List.of(child, parent)) {
+      LedgerName other = new LedgerName(end.equals(child) ? parent : child);
+      apply(end, new Command.Tick());
+      for (Ledger copy : withTwin(end)) {
+        copy.counterparties().mailbox().reopened(copy.links().get(other));
+      }
+    }
   }
 
   List<Ledger> withTwin(String ledger) {

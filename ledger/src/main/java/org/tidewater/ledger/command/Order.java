@@ -306,6 +306,12 @@ public sealed interface Order {
           && (leftToTheDay || deadline.equals(again.deadline));
     }
 
+    /** Also the same before and after its ledger has added its route's level. */
+    @Override
+    public Settle simplified() {
+      return (level > Ticket.LEVEL ? atLevel(Ticket.LEVEL) : this).rescaled(Asset::inWholeUnits);
+    }
+
     private boolean means(Settle other) {
       return simplified().equals(other.simplified());
     }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.message.Message.Speaks;
 import org.tidewater.protocol.value.Dialect;
@@ -35,9 +36,14 @@ public final class Levels {
     review();
   }
 
-  /** The least level from this ledger up to both roots. Tickets and notes bear it. */
+  /** The least level from this ledger up to both roots. Tickets bear it. */
   public int route() {
     return route;
+  }
+
+  /** The level that its notes bear. No hop reads one, so none need speak the private level. */
+  public int ofNotes() {
+    return Math.max(route, Math.min(dialect.highest(), Dialect.PRIVATE_LEVEL));
   }
 
   /** The highest level whose messages may be sent to that neighbour. */
@@ -96,6 +102,11 @@ public final class Levels {
 
   /** What that neighbour has yet to be told, or null. */
   public @Nullable Speaks newsFor(LedgerName neighbour) {
+    boolean isInHouse =
+        config.role() == Role.INSTITUTION && (config.isFund() || !config.trusts(neighbour));
+    if (!dialect.concernsRoutes() && !isInHouse && !heard.containsKey(neighbour)) {
+      return null;
+    }
     Speaks now =
         new Speaks(dialect.highest(), config.trusts(neighbour) ? dialect.highest() : route);
     return now.equals(told.getOrDefault(neighbour, Speaks.FIRST)) ? null : now;

@@ -87,6 +87,11 @@ public final class RunningDigest {
               case Message.Shut m -> 31 + m.address().bits();
               case Message.Note m -> 32 + m.address().bits() + m.envelope().hashCode();
               case Message.Reopen _ -> 33;
+              case Message.Borrow m -> 47 + ((long) m.boxes() << 6);
+              case Message.Lent m -> (m.isLast() ? 52 : 48) + m.address().bits();
+              case Message.Returned m -> 49 + m.address().bits();
+              case Message.Knock m -> 50 + m.own().bits() * ODD + m.theirs().bits();
+              case Message.Inside m -> 51 + m.door().bits();
               case Message.Seek m -> 64 + m.leg().amount().units();
               case Message.Echo m -> 66 + m.asset().packed();
               case Message.Unseen m -> 65 + m.sought().leg().amount().units();

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -63,9 +64,11 @@ public final class Mailbox {
   private final Tenant own = new Tenant(null);
   private final List<Tenant> tenants = new ArrayList<>(List.of(own));
   private @Nullable Tenant[] byNumber = {own};
+  private final House house;
   private Boxes boxes;
 
-  public Mailbox(Context context, Links links, Owner owner) {
+  public Mailbox(Context context, Links links, Owner owner, House.Listener listener) {
+    this.house = new House(context, links, this, listener);
     this.context = context;
     this.owner = owner;
     this.branch = context.config().securities();
@@ -74,6 +77,26 @@ public final class Mailbox {
     if (branch != null) {
       branch.children().forEach(child -> addChild(links.get(child)));
     }
+  }
+
+  public House house() {
+    return house;
+  }
+
+  Tenant own() {
+    return own;
+  }
+
+  Link parent() {
+    return requireNonNull(parent);
+  }
+
+  boolean hasRoomOnLink() {
+    return parent().backlog() < share(BOXES_SHARE_OF_LINK);
+  }
+
+  private boolean isInstitution() {
+    return context.config().role() == Role.INSTITUTION;
   }
 
   /** Of the securities tree. */
@@ -124,9 +147,13 @@ public final class Mailbox {
     post(own, note);
   }
 
-  /** Even a note between two children goes by the root, so that every hop forgets the box. */
+  /**
+   * Even a note between two children goes by the root, so that every hop forgets the box. A door
+   * stays open, so a note for one need not leave its institution.
+   */
   private void post(Tenant tenant, Message.Note note) {
-    if (parent == null) {
+    if (parent == null
+        || (note.address().isDoor() && isInstitution() && boxes.find(note.address()) != null)) {
       deliver(note);
     } else if (mayPassUp(tenant, NOTES_SHARE_OF_LINK)) {
       parent.send(note);
@@ -142,6 +169,10 @@ public final class Mailbox {
       case Message.Note note when sender.equals(parent) -> deliver(note);
       case Message.Shut shut when sender.equals(parent) -> shutAbove(shut.address());
       case Message.Reopen _ when sender.equals(parent) -> loseAll();
+      case Message.InHouse mail when child != null && isInstitution() ->
+          house.fromFund(child, mail);
+      case Message.InHouse mail when sender.equals(parent) && context.config().isFund() ->
+          house.fromParent(mail);
       default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
@@ -264,16 +295,16 @@ public final class Mailbox {
         context.limits().memoryBytes() / SHARE_OF_MEMORY / BOX_BYTES);
   }
 
-  private @Nullable Box boxOf(Tenant tenant, Address address) {
+  @Nullable Box boxOf(Tenant tenant, Address address) {
     Box box = boxes.find(address);
     return box != null && box.tenant() == tenant.number() ? box : null;
   }
 
-  private Tenant tenantOf(Box box) {
+  Tenant tenantOf(Box box) {
     return requireNonNull(byNumber[box.tenant()]);
   }
 
-  private @Nullable Tenant childOn(Link link) {
+  @Nullable Tenant childOn(Link link) {
     int number = Tenant.numberOf(link);
     return number < byNumber.length ? byNumber[number] : null;
   }

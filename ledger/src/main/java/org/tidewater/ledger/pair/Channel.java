@@ -18,7 +18,7 @@ import org.tidewater.protocol.wire.ByteReader;
  */
 final class Channel {
   /** The boxes that a quiet counterparty is given. */
-  private static final int FEWEST_BOXES = 4;
+  static final int FEWEST_BOXES = 4;
 
   private static final int MOST_STOCK = 2 * Letter.MOST_BACKLOG;
   private static final int MOST_QUEUED = 1_024;
@@ -81,6 +81,15 @@ final class Channel {
     NONE,
     CALL,
     ASK
+  }
+
+  /** The note that it would send next. */
+  private enum Next {
+    NOTHING,
+    CALL,
+    ASK,
+    BODY,
+    GRANT
   }
 
   Channel(Post post, Counterparty counterparty) {
@@ -263,16 +272,18 @@ final class Channel {
       return;
     }
     long nowMillis = post.context.nowMillis();
-    boolean isWaiting = mustReach || queued() > 0;
+    boolean isWaiting = (mustReach || queued() > 0) && !(wantsCall() && counterparty.isInside());
     if (!isWaiting) {
       failures = 0;
       retryMillis = Timers.NEVER;
     } else if (retryMillis <= nowMillis) {
       retry();
     }
-    boolean maySendMore = true;
-    while (maySendMore && post.spare.has(FEWEST_BOXES)) {
-      maySendMore = sendNext();
+    Next next = next();
+    for (;
+        next != Next.NOTHING && post.loans.atHand() >= Math.min(boxesFor(next), FEWEST_BOXES);
+        next = next()) {
+      dispatch(next);
     }
     if (isWaiting && retryMillis == Timers.NEVER) {
       int first = wantsCall() ? FIRST_CALL_MILLIS : FIRST_RETRY_MILLIS;
@@ -285,9 +296,9 @@ final class Channel {
     }
     // An answer that is overdue waits for a box, which a note or a refill brings.
     long dueMillis = Math.min(retryMillis, answerMillis > nowMillis ? answerMillis : Timers.NEVER);
-    if (maySendMore) {
-      post.spare.plan();
-      dueMillis = Math.min(dueMillis, Math.max(nowMillis + 1, post.spare.dueMillis()));
+    if (next != Next.NOTHING) {
+      long boxesMillis = post.loans.await(counterparty.number(), boxesFor(next));
+      dueMillis = Math.min(dueMillis, Math.max(nowMillis + 1, boxesMillis));
     }
     wakeAt(dueMillis);
   }
@@ -319,30 +330,56 @@ final class Channel {
     retryMillis = Timers.NEVER;
   }
 
-  private boolean sendNext() {
+  private Next next() {
     if (errand == Errand.CALL) {
-      call();
-      return false;
+      return counterparty.isInside() ? Next.NOTHING : Next.CALL;
     } else if (stock.isEmpty()) {
-      return false;
-    }
-    int wanted = FEWEST_BOXES + (post.spare.hasPlenty() ? theirBacklog : 0);
-    int lacking = wanted - granted.size();
-    if (errand != Errand.NONE) {
-      errand = Errand.NONE;
-      rewind();
-      write(Letter.Kind.ASK, FEWEST_BOXES, NO_BODY);
+      return Next.NOTHING;
+    } else if (errand != Errand.NONE) {
+      return Next.ASK;
     } else if (!unsent.isEmpty() && theirEpoch != 0 && stock.size() > 1) {
-      write(Letter.Kind.BODY, lacking, unsent.element());
-      sent.add(unsent.remove());
-    } else if (answerMillis <= post.context.nowMillis()
-        || lacking >= Math.min(wanted / 2, Letter.boxesBeside(NO_BODY))) {
-      // The note in the last box always brings one, or both sides could be left with none.
-      write(Letter.Kind.GRANT, Math.max(lacking, stock.size() == 1 ? 1 : 0), NO_BODY);
-    } else {
-      return false;
+      return Next.BODY;
     }
-    return true;
+    return answerMillis <= post.context.nowMillis()
+            || lacking() >= Math.min(wanted() / 2, Letter.boxesBeside(NO_BODY))
+        ? Next.GRANT
+        : Next.NOTHING;
+  }
+
+  /** How many of this ledger's boxes the counterparty should have. */
+  private int wanted() {
+    return FEWEST_BOXES + (post.spare.hasPlenty() ? theirBacklog : 0);
+  }
+
+  private int lacking() {
+    return Math.max(0, wanted() - granted.size());
+  }
+
+  private int boxesFor(Next note) {
+    return switch (note) {
+      case NOTHING -> 0;
+      case CALL, ASK -> FEWEST_BOXES;
+      case BODY -> lacking();
+      // The note in the last box always brings one, or both sides could be left with none.
+      case GRANT -> Math.max(lacking(), stock.size() == 1 ? 1 : 0);
+    };
+  }
+
+  private void dispatch(Next note) {
+    switch (note) {
+      case NOTHING -> {}
+      case CALL -> call();
+      case ASK -> {
+        errand = Errand.NONE;
+        rewind();
+        write(Letter.Kind.ASK, boxesFor(note), NO_BODY);
+      }
+      case BODY -> {
+        write(Letter.Kind.BODY, boxesFor(note), unsent.element());
+        sent.add(unsent.remove());
+      }
+      case GRANT -> write(Letter.Kind.GRANT, boxesFor(note), NO_BODY);
+    }
   }
 
   /** A first call has a copy of the first body, which is sent again unless the answer counts it. */
@@ -352,6 +389,8 @@ final class Channel {
     shutGranted(KEPT_BOXES);
     stock.clear();
     rewind();
+    // Its own door may not be open yet, and a sibling must know it for one before it answers.
+    post.contact(counterparty.number()).keys.knock();
     Address door = post.ciphers.door(counterparty.outwardKey());
     if (theirEpoch == 0 && !unsent.isEmpty()) {
       post(door, Letter.Kind.BODY, FEWEST_BOXES, unsent.element());
@@ -372,7 +411,8 @@ final class Channel {
   }
 
   private void post(Address to, Letter.Kind kind, int boxCount, byte[] body) {
-    long[] boxes = new long[Math.clamp(boxCount, 0, Letter.boxesBeside(body))];
+    long[] boxes =
+        new long[Math.min(boxCount, Math.min(post.spare.size(), Letter.boxesBeside(body)))];
     for (int i = 0; i < boxes.length; i++) {
       Address box = post.spare.take(counterparty.number());
       granted.add(box);
@@ -384,7 +424,7 @@ final class Channel {
     post.text.clear();
     new Letter(
             kind,
-            post.context.levels().route(),
+            post.context.levels().ofNotes(),
             epoch,
             theirEpoch,
             (short) received,

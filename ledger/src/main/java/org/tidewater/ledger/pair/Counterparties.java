@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.mail.House;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
@@ -29,6 +30,7 @@ import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
@@ -89,7 +91,8 @@ public final class Counterparties {
 
   public Counterparties(Context context, Links links, LongSupplier lagMillis) {
     this.context = context;
-    this.post = new Post(context, new Mailbox(context, links, new Sorter()), lagMillis);
+    this.post =
+        new Post(context, new Mailbox(context, links, new Sorter(), new Porter()), lagMillis);
     this.replies = new Replies(post);
     this.all = post.contacts;
     this.names = new Names(context.hasher());
@@ -188,7 +191,8 @@ public final class Counterparties {
       doorsMillis = context.nowMillis() + DOORS_MILLIS;
     }
     list(counterparty);
-    post.spare.plan();
+    post.loans.prepare();
+    counterparty.keys.knock();
     Channel channel = post.channels.get(counterparty.number - 1);
     if (channel != null) {
       if (returns) {
@@ -250,6 +254,9 @@ public final class Counterparties {
     unlist(counterparty);
     boolean wasTrusted = counterparty.keys.revoke(revoke.upToGeneration());
     list(counterparty);
+    if (counterparty.keys.isEmpty()) {
+      post.siblings.forget(counterparty.number);
+    }
     if (wasTrusted) {
       post.tell(listener -> listener.revoked(get(counterparty.number)));
       post.channel(counterparty.number).renew();
@@ -279,6 +286,7 @@ public final class Counterparties {
   public void rebuilt() {
     post.draws.stir(new Secret(context.nowMillis(), 0, 0, 0));
     post.spare.forgetAll();
+    post.loans.doubt();
     for (Contact each : all) {
       post.channel(each.number).renew();
       post.channel(each.number).advanceSoon();
@@ -291,10 +299,29 @@ public final class Counterparties {
       openDoors();
     }
     if (post.spare.dueMillis() <= nowMillis) {
-      post.spare.refill();
+      refill();
+    }
+    if (post.loans.dueMillis() <= nowMillis) {
+      post.loans.runTimer();
+    }
+    for (int left = MOST_TIMERS_AT_ONCE; left > 0 && post.siblings.hasQuestion(); left--) {
+      post.siblings.askNext();
     }
     for (int left = MOST_TIMERS_AT_ONCE; left > 0 && post.timers.isDue(nowMillis); left--) {
       post.channel(post.timers.poll()).advance();
+    }
+  }
+
+  private void refill() {
+    if (all.isEmpty()) {
+      // Only its funds have cards, so none has brought it any entropy.
+      Secret moment =
+          new Secret(context.nowMillis(), context.config().name().value().hashCode(), 0, 0);
+      post.draws.stir(context.seals().replyKey(moment, context.hasher()).toSecret());
+    }
+    post.spare.refill();
+    if (!post.spare.areBorrowed()) {
+      post.loans.serve();
     }
   }
 
@@ -304,10 +331,43 @@ public final class Counterparties {
     Map<Long, Integer> doors = new TreeMap<>();
     all.forEach(each -> each.keys.openDoors(door -> doors.put(door.bits(), each.number)));
     doors.forEach((door, number) -> post.mailbox.open(new Address(door), number));
+    doors.values().forEach(post.siblings::askAgain);
   }
 
   public long nextTimerMillis() {
-    return Math.min(Math.min(doorsMillis, post.spare.dueMillis()), post.timers.nextMillis());
+    return post.siblings.hasQuestion()
+        ? context.nowMillis()
+        : Math.min(
+            Math.min(doorsMillis, post.spare.dueMillis()),
+            Math.min(post.loans.dueMillis(), post.timers.nextMillis()));
+  }
+
+  /** Hears the rest of this ledger's institution. */
+  private final class Porter implements House.Listener {
+    @Override
+    public void borrows(LedgerName fund, int boxes) {
+      post.loans.borrows(fund, boxes);
+    }
+
+    @Override
+    public void lent(Address box, boolean isLast) {
+      post.loans.lent(box, isLast);
+    }
+
+    @Override
+    public void returned(Address box) {
+      post.spare.add(box);
+      if (post.spare.areBorrowed()) {
+        post.spare.giveAllBack();
+      }
+    }
+
+    @Override
+    public void isInside(int label) {
+      if (label <= all.size()) {
+        post.siblings.add(label);
+      }
+    }
   }
 
   /** Gives each of the mailbox's reports to whomever the box was for. */
@@ -329,10 +389,10 @@ public final class Counterparties {
       }
       try {
         Letter letter = get(label).open(note);
-        if (isCall) {
-          channel.called(letter);
-        } else {
+        if (!isCall) {
           channel.receive(letter);
+        } else if (!get(label).isInside()) {
+          channel.called(letter);
         }
       } catch (MalformedException e) {
         context.raise(Alarm.NOTE_UNREADABLE);
@@ -359,6 +419,7 @@ public final class Counterparties {
         replies.owner.lostAll();
       }
       post.spare.forgetAll();
+      post.loans.doubt();
       for (Contact each : all) {
         doorsMillis = context.nowMillis() + 1;
         each.keys.loseDoors();
@@ -379,7 +440,10 @@ public final class Counterparties {
 
   public List<Section> sections() {
     return List.of(
-        post.mailbox.section(), new Section("counterparties", this::freeze, this::restore));
+        post.mailbox.section(),
+        new Section("counterparties", this::freeze, this::restore),
+        post.loans.section(),
+        post.siblings.section());
   }
 
   private Frozen freeze() {

@@ -58,6 +58,11 @@ public final class Counterparty extends Row {
     return is(LIVE);
   }
 
+  /** Whether it is in this ledger's own institution. */
+  public boolean isInside() {
+    return post.siblings.include(number());
+  }
+
   /** The newest that it is known to have too, or null once all its cards are revoked. */
   void setKey(@Nullable PairKey key) {
     set(LIVE, key != null);
@@ -75,7 +80,7 @@ public final class Counterparty extends Row {
     return getSecret(INWARD);
   }
 
-  /** The least level of the links from it to the roots, as its last note said. */
+  /** The level that its last note bore. */
   public int level() {
     return (int) get(LEVEL);
   }

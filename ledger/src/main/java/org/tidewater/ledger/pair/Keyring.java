@@ -190,6 +190,11 @@ final class Keyring {
     return false;
   }
 
+  void knock() {
+    keys.forEach(
+        key -> post.mailbox.house().knock(key.door, post.ciphers.door(key.pair.outward())));
+  }
+
   void loseDoors() {
     keys.forEach(key -> key.isDoorOpen = false);
   }

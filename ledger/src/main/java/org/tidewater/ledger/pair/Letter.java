@@ -6,7 +6,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * What is inside a note's seal. Counts of bodies wrap around, and only their differences matter.
  *
- * @param level the least of the links from its sender to the roots
+ * @param level its sender's {@code Levels.ofNotes}
  * @param from its sender's epoch, which changes when that ledger forgets what it has said
  * @param to the receiver's epoch as its sender knows it, or 0. The numbers count only under both
  * @param received how many bodies its sender has had

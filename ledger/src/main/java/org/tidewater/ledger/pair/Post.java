@@ -22,6 +22,8 @@ final class Post {
   final Ciphers ciphers;
   final Draws draws;
   final SpareBoxes spare;
+  final Loans loans;
+  final Siblings siblings = new Siblings(this);
   private final LongSupplier lagMillis;
   final ByteWriter text = new ByteWriter(Ciphers.TEXT_BYTES);
 
@@ -45,6 +47,7 @@ final class Post {
     this.draws = new Draws(ciphers);
     this.mailbox = mailbox;
     this.spare = new SpareBoxes(context, mailbox, draws);
+    this.loans = new Loans(this);
   }
 
   Contact enrol(PartyName name, int ownGeneration) {

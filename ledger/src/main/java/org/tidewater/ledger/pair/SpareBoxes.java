@@ -1,6 +1,7 @@
 package org.tidewater.ledger.pair;
 
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.mail.House;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Address;
@@ -9,16 +10,17 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Boxes that are open and belong to no pair yet. They are opened together at a random moment and
- * given out in random order, so no hop can tell which replaces which, or which go to one pair.
+ * given out in random order, so no hop can tell which replaces which, or which go to one pair. A
+ * fund opens none, and has only the {@link Loans} that it is about to use.
  */
 final class SpareBoxes {
   /** Counterparties are numbered from 1. */
-  static final int LABEL = 0;
+  static final int LABEL = House.SPARE;
 
   private static final int FEWEST = 256;
 
   /** Any parent takes so many at once. */
-  private static final int MOST = 2_048;
+  static final int MOST = 2_048;
 
   /** Kept for quiet pairs, so that a busy one holds none of them up. */
   private static final int RESERVE = FEWEST / 4;
@@ -44,12 +46,32 @@ final class SpareBoxes {
     this.draws = draws;
   }
 
-  boolean has(int count) {
-    return spare.size() >= count;
+  int size() {
+    return spare.size();
+  }
+
+  /** A fund's reserve is its institution's. */
+  int beyondReserve() {
+    return spare.size() - (areBorrowed() ? 0 : RESERVE);
   }
 
   boolean hasPlenty() {
-    return spare.size() > RESERVE;
+    return areBorrowed() || spare.size() > RESERVE;
+  }
+
+  boolean areBorrowed() {
+    return mailbox.house().goesOnAbove();
+  }
+
+  void add(Address address) {
+    spare.add(address);
+    taken = Math.max(0, taken - 1);
+  }
+
+  void giveAllBack() {
+    while (!spare.isEmpty()) {
+      mailbox.house().giveBack(spare.removeFirst());
+    }
   }
 
   Address take(int label) {
@@ -64,7 +86,7 @@ final class SpareBoxes {
 
   /** Sees that more are on their way, if they are needed. */
   void plan() {
-    if (spare.size() <= low()) {
+    if (spare.size() <= low() && !areBorrowed()) {
       long atMillis =
           context.nowMillis() + 1 + draws.below(hasPlenty() ? LEISURE_MILLIS : HASTE_MILLIS);
       dueMillis = Math.max(restUntilMillis, Math.min(dueMillis, atMillis));
@@ -83,7 +105,7 @@ final class SpareBoxes {
     dueMillis = Timers.NEVER;
     full = Math.clamp(taken >= full - RESERVE ? 2L * full : full / 2, FEWEST, MOST);
     taken = 0;
-    while (spare.size() < full) {
+    while (spare.size() < full && !areBorrowed()) {
       Address address = Address.ofBox(draws.next());
       spare.add(address);
       mailbox.open(address, LABEL);

@@ -301,4 +301,30 @@ public sealed interface Message {
 
   /** Downwards: the sender has lost its boxes. */
   record Reopen() implements Mail {}
+
+  /** Mail between a fund and its parent. None of it leaves the institution. */
+  sealed interface InHouse extends Mail {
+    int LEVEL = 2;
+  }
+
+  /** Upwards: the fund needs so many of the institution's boxes now. With 0, it will need some. */
+  record Borrow(int boxes) implements InHouse {
+    public Borrow {
+      if (boxes < 0) {
+        throw new IllegalArgumentException("a loan is not negative");
+      }
+    }
+  }
+
+  /** Downwards: this box is open, and is the fund's. {@code isLast} ends the answer to a BORROW. */
+  record Lent(Address address, boolean isLast) implements InHouse {}
+
+  /** Upwards: nobody was given this box, so it goes back among the spare ones. */
+  record Returned(Address address) implements InHouse {}
+
+  /** Upwards: is the counterparty of the sender's door {@code own} in this institution? */
+  record Knock(Address own, Address theirs) implements InHouse {}
+
+  /** Downwards: this door's counterparty is in the same institution. */
+  record Inside(Address door) implements InHouse {}
 }

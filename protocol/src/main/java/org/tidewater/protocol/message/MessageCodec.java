@@ -44,7 +44,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9
+    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
@@ -133,6 +133,13 @@ public final class MessageCodec {
         m.envelope().write(out);
       }
       case Message.Reopen _ -> out.writeByte(33);
+      case Message.Borrow m -> out.writeByte(47).writeInt(m.boxes());
+      case Message.Lent m ->
+          out.writeByte(48).writeLong(m.address().bits()).writeBoolean(m.isLast());
+      case Message.Returned m -> m.address().write(out.writeByte(49));
+      case Message.Knock m ->
+          out.writeByte(50).writeLong(m.own().bits()).writeLong(m.theirs().bits());
+      case Message.Inside m -> m.door().write(out.writeByte(51));
       case Message.Published m -> {
         out.writeByte(45).writeLong(m.edition()).writeInt(m.piece()).writeInt(m.pieces());
         m.words().forEach(out::writeLong);
@@ -276,6 +283,11 @@ public final class MessageCodec {
       case 31 -> new Message.Shut(Address.read(in));
       case 32 -> new Message.Note(Address.read(in), Envelope.read(in));
       case 33 -> new Message.Reopen();
+      case 47 -> new Message.Borrow(in.readInt());
+      case 48 -> new Message.Lent(Address.read(in), in.readBoolean());
+      case 49 -> new Message.Returned(Address.read(in));
+      case 50 -> new Message.Knock(Address.read(in), Address.read(in));
+      case 51 -> new Message.Inside(Address.read(in));
       case 45 ->
           new Message.Published(
               in.readLong(),

@@ -11,10 +11,15 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
   /** What a neighbour speaks until it has said otherwise. */
   public static final int FIRST_LEVEL = 1;
 
+  /**
+   * It adds only what stays inside an institution or a note's seal, and asks nothing of a route.
+   */
+  public static final int PRIVATE_LEVEL = 2;
+
   /** A level is one byte. */
   public static final int LAST_LEVEL = 127;
 
-  public static final Dialect OF_THIS_RELEASE = new Dialect(1, 1, 1, 1);
+  public static final Dialect OF_THIS_RELEASE = new Dialect(1, 2, 1, 1);
 
   public Dialect {
     if (checkLevel(lowest) > checkLevel(highest)) {
@@ -27,6 +32,11 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
       throw new IllegalArgumentException("no such level: " + level);
     }
     return level;
+  }
+
+  /** Whether it has any use for what the ledgers of other institutions speak. */
+  public boolean concernsRoutes() {
+    return highest > PRIVATE_LEVEL || Math.max(tradeLevel, transferLevel) > FIRST_LEVEL;
   }
 
   public int levelOf(Kind kind) {

@@ -91,7 +91,12 @@ class MessageCodecTest {
         new Message.Box(address),
         new Message.Shut(address),
         new Message.Note(address, new Envelope(sealed)),
-        new Message.Reopen());
+        new Message.Reopen(),
+        new Message.Borrow(random.nextInt(9)),
+        new Message.Lent(address, random.nextBoolean()),
+        new Message.Returned(address),
+        new Message.Knock(address, new Address(random.nextLong())),
+        new Message.Inside(address));
   }
 
   @Property
@@ -99,7 +104,7 @@ class MessageCodecTest {
     List<Message> messages = ofMatching(new Random(seed));
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(83, 75, 50, 9, 9, 161, 1);
+        .containsExactly(83, 75, 50, 9, 9, 161, 1, 5, 10, 9, 17, 9);
   }
 
   @Property

@@ -22,7 +22,8 @@ import org.tidewater.simulator.world.SimulatedMachine;
  * among trades. Faults are aimed at each switch. This also plays the part of each node's standby.
  */
 final class Rolls {
-  private static final Rules NEXT = new Rules(0xb2, new Dialect(1, 2, 1, 1));
+  private static final Rules NEXT =
+      new Rules(0xb2, new Dialect(1, Dialect.OF_THIS_RELEASE.highest() + 1, 1, 1));
   private static final int SPAN_MILLIS = 2_000;
   private static final int TRADES = 20;
   private static final int LOOK_MILLIS = 20;

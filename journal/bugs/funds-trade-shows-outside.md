@@ -1,0 +1,21 @@
+# A trade between two funds showed at the depository
+
+Found by a tester of matching by name.
+
+## How it showed
+
+Two funds of one institution added a shared directory of cards, and traded by name. The depository's statement had both sides.
+
+## Cause
+
+Only a name that was on no card was checked against the institution, and a fund does not know its siblings.
+
+## Fix
+
+Each ledger asks its institution whether a pair's other door is open there too. If so, both ends refuse the other's name, and neither calls nor answers. Names could not tell this, since a card may bear any.
+
+A door opens 250 ms after its card is added. What is instructed before that stays unmatched, unless both sides add the cards and instruct with a common id within that time.
+
+## Test
+
+`FundsMailTest.twoLedgersOfOneInstitutionDoNotTradeByName` and `norDoThoseThatHadEachOthersCardsBeforeTheUpgrade`. They replace `MatchingTest.fundsOfOneInstitutionThatHaveCardsTradeThroughTheRoots`, which demanded the leak. One case of `MailboxTest` wrote from an institution to its fund, and now writes to a neighbour.
