@@ -116,7 +116,18 @@ final class Lookahead {
     HashLock hash =
         order.ticket() != null
             ? order.ticket().hash()
-            : request.secret() != null ? context.hasher().hash(request.secret()) : null;
+            : request.secret() != null
+                ? context
+                    .hasher()
+                    .hash(
+                        context
+                            .seals()
+                            .marked(
+                                request.secret(),
+                                request.client(),
+                                request.reference(),
+                                context.hasher()))
+                : null;
     if (hash == null || !context.ladder().admits(nowMillis, order.deadline())) {
       return;
     }

@@ -43,6 +43,7 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public void startAfresh(long timeMillis) {
+    parts.reception.lostWork().quarantines().impose();
     parts.precautions.take();
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();

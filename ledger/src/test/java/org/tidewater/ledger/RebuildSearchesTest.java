@@ -28,12 +28,11 @@ class RebuildSearchesTest extends RebuildFixture {
   void aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided() {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
     sendAgain(purchase);
-    net.run();
+    goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(net.balance("fund1", SHARE)).isEqualTo(5);
     goOn("alpha");
-    goOn("fund1");
     net.assertEverythingEnds();
   }
 
@@ -48,8 +47,8 @@ class RebuildSearchesTest extends RebuildFixture {
 
     assertThat(purchase.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
     net.restoreTwin("fund1");
-    net.hold(_ -> false);
-    net.run();
+    net.release();
+    goOn("fund1");
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
   }
 
@@ -72,7 +71,7 @@ class RebuildSearchesTest extends RebuildFixture {
         "alpha",
         new Clearing.Allocate(
             purchase.first.hash(), null, AccountPath.omnibusOf(new LedgerName("fund1"))));
-    net.run();
+    goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     net.hold(_ -> false);

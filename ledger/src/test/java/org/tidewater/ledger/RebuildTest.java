@@ -54,10 +54,10 @@ class RebuildTest extends RebuildFixture {
         .isEqualTo(40);
     assertThat(read("beta", MAIN, EURO)).isEqualTo(new Balances.Refused(Refusal.IN_SUSPENSE));
     assertThat(sendAgain(purchase)).isInstanceOf(Result.Accepted.class);
+    goOn("beta");
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(List.of(net.balance("beta", SHARE), net.balance("beta", EURO)))
         .containsExactly(40L, 600L);
-    goOn("beta");
     net.assertEverythingEnds();
   }
 
@@ -169,7 +169,7 @@ class RebuildTest extends RebuildFixture {
     Handle purchase = trade("beta", 40, 400);
     rebuildTogether(List.of("beta", "bank2", "C", "M", "bank1", "alpha"));
     sendAgain(purchase);
-    net.pass(1_000);
+    goOn("beta");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(net.balance("beta", EURO)).isEqualTo(600);

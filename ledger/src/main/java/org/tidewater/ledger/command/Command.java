@@ -97,6 +97,10 @@ public sealed interface Command {
           ? this
           : new Instruct(client, reference, other, secret, entropy, tag, afterRefusal);
     }
+
+    public Instruct withSecret(Secret other) {
+      return new Instruct(client, reference, order, other, entropy, tag, afterRefusal, logged);
+    }
   }
 
   /**

@@ -111,7 +111,7 @@ public enum Refusal {
   BOTH_SIDES("this hash has a debit and a credit of one asset; name the side to allocate"),
   NOT_IN_SUSPENSE("nothing with this hash is in suspense or held"),
   SETTLED_OTHERWISE(
-      "an instruction with this reference and other terms settled before the ledger was rebuilt; send that one again, as it was last amended"),
+      "an instruction with this reference and other terms settled before the ledger was rebuilt; send that one again, as it was last amended and with the deadline that it had, or have an operator allocate its legs"),
   DECIDED_ELSEWHERE("only the ledger that decides it can end it: for a trade, the cash root"),
   NOBODY_SAW_IT_SETTLE("no ledger has shown its secret and its payer, so it can only be refunded"),
   UNCLEAR_REFERENCE(
@@ -168,7 +168,9 @@ public enum Refusal {
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
   HALF_FOUND(
-      "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down");
+      "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
+  SHORT_AFTER_REBUILD(
+      "the account's unlocked balance is too small, perhaps because the rebuild booked a later settlement first; send this again after the other lost requests, and before the alarms are cleared");
 
   private final String explanation;
 

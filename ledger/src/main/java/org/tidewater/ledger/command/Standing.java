@@ -90,6 +90,10 @@ public record Standing(
      */
     LOOK_ALIKE,
     /** A second person has rejected it, and it is open only until its counterparty cancels too. */
-    REJECTED
+    REJECTED,
+    /** It has no hold, and waits for the operator of a rebuilt ledger to clear the alarms. */
+    QUARANTINE,
+    /** It or another settled in books that were lost, and the operator must say which. */
+    RIVAL
   }
 }

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rebuilding;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Testimony;
@@ -33,6 +35,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -428,5 +431,10 @@ public final class Rebuild {
     looseEnds.searches.restore(in);
     looseEnds.toldOfLack.addAll(in.readList(LedgerName::read));
     spendCutoffs();
+  }
+
+  /** The secret that an issuer by ticket settles with, by which a rebuild knows its reference. */
+  public Secret marked(Secret own, ClientId client, Reference reference) {
+    return context.seals().marked(own, client, reference, context.hasher());
   }
 }

@@ -129,6 +129,16 @@ public final class Seals {
     return new ReplyKey(mac.word0(), mac.word1());
   }
 
+  /** The secret of an issuer by ticket, with its {@link Mark} where a match by notes puts it. */
+  public Secret marked(Secret own, ClientId client, Reference reference, Hasher hasher) {
+    if (!hasKey()) {
+      return own;
+    }
+    HashLock stem = hasher.hash(Mark.stem(own));
+    Mark issuer = hide(Mark.of(stem, digest(client, reference, hasher)), stem);
+    return Mark.settling(own, issuer, Mark.in(own, stem, false));
+  }
+
   /** So that two uses of one reference look unrelated. Doing it again undoes it. */
   public Mark hide(Mark mark, HashLock ticket) {
     putMaskBlock(0, ticket, 0, MARK);

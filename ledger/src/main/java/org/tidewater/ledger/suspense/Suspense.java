@@ -327,6 +327,9 @@ public final class Suspense {
     if (legs.stream().map(Settlement::opposite).anyMatch(legs::contains)) {
       return new Result.Refused(Refusal.BOTH_SIDES, Field.SIDE);
     }
+    if (legs.stream().anyMatch(leg -> leg.isDebit() && !canPay(request.account(), leg.leg()))) {
+      return new Result.Refused(Refusal.INSUFFICIENT_BALANCE, Field.ACCOUNT);
+    }
     for (SuspenseEntry entry : named) {
       Leg leg = entry.settlement().leg();
       Split split = Split.of(leg.asset(), leg.amount(), request.account());
@@ -340,6 +343,10 @@ public final class Suspense {
             .anyMatch(
                 said -> request.names(said.leg()) && said.account().equals(request.account()));
     return done ? Result.DONE : new Result.Refused(Refusal.NOT_IN_SUSPENSE, Field.HASH);
+  }
+
+  private boolean canPay(AccountPath payer, Leg leg) {
+    return book.resolve(Split.of(leg.asset(), leg.amount(), payer)).isFunded();
   }
 
   private void remember(Allocated word) {

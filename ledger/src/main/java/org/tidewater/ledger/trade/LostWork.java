@@ -1,11 +1,11 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
@@ -26,6 +26,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
 
 /** Joins a rebuilt ledger's instructions to their legs in suspense, by hash. */
 public final class LostWork {
@@ -37,15 +38,21 @@ public final class LostWork {
   private final Suspense suspense;
   private final Searches searches;
   private final Rebuild rebuild;
+  private final Rivals rivals;
 
-  LostWork(Context context, Parties parties, Rebuild rebuild) {
+  LostWork(Context context, Parties parties, Archive archive, Rebuild rebuild) {
     this.context = context;
     this.parties = parties;
     this.suspense = rebuild.suspense();
     this.searches = rebuild.searches();
     this.rebuild = rebuild;
-    this.traces = new Traces(context, parties.naming(), suspense);
+    this.rivals = new Rivals(parties, archive);
+    this.traces = new Traces(context, parties.naming(), suspense, rivals);
     parties.consult(this);
+  }
+
+  public Quarantines quarantines() {
+    return new Quarantines(context, parties, this);
   }
 
   Traces traces() {
@@ -76,13 +83,13 @@ public final class LostWork {
                     new Testimony.Awaited(row.hash(), row.tree(direction), direction)));
   }
 
-  private static Stream<Direction> lackingLegs(PartyRow row) {
+  private Stream<Direction> lackingLegs(PartyRow row) {
     return Stream.of(Direction.values())
         .filter(direction ->
             row.has(direction)
                 && !row.isBooked(direction)
                 && !row.isFinished()
-                && !row.isShadowed());
+                && !rivals.hasLostItsTicket(row));
   }
 
   private @Nullable SuspenseEntry entryOf(PartyRow row, Direction direction) {
@@ -93,8 +100,8 @@ public final class LostWork {
   public void offer(HashLock hash) {
     List<PartyRow> players =
         Stream.of(true, false)
-            .map(holdsSecret -> parties.table().firstPlayer(hash, holdsSecret, LostWork::lacksALeg))
-            .filter(Objects::nonNull)
+            .flatMap(holdsSecret -> parties.table().players(hash, holdsSecret).stream())
+            .filter(this::lacksALeg)
             .toList();
     for (PartyRow row : players) {
       if (row.awaitsMatch() && suspense.size() > 0 && !hasRecord(row)) {
@@ -108,8 +115,8 @@ public final class LostWork {
       if (more != null) {
         parties.naming().found(row, row.hash(), more.cashUnits());
       }
-      if (isWhole(row) && !row.isFinished()) {
-        parties.party(row).setHold(row.hold().heldBy(Subtree.WHOLE));
+      if (isWhole(row)) {
+        parties.party(row).setHold(row.isHeld() ? row.hold() : row.hold().heldBy(Subtree.WHOLE));
       } else if (row.phase() == Phase.ENDING || row.phase() == Phase.UNMATCHED) {
         parties.party(row).advance();
       }
@@ -125,7 +132,7 @@ public final class LostWork {
     }
   }
 
-  private static boolean lacksALeg(PartyRow row) {
+  private boolean lacksALeg(PartyRow row) {
     return lackingLegs(row).findAny().isPresent();
   }
 
@@ -156,6 +163,7 @@ public final class LostWork {
       return true;
     }
     if (!seekLegs(row, false)
+        || isWhole(row)
         || lackingLegs(row).anyMatch(direction -> entryOf(row, direction) != null)) {
       return false;
     }
@@ -170,7 +178,7 @@ public final class LostWork {
 
   /** One by name that has settled could be matched with another. */
   boolean mayMatch(PartyRow row) {
-    return seekLegs(row, false);
+    return seekLegs(row, false) && !row.quarantine().stops();
   }
 
   /** True once each has an answer. Until then it goes by a hash of which news will come. */
@@ -198,7 +206,8 @@ public final class LostWork {
                 naming
                     .guessOf(row.order())
                     .filter(guess ->
-                        guess.equals(row.hash()) || !naming.hasPlayed(guess, row.holdsSecret())),
+                        row.quarantine() != Quarantine.RULED_OUT
+                            && !rivals.isTaken(guess, row.holdsSecret())),
                 Stream.of(offer));
     return hashes
         .flatMap(hash ->
@@ -239,7 +248,9 @@ public final class LostWork {
                   0,
                   nowMillis)
               : nowMillis;
-      return vetting.check(request.client(), request.order(), drawn, asOfMillis);
+      return vetting
+          .check(request.client(), request.order(), drawn, asOfMillis)
+          .map(this::provisionalIfShort);
     }
     long thenMillis = settled.cutoff().epochMillis() - context.ladder().furthestCutoffMillis();
     return vetting
@@ -268,6 +279,67 @@ public final class LostWork {
         && lackingLegs(row).anyMatch(direction -> hasSettled(row, direction));
   }
 
+  /** The cancel of one that may have settled is only recorded, until it is known which did. */
+  Result cancel(PartyRow row, Subtree sender) {
+    HashLock hash = row.hash();
+    if (isHalfFound(row)) {
+      if (!row.quarantine().stops() || !rivals.mayShareItsHash(row)) {
+        return HALF_FOUND;
+      } else if (rivals.isRuledOutByCancel(row, sender)) {
+        rivals.ruleOut(row);
+        context.later(() -> offer(hash));
+      }
+    }
+    parties.party(row).cancel(sender);
+    return Result.DONE;
+  }
+
+  /** Whether a release would let one that has settled try again. */
+  boolean barsRelease(PartyRow row) {
+    return isHalfFound(row) && !row.quarantine().stops();
+  }
+
+  /**
+   * A rebuild books settlements ahead of the moves that came before them. So a move that is sent
+   * again may lack funds only until a later one has been.
+   */
+  private Result.Refused provisionalIfShort(Result.Refused refused) {
+    return refused.reason() == Refusal.INSUFFICIENT_BALANCE && context.isRaised(Alarm.REBUILT)
+        ? new Result.Refused(Refusal.SHORT_AFTER_REBUILD, refused.field())
+        : refused;
+  }
+
+  /** Such a refusal binds its reference only once the alarms have been cleared. */
+  Result.@Nullable Refused unlessProvisional(Result.@Nullable Refused earlier) {
+    return earlier != null
+            && earlier.reason() == Refusal.SHORT_AFTER_REBUILD
+            && context.isRaised(Alarm.REBUILT)
+        ? null
+        : earlier;
+  }
+
+  /**
+   * Puts its reference's mark in the secret of an issuer by ticket. A copy with another deadline
+   * has another hash, and is known only by that.
+   */
+  Command.Instruct marked(Command.Instruct request) {
+    Secret own = request.secret();
+    if (own == null
+        || !(request.order() instanceof Order.Settle order)
+        || !order.holdsSecret()
+        || order.byName() != null) {
+      return request;
+    }
+    Command.Instruct marked =
+        request.withSecret(rebuild.marked(own, request.client(), request.reference()));
+    // Release 0.4.0 left no mark, and a copy of what it took must have the hash that it gave.
+    boolean mayBeOlder =
+        traces.of(request) != null
+            || (context.isRaised(Alarm.REBUILT)
+                && rebuild.lostFromMillis() <= context.upgradedMillis());
+    return mayBeOlder && traces.of(marked) == null ? request : marked;
+  }
+
   /** Whether a person must say if it is new, or has settled and lost its trace. */
   boolean isLookAlike(PartyRow row) {
     return suspense.wasEverUsed() && mayLackItsMark(row) && traces.looksLikeAllocated(row.order());
@@ -292,8 +364,13 @@ public final class LostWork {
   void claim(PartyRow row) {
     if (suspense.wasEverUsed()) {
       findHashOf(row);
-      takeLegs(row);
     }
+    // One that comes late may have a rival that comes later still.
+    if (context.isRaised(Alarm.REBUILT)
+        || (isHalfFound(row) && suspense.holds(row.hash()) && rivals.mayShareItsHash(row))) {
+      row.become(Quarantine.IN_FORCE);
+    }
+    takeLegs(row);
     if (context.isRaised(Alarm.REBUILT) || isHalfFound(row)) {
       var _ = seekLegs(row, true);
     }
@@ -309,6 +386,9 @@ public final class LostWork {
     Traces.Found settled = traces.of(asSent);
     if (settled != null) {
       parties.naming().found(row, settled.hash(), settled.cashUnits());
+      if (row.quarantine() == Quarantine.RULED_OUT && rivals.mayShareItsHash(row)) {
+        rivals.ruleOut(row);
+      }
     } else if (traces.showAnotherVersionOf(asSent)) {
       parties.retire(row, false);
     }
@@ -321,14 +401,14 @@ public final class LostWork {
   }
 
   private boolean isWhole(PartyRow row) {
-    return lackingLegs(row).allMatch(direction -> hasSettled(row, direction));
+    return lacksALeg(row) && lackingLegs(row).allMatch(direction -> hasSettled(row, direction));
   }
 
   /** One leg alone stays in suspense, since the other may be in a parent's. */
   private void restate(PartyRow row) {
     Party party = parties.party(row);
     party.forgetRecords();
-    if (!isWhole(row)) {
+    if (!isWhole(row) || !rivals.claims(row)) {
       return;
     }
     for (Direction direction : lackingLegs(row).toList()) {

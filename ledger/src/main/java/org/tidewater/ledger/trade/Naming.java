@@ -128,6 +128,15 @@ public final class Naming implements Principals {
     return context.hasher().hash(row.secret());
   }
 
+  /** It takes back any offer, and waits for its turn to send notes. */
+  void enterAgain(PartyRow row) {
+    if (row.hasListing()) {
+      matching.close(row.number());
+    }
+    row.become(Pairing.WAITING);
+    matching.enter(table.enrol(row), row.pair(), MatchTerms.of(row.order()), false);
+  }
+
   /** It settled under this hash, and for this much, in books that were lost. */
   void found(PartyRow row, HashLock hash, long cashUnits) {
     if (row.hasListing()) {

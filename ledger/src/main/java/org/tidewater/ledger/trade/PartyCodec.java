@@ -32,6 +32,7 @@ final class PartyCodec {
 
   private PartyCodec() {}
 
+  @SuppressWarnings("EnumOrdinal")
   static void write(PartyRow row, Ladder ladder, ByteWriter out) {
     row.client().write(out.writeLong(row.number()));
     row.reference().write(out);
@@ -50,8 +51,9 @@ final class PartyCodec {
         .writeBoolean(row.course() == Course.FINISHED);
     out.writeByte(row.failures()).writeLong(row.restsUntilMillis()).writeLong(row.timerMillis());
     row.hold().write(out);
-    row.timeline(ladder.expiryMillis(row.deadline()))
-        .write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
+    // Version 4 had only the lowest bit.
+    out.writeByte((row.quarantine().ordinal() << 1) | (row.isShadowed() ? 1 : 0));
+    row.timeline(ladder.expiryMillis(row.deadline())).write(out.writeByte(row.priority()));
     row.priorityRevision().write(out);
     out.writeEnum(row.phase()).writeBoolean(row.isAnswered()).writeByte(row.refunds());
     out.writeVarint(row.stalledMillis()).writeVarint(row.askedMillis());
@@ -65,6 +67,7 @@ final class PartyCodec {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal")
   static PartyRow read(ByteReader in, Maker maker, Book book) {
     long number = in.readLong();
     ClientId client = ClientId.read(in);
@@ -89,7 +92,9 @@ final class PartyCodec {
     row.setBackoff(in.readByte(), in.readLong());
     row.setTimer(in.readLong());
     row.setHold(HoldState.read(in));
-    row.setShadowed(in.readBoolean());
+    int stops = in.readByte();
+    row.setShadowed((stops & 1) == 1);
+    row.become(Quarantine.values()[stops >> 1]);
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));

@@ -44,6 +44,7 @@ final class PartyRow extends NamedRow {
   private static final Giving[] GIVINGS = Giving.values();
   private static final Getting[] GETTINGS = Getting.values();
   private static final Phase[] PHASES = Phase.values();
+  private static final Quarantine[] QUARANTINES = Quarantine.values();
   private static final Course[] COURSES = Course.values();
 
   private static final RowLayout LAYOUT = new RowLayout(NAMED_WORDS);
@@ -71,7 +72,8 @@ final class PartyRow extends NamedRow {
   private static final Field PRIORITY_REVISION = LAYOUT.word();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
-  private static final Field ATTEMPTS = LAYOUT.bits(32);
+  private static final Field ATTEMPTS = LAYOUT.bits(30);
+  private static final Field QUARANTINE = LAYOUT.bits(2);
   private static final Field RANK = LAYOUT.bits(32);
   private static final Field PLACE = LAYOUT.word();
   private static final Field LOCKED = LAYOUT.word();
@@ -229,8 +231,17 @@ final class PartyRow extends NamedRow {
     return get(RANK);
   }
 
+  /** Whether a hold or a quarantine stops it. */
   boolean isHeld() {
-    return is(HELD);
+    return is(HELD) || quarantine().stops();
+  }
+
+  Quarantine quarantine() {
+    return get(QUARANTINE, QUARANTINES);
+  }
+
+  void become(Quarantine state) {
+    set(QUARANTINE, state);
   }
 
   /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */

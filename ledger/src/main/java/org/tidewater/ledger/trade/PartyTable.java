@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
@@ -128,6 +130,15 @@ final class PartyTable {
       }
     }
     return first;
+  }
+
+  /** All that have this hash in this part, the oldest first. */
+  List<PartyRow> players(HashLock hash, boolean holdsSecret) {
+    return Stream.iterate(
+            firstPlayer(hash, holdsSecret, _ -> true),
+            Objects::nonNull,
+            last -> firstPlayer(hash, holdsSecret, row -> row.number() > last.number()))
+        .toList();
   }
 
   int heaviestWith(HashLock hash) {

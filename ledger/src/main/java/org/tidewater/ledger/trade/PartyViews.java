@@ -68,6 +68,8 @@ final class PartyViews {
   private static Wait waitOf(PartyRow row, long nowMillis) {
     if (isPaidAhead(row)) {
       return LOCKED;
+    } else if (row.quarantine() == Quarantine.CONTESTED) {
+      return new Wait(Status.HELD, Standing.Cause.RIVAL);
     }
     return switch (row.phase()) {
       case LOCKED -> LOCKED;
@@ -83,7 +85,8 @@ final class PartyViews {
 
   private static Wait standingBy(PartyRow row, long nowMillis) {
     if (row.isHeld()) {
-      return new Wait(Status.HELD, row.hold().cause());
+      return new Wait(
+          Status.HELD, row.hold().isHeld() ? row.hold().cause() : Standing.Cause.QUARANTINE);
     }
     return nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
   }
@@ -115,7 +118,7 @@ final class PartyViews {
     Standing standing =
         new Standing(
                 wait.cause(),
-                row.isHeld(),
+                row.hold().isHeld(),
                 row.hold().revision(),
                 row.priority(),
                 row.priorityRevision(),

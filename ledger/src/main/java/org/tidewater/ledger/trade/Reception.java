@@ -92,7 +92,7 @@ public final class Reception implements Clerk {
     this.roster = roster;
     this.publisher = publisher;
     this.rebuild = rebuild;
-    this.lostWork = new LostWork(context, parties, rebuild);
+    this.lostWork = new LostWork(context, parties, archive, rebuild);
     this.context = context;
     this.restrictions = restrictions;
     this.book = book;
@@ -162,8 +162,8 @@ public final class Reception implements Clerk {
   public Result carryOut(Command.Request request, @Nullable Grant signer) {
     return switch (request) {
       case Command.Open open -> open(open.account());
-      case Command.Instruct instruct -> instruct(instruct);
 
+      case Command.Instruct instruct -> instruct(lostWork.marked(instruct));
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.Admit admit -> admit(admit.child());
       case Carding change -> counterparties.change(change);
@@ -180,7 +180,7 @@ public final class Reception implements Clerk {
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
+      case Command.ClearAlarms clear -> lostWork.quarantines().clearAlarms(clear.revision());
     };
   }
 
@@ -298,7 +298,7 @@ public final class Reception implements Clerk {
   @Override
   public Result rehearse(Command.Request request, long nowMillis) {
     Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
-    Command.Instruct instruct = (Command.Instruct) Access.unsigned(request);
+    Command.Instruct instruct = lostWork.marked((Command.Instruct) Access.unsigned(request));
     if (answer == null) {
       answer = oversight.rehearse(instruct, nowMillis);
     }
@@ -357,7 +357,7 @@ public final class Reception implements Clerk {
   }
 
   private @Nullable Result whyBarred(Command.Instruct request) {
-    Result.Refused bound = refusals.binding(request);
+    Result.Refused bound = lostWork.unlessProvisional(refusals.binding(request));
     Refusal stop = whyStopped();
     return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
   }
@@ -505,13 +505,9 @@ public final class Reception implements Clerk {
       Party party = parties.party(row);
       Result result =
           switch (request) {
-            case Command.Cancel _ when lostWork.isHalfFound(row) -> LostWork.HALF_FOUND;
-            case Command.Cancel _ -> {
-              party.cancel(sender);
-              yield Result.DONE;
-            }
+            case Command.Cancel _ -> lostWork.cancel(row, sender);
             case Control.Prioritise change -> party.prioritise(change);
-            case Control.Hold change when !change.held() && lostWork.isHalfFound(row) ->
+            case Control.Hold change when !change.held() && lostWork.barsRelease(row) ->
                 LostWork.HALF_FOUND;
             case Control.Hold change -> party.changeHold(change, sender);
           };

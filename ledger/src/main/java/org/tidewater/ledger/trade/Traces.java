@@ -1,7 +1,10 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -11,14 +14,16 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 
 /** Finds what an instruction that is sent again had done in the books that were lost. */
-record Traces(Context context, Naming naming, Suspense suspense) {
+record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) {
   /**
    * @param isWhole false if a leg is missing, which may be in a parent's suspense
    */
@@ -31,7 +36,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
     }
     return hashesOf(request, order)
         .map(hash -> under(hash, order))
-        .filter(found -> found != null && !naming.hasPlayed(found.hash(), order.holdsSecret()))
+        .filter(found -> found != null && !rivals.isTaken(found.hash(), order.holdsSecret()))
         .findFirst()
         .orElse(null);
   }
@@ -76,6 +81,25 @@ record Traces(Context context, Naming naming, Suspense suspense) {
     return units == own.units() || (order.byName() != null && order.mayBid() && one.isDebit());
   }
 
+  /**
+   * A guess bears no mark, and changes with the deadline. So an order may be the copy of a trade
+   * that nothing has claimed, if only their legs are alike.
+   */
+  Predicate<Order.Settle> likeAnUnclaimedGuess() {
+    Map<Leg, List<Settlement>> byLeg =
+        suspense
+            .after(null)
+            .map(SuspenseEntry::settlement)
+            .collect(Collectors.groupingBy(Settlement::leg));
+    return order ->
+        order.securities() != null
+            && byLeg.getOrDefault(order.securities().leg(), List.of()).stream()
+                .map(leg -> leg.attempt().hash())
+                .anyMatch(hash ->
+                    under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()))
+            && naming.guessOf(order).findAny().isPresent();
+  }
+
   /** Whether it may be the copy of a taker whose legs an operator has booked. */
   boolean looksLikeAllocated(Order.Settle order) {
     return Stream.of(order.gives(), order.gets())
@@ -91,7 +115,7 @@ record Traces(Context context, Naming naming, Suspense suspense) {
         && !naming.hasPlayed(hash, false);
   }
 
-  /** Whether one by name has settled with other terms, and its reference is not yet free again. */
+  /** Whether it has settled with other terms, and its reference is not yet free again. */
   boolean showAnotherVersionOf(Command.Instruct request) {
     Secret own = request.secret();
     if (!suspense.wasEverUsed() || own == null) {

@@ -347,19 +347,21 @@ final class Vetting {
 
   /** A desk is told only of its own use of a ticket. */
   private boolean knowsIsTaken(ClientId client, HashLock hash) {
-    return credentials.subtreeOf(client).isWhole()
-        ? isTaken(hash)
-        : parties.table().firstPlayer(hash, false, row -> row.client().equals(client)) != null
-            || archive.hasPlayed(client, hash, false);
+    boolean seesAll = credentials.subtreeOf(client).isWhole();
+    return parties
+                .table()
+                .firstPlayer(
+                    hash,
+                    false,
+                    row -> (seesAll || row.client().equals(client)) && !Rivals.mayHaveGivenWay(row))
+            != null
+        || (seesAll ? archive.hasPlayed(hash, false) : archive.hasPlayed(client, hash, false));
   }
 
   /** Whether an order that has passed its checks is to be {@link PartyRow#isShadowed}. */
   boolean isShadowed(ClientId client, HashLock hash) {
-    return !credentials.subtreeOf(client).isWhole() && isTaken(hash);
-  }
-
-  private boolean isTaken(HashLock hash) {
-    return parties.naming().hasPlayed(hash, false);
+    return parties.table().firstPlayer(hash, false, _ -> true) != null
+        || (!credentials.subtreeOf(client).isWhole() && archive.hasPlayed(hash, false));
   }
 
   private static Optional<Refused> unless(boolean holds, Refusal reason, Field field) {

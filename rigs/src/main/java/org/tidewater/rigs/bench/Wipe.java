@@ -89,6 +89,8 @@ final class Wipe implements Scenario {
     if (resending != null) {
       tidewater(network, out, "clear-alarms");
       out.accept("  sent " + resending.sendAllAgain() + " instructions again");
+      // Purchases take their legs only on the operator's word that all has been sent.
+      tidewater(network, out, "clear-alarms");
       replayEnded.await();
       out.accept(
           "  booked "

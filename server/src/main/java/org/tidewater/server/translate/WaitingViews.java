@@ -102,8 +102,12 @@ final class WaitingViews {
       case HOLD -> "you to release it from hold";
       case LOST_WORK ->
           "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent";
+      case QUARANTINE ->
+          "the operator to run clear-alarms: this ledger was rebuilt, and nothing of its own matches or settles until then";
+      case RIVAL ->
+          "the operator to say whether this or another with the same ticket or terms settled before this ledger was rebuilt, by cancelling each that did not";
       case LOOK_ALIKE ->
-          "you to cancel it, or to release it from hold only if it is new: it may be a copy of one that settled before this ledger was rebuilt, and that the operator has booked";
+          "you to cancel it, or to release it from hold only if it is new: it may be a copy of one that settled before this ledger was rebuilt";
       case SETTLEMENT_DATE ->
           standing.schedule() != null
                   && standing.schedule().dueDay() != MatchViews.settlesFrom(instruction).epochDay()
@@ -184,7 +188,7 @@ final class WaitingViews {
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL -> Waiting.Cause.APPROVAL;
       case REJECTED -> Waiting.Cause.REJECTED;
-      case REBUILD -> Waiting.Cause.REBUILD;
+      case REBUILD, QUARANTINE, RIVAL -> Waiting.Cause.REBUILD;
       case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;

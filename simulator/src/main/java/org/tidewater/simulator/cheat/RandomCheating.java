@@ -91,7 +91,10 @@ public final class RandomCheating {
               knownHash.learn(
                   new Terms(order.kind(), Scope.NETWORK, split.leg(), order.deadline())));
     }
-    maker.secret().filter(_ -> dice.nextBoolean()).ifPresent(knownHash::learn);
+    maker
+        .secret(simulation.cluster().books(maker.ledger()))
+        .filter(_ -> dice.nextBoolean())
+        .ifPresent(knownHash::learn);
     forgeSoon(knownHash);
   }
 

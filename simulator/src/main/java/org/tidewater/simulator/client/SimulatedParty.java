@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -106,8 +107,13 @@ public final class SimulatedParty {
   }
 
   /** Known only to the party that drew it. */
-  public Optional<Secret> secret() {
-    return hash().flatMap(hash -> drawn.stream().filter(secret -> secret.opens(hash)).findFirst());
+  public Optional<Secret> secret(LedgerReader books) {
+    return hash()
+        .flatMap(hash ->
+            drawn.stream()
+                .map(own -> books.rebuild().marked(own, ClientHistory.client(ledger), reference))
+                .filter(secret -> secret.opens(hash))
+                .findFirst());
   }
 
   public Optional<Status> outcome() {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
@@ -37,9 +38,12 @@ public final class RebuildJudge {
   /** An instruction as its client has it. */
   public record Paper(LedgerName ledger, Command.Instruct request) {
     /** As its ticket shows it. No leg has that of one by name. */
-    public @Nullable HashLock hash() {
+    public @Nullable HashLock hash(LedgerReader books) {
       if (request.secret() != null) {
-        return request.secret().hash();
+        return books
+            .rebuild()
+            .marked(request.secret(), request.client(), request.reference())
+            .hash();
       }
       return request.order() instanceof Order.Settle settle
           ? requireNonNull(settle.ticket()).hash()
@@ -51,6 +55,8 @@ public final class RebuildJudge {
 
   private final Cluster cluster;
   private final Set<HashLock> witnessed = new HashSet<>();
+
+  private final Map<Paper, Status> told = new LinkedHashMap<>();
 
   public RebuildJudge(Cluster cluster) {
     this.cluster = cluster;
@@ -66,6 +72,7 @@ public final class RebuildJudge {
           && isSettled(paper)
           && !victims.contains(deciderOf(paper.ledger(), order))) {
         witnessed.add(outcomeOf(paper).hash());
+        told.put(paper, Status.SETTLED);
       }
     }
   }
@@ -98,7 +105,23 @@ public final class RebuildJudge {
     return found != null && found.status() == Status.SETTLED;
   }
 
+  /** The books would not do, since they may hold a cancel that was never acknowledged. */
+  public void wasToldCancelled(Paper paper) {
+    told.put(paper, Status.CANCELLED);
+  }
+
+  private void judgeWhatWasTold() {
+    told.forEach((paper, status) -> {
+      if (isSettled(paper) != (status == Status.SETTLED)) {
+        throw Promise.NEVER_ONE_LEG.broken(
+            "%s was %s before a loss, and is now %s"
+                .formatted(paper.request().reference(), status, lookUp(paper)));
+      }
+    });
+  }
+
   public void judge(List<Paper> papers) {
+    judgeWhatWasTold();
     Map<HashLock, Integer> sides = new TreeMap<>();
     Map<Pocket, Long> expected = new LinkedHashMap<>();
     Map<HashLock, Long> prices = pricesIn(papers);

@@ -47,6 +47,9 @@ public final class LostBooks {
   private final NightShift operators;
   private final RebuildJudge judge;
 
+  /** Otherwise alarms are cleared before anything is sent again, which no lost cancel survives. */
+  private final boolean keepsToTheRunbook;
+
   public LostBooks(Dice dice) {
     this.dice = dice;
     Layout layout = RandomNetworks.drawUnpacked(dice.fork("shape"));
@@ -56,6 +59,7 @@ public final class LostBooks {
     cluster = simulation.cluster();
     clients = new PaperTrail(simulation, dice.fork("clients"));
     operators = new NightShift(simulation, clients, dice.fork("operators").percent(30));
+    keepsToTheRunbook = dice.fork("runbook").percent(60);
     judge = new RebuildJudge(cluster);
   }
 
@@ -66,18 +70,26 @@ public final class LostBooks {
   public void run() {
     simulation.boot();
     clients.fund();
+    if (keepsToTheRunbook) {
+      clients.drawControls(dice.fork("controls"));
+    }
     for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
         simulation.after(dice.nextInt(BUSY_MILLIS), clients::dealOnce);
       }
       strike(drawVictims());
       operators.finish();
+      if (!keepsToTheRunbook) {
+        operators.clearAlarms();
+      }
       simulation.oracle().audit();
       clients.sendAllAgain();
-      simulation.runUntil("all is sent again", clients::isAnswered);
+      operators.clearAlarms();
+      clients.chooseAmongRivals();
     }
     operators.demandEmptySuspense();
     simulation.heal();
+    clients.toldCancelled().forEach(judge::wasToldCancelled);
     judge.judge(clients.papers());
     simulation.oracle().judge(List.of());
   }

@@ -121,6 +121,11 @@ final class NightShift {
       simulation.runUntil("every leg is handed down", clients::isAnswered);
       simulation.runFor(PATIENCE_MILLIS);
     }
+  }
+
+  /** It lifts every quarantine and suspension. */
+  void clearAlarms() {
+    simulation.runUntil("every group is whole", cluster::isWhole);
     cluster.topology().names().forEach(this::reopen);
     simulation.runUntil("every request is answered", clients::isAnswered);
   }
@@ -186,7 +191,7 @@ final class NightShift {
   }
 
   private boolean handDown(RebuildJudge.Paper paper, @Nullable Split leg, Direction direction) {
-    HashLock hash = requireNonNull(paper.hash());
+    HashLock hash = requireNonNull(paper.hash(cluster.books(paper.ledger())));
     List<LedgerName> route =
         leg == null ? List.of() : cluster.topology().route(paper.ledger(), leg.asset().tree());
     for (int up = 1; leg != null && up < route.size(); up++) {

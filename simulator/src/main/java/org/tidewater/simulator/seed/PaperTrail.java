@@ -1,15 +1,20 @@
 package org.tidewater.simulator.seed;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
@@ -18,8 +23,10 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Amount;
@@ -45,12 +52,23 @@ final class PaperTrail {
 
   private static final long AMPLE_UNITS = 1_000_000;
   private static final int RETRY_MILLIS = 300;
+  private static final int SEARCH_MILLIS = 2_000;
 
   private final Simulation simulation;
   private final Topology topology;
   private final Dice dice;
   private final List<RebuildJudge.Paper> papers = new ArrayList<>();
+  private final Map<Reference, List<Control>> controls = new HashMap<>();
+
+  private final Set<Reference> cancelled = new HashSet<>();
+
+  /** Each was cancelled, and its ticket or its terms were then used again. */
+  private final Set<Reference> replaced = new HashSet<>();
+
   private int pending;
+
+  /** Null if no instruction is held or cancelled. */
+  private @Nullable Dice whims;
 
   /** Null if every deal goes by ticket. */
   private @Nullable Dice names;
@@ -63,6 +81,10 @@ final class PaperTrail {
 
   List<RebuildJudge.Paper> papers() {
     return papers;
+  }
+
+  Stream<RebuildJudge.Paper> toldCancelled() {
+    return papers.stream().filter(paper -> cancelled.contains(paper.request().reference()));
   }
 
   boolean isAnswered() {
@@ -196,7 +218,8 @@ final class PaperTrail {
     Order.Settle second = side.at(taker, topology.scope(taker, maker), deadline);
     Order.Settle first = side.at(maker, topology.scope(maker, taker), deadline);
     if (names == null || !mayGoByName(maker, taker) || names.percent(30)) {
-      send(maker, first, made -> send(taker, second.withTicket(made.ticket()), _ -> {}));
+      sendWithControls(
+          maker, first, made -> sendWithControls(taker, second.withTicket(made.ticket()), _ -> {}));
       return;
     }
     // A trade with an id is guessed, and any other deal is matched by notes.
@@ -206,11 +229,11 @@ final class PaperTrail {
             0,
             0,
             0);
-    send(maker, named(first, taker, terms), _ -> {});
-    send(taker, named(second, maker, terms), _ -> {});
+    sendWithControls(maker, named(first, taker, terms), _ -> {});
+    sendWithControls(taker, named(second, maker, terms), _ -> {});
   }
 
-  private static Order named(Order.Settle order, LedgerName counterparty, ByName terms) {
+  private static Order.Settle named(Order.Settle order, LedgerName counterparty, ByName terms) {
     return order.named(new PartyNames(null, Introductions.nameOf(counterparty), terms));
   }
 
@@ -241,20 +264,116 @@ final class PaperTrail {
     deliver(papers.getLast(), accepted);
   }
 
-  /** And releases whatever is then on hold. */
+  /** From now on some instructions are held, released, cancelled or replaced. */
+  void drawControls(Dice from) {
+    whims = from;
+  }
+
+  private void sendWithControls(
+      LedgerName ledger, Order.Settle order, Consumer<Instruction> accepted) {
+    if (whims == null || !whims.percent(25)) {
+      send(ledger, order, accepted);
+      return;
+    }
+    boolean beginsOnHold = whims.nextBoolean();
+    boolean isReleased = whims.percent(70);
+    boolean isCancelled = !isReleased || whims.nextBoolean();
+    boolean isReplaced =
+        isCancelled && (!order.holdsSecret() || order.byName() != null) && whims.nextBoolean();
+    send(
+        ledger,
+        order.deferred(order.date(), beginsOnHold),
+        first -> {
+          accepted.accept(first);
+          ClientId client = ClientHistory.client(ledger);
+          List<Control> its = new ArrayList<>();
+          if (!beginsOnHold) {
+            its.add(new Control.Hold(client, first.reference(), true, Revision.FIRST));
+          }
+          if (isReleased) {
+            its.add(new Control.Hold(client, first.reference(), false, Revision.FIRST.next()));
+          }
+          if (isCancelled) {
+            its.add(new Command.Cancel(client, first.reference()));
+          }
+          controls.put(first.reference(), its);
+          control(
+              ledger,
+              its,
+              first,
+              last -> {
+                if (last.status() == Status.CANCELLED) {
+                  cancelled.add(first.reference());
+                }
+                if (isReplaced && last.status() == Status.CANCELLED) {
+                  replaced.add(first.reference());
+                  send(ledger, order, _ -> {});
+                }
+              });
+        });
+  }
+
+  /** Each waits for the answer to the one before. */
+  private void control(
+      LedgerName ledger, List<Control> left, Instruction known, Consumer<Instruction> done) {
+    if (left.isEmpty()) {
+      done.accept(known);
+      return;
+    }
+    call(
+        ledger,
+        left.getFirst(),
+        result ->
+            control(
+                ledger,
+                left.subList(1, left.size()),
+                result instanceof Result.Accepted(Instruction now, _) ? now : known,
+                done));
+  }
+
+  /**
+   * With its controls. The operator then releases what is on hold, unless it is being cancelled.
+   */
   void sendAllAgain() {
     for (RebuildJudge.Paper paper : List.copyOf(papers)) {
-      deliver(
-          afterRefusal(paper),
-          now -> {
-            if (now.standing() != null && now.standing().held()) {
-              call(
-                  paper.ledger(),
-                  new Control.Hold(paper.request().client(), now.reference(), false),
-                  _ -> {});
-            }
-          });
+      if (replaced.contains(paper.request().reference())) {
+        sendAgain(paper);
+      }
     }
+    simulation.runUntil("all that was replaced is sent again", this::isAnswered);
+    List.copyOf(papers).forEach(this::sendAgain);
+    simulation.runUntil("all is sent again", this::isAnswered);
+  }
+
+  private void sendAgain(RebuildJudge.Paper paper) {
+    Consumer<Instruction> release =
+        now -> {
+          if (now.standing() != null && now.standing().held() && !now.cancelRequested()) {
+            call(
+                paper.ledger(),
+                new Control.Hold(paper.request().client(), now.reference(), false),
+                _ -> {});
+          }
+        };
+    deliver(
+        afterRefusal(paper),
+        now ->
+            control(
+                paper.ledger(), controls.getOrDefault(now.reference(), List.of()), now, release));
+  }
+
+  /** The operator asks the desks which they had replaced, once every leg has been sought. */
+  void chooseAmongRivals() {
+    simulation.runFor(replaced.isEmpty() ? 0 : SEARCH_MILLIS);
+    for (RebuildJudge.Paper paper : List.copyOf(papers)) {
+      if (replaced.contains(paper.request().reference())) {
+        call(
+            paper.ledger(),
+            new Command.Cancel(paper.request().client(), paper.request().reference()),
+            _ -> {});
+      }
+    }
+    simulation.runUntil("every rival is cancelled", this::isAnswered);
   }
 
   /** It may have been refused as too late, before its legs were handed down. */

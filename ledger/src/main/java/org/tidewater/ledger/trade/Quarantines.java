@@ -1,0 +1,66 @@
+package org.tidewater.ledger.trade;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.context.Context;
+
+/**
+ * Begins every instruction's {@link Quarantine} at a rebuild, and ends it on an operator's word.
+ */
+public final class Quarantines {
+  private final Context context;
+  private final Parties parties;
+  private final LostWork lostWork;
+
+  Quarantines(Context context, Parties parties, LostWork lostWork) {
+    this.context = context;
+    this.parties = parties;
+    this.lostWork = lostWork;
+  }
+
+  /** Offers are taken back too, since a cancel that follows a match needs the counterparty. */
+  public void impose() {
+    for (PartyRow row : parties.oldestFirst()) {
+      if (!row.isFinished() && row.quarantine() != Quarantine.RULED_OUT) {
+        row.become(Quarantine.IN_FORCE);
+        if (row.hasListing() && !parties.naming().matching().isBound(row.number())) {
+          parties.naming().enterAgain(row);
+        }
+      }
+    }
+  }
+
+  /** By clearing the alarms an operator says that the desks have sent everything again. */
+  Result clearAlarms(Revision seen) {
+    Revision before = context.alarmRevision();
+    Result result = context.clearAlarms(seen);
+    if (!context.alarmRevision().equals(before)) {
+      lift();
+    }
+    return result;
+  }
+
+  private void lift() {
+    List<PartyRow> rows =
+        PartyTable.oldestFirst(
+            parties.table().rows(), row -> row.quarantine() == Quarantine.IN_FORCE);
+    Predicate<Order.Settle> mayBeACopy = lostWork.traces().likeAnUnclaimedGuess();
+    Set<Long> lifted = new TreeSet<>();
+    for (PartyRow row : rows) {
+      if (lostWork.isHalfFound(row) && !row.hold().isHeld()) {
+        row.setHold(row.hold().heldBy(Subtree.WHOLE));
+      } else if (row.awaitsMatch() && mayBeACopy.test(row.order())) {
+        row.setHold(row.hold().asLookAlike());
+      }
+      row.become(Quarantine.NONE);
+      lifted.add(row.number());
+    }
+    parties.holdAll(row -> lifted.contains(row.number()), (hold, _) -> hold);
+  }
+}

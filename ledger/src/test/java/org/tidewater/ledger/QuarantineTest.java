@@ -1,0 +1,309 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Ticket;
+
+/** Beta is rebuilt, and its desk sends again all that it sent since the backup. */
+class QuarantineTest extends RebuildFixture {
+  private static final AccountPath OTHER = new AccountPath("other");
+
+  private final Deadline deadline = net.in(120_000);
+  private final List<Command> sent = new ArrayList<>();
+
+  @BeforeEach
+  void introduce() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
+    Cards.add(net, "beta", Cards.of("alpha", 1, NamedDesks.bicOf("alpha")));
+    net.apply("beta", new Command.Open(OTHER));
+    net.pass(3_000);
+    backUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldReleaseDoesNotLetACancelledPurchaseMatch(boolean beginsOnHold) {
+    Reference purchase =
+        instruct(
+            "one", byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.NONE, beginsOnHold));
+    if (!beginsOnHold) {
+      send(new Control.Hold(CLIENT, purchase, true, new Revision(0)));
+    }
+    send(new Control.Hold(CLIENT, purchase, false, new Revision(1)));
+    send(new Command.Cancel(CLIENT, purchase));
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
+
+    loseAndSendAgain("beta");
+    goOn("beta");
+
+    assertThat(statusOf(purchase)).isEqualTo(Status.CANCELLED);
+    assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOfferInTheBackupMatchesOnlyOnceItsCancelHasHadItsChance(boolean wasCancelled) {
+    Reference purchase = instruct("one", byName(Side.RECEIVE, MAIN, null));
+    backUp();
+    if (wasCancelled) {
+      send(new Command.Cancel(CLIENT, purchase));
+    }
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, null).deferred(SettlementDate.NONE, true));
+
+    loseAndSendAgain("beta");
+    assertThat(lookUp(purchase).match().isMatched()).isFalse();
+    goOn("beta");
+
+    assertThat(lookUp(purchase).match().isMatched()).isEqualTo(!wasCancelled);
+    assertThat(statusOf(purchase)).isEqualTo(wasCancelled ? Status.CANCELLED : Status.HELD);
+  }
+
+  @Test
+  void onlyTheClearingOfThisRebuildsAlarmsLetsAReleasedPurchaseSettle() {
+    Command old = new Command.ClearAlarms(net.ledgers.get("beta").alarmRevision());
+    rebuild("beta");
+    Handle purchase = trade("beta", 40, 400);
+
+    send(new Control.Hold(CLIENT, purchase.first.reference(), false));
+    send(old);
+    net.restoreTwin("beta");
+    assertThat(purchase.now().standing().cause()).isEqualTo(Standing.Cause.QUARANTINE);
+
+    goOn("beta");
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatWasNeverReleasedLeavesTheLegsToItsSuccessor(boolean byTicket) {
+    List<Reference> both = buyAtTheSecondTry(byTicket, true, false);
+
+    loseAndSendAgain("beta");
+    goOn("beta");
+
+    assertThatOnlyTheSecondSettled(both);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, beta",
+    "true, true, beta",
+    "false, false, beta",
+    "true, false, beta bank2 cust2",
+    "true, true, beta bank2",
+    "false, false, beta bank2 cust2"
+  })
+  void theOperatorChoosesBetweenRivals(boolean byTicket, boolean firstIsInTheBackup, String lost) {
+    List<Reference> both = buyAtTheSecondTry(byTicket, false, firstIsInTheBackup);
+    net.pass(120_000);
+
+    loseAndSendAgain(lost.split(" ", -1));
+    goOn("beta");
+    net.restoreTwin("beta");
+    assertThat(both)
+        .extracting(one -> lookUp(one).standing().cause())
+        .containsOnly(Standing.Cause.RIVAL);
+
+    send(new Command.Cancel(CLIENT, both.getFirst()));
+    assertThatOnlyTheSecondSettled(both);
+  }
+
+  private List<Reference> buyAtTheSecondTry(boolean byTicket, boolean staysHeld, boolean backsUp) {
+    CommonId id = new CommonId("exec-1");
+    Ticket ticket =
+        byTicket ? net.instruct("alpha", order(Side.DELIVER, MAIN, deadline)).ticket() : null;
+    List<Order.Settle> tries =
+        Stream.of(MAIN, OTHER)
+            .map(to ->
+                byTicket
+                    ? order(Side.RECEIVE, to, deadline).withTicket(ticket)
+                    : byName(Side.RECEIVE, to, id))
+            .toList();
+    Reference mistake = instruct("mistake", tries.getFirst().deferred(SettlementDate.NONE, true));
+    if (!staysHeld) {
+      send(new Control.Hold(CLIENT, mistake, true));
+    }
+    if (backsUp) {
+      backUp();
+    }
+    send(new Command.Cancel(CLIENT, mistake));
+    if (!byTicket) {
+      net.instruct("alpha", byName(Side.DELIVER, MAIN, id));
+    }
+    List<Reference> both = List.of(mistake, instruct("right", tries.getLast()));
+    assertThatOnlyTheSecondSettled(both);
+    return both;
+  }
+
+  private void assertThatOnlyTheSecondSettled(List<Reference> both) {
+    assertThat(both).extracting(this::statusOf).containsExactly(Status.CANCELLED, Status.SETTLED);
+    assertThat(List.of(net.balance("beta", SHARE), sharesOfOther(), net.balance("beta", EURO)))
+        .containsExactly(0L, 40L, 600L);
+  }
+
+  @Test
+  void aCancelThatCameTooLateIsTooLateAgain() {
+    Ticket ticket = net.instruct("alpha", order(Side.DELIVER, MAIN, deadline)).ticket();
+    Reference purchase = instruct("one", order(Side.RECEIVE, MAIN, deadline).withTicket(ticket));
+    send(new Command.Cancel(CLIENT, purchase));
+
+    loseAndSendAgain("beta");
+    goOn("beta");
+
+    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(40);
+  }
+
+  @Test
+  void aSaleThatSettledIsNotTakenAgainWithALaterDeadline() {
+    net.fund("beta", SHARE, 100);
+    backUp();
+    Reference sale = instruct("sale", order(Side.DELIVER, MAIN, deadline));
+    sellToGamma(sale);
+    rebuild("beta");
+
+    assertThat(net.apply("beta", request(sale, order(Side.DELIVER, MAIN, net.in(300_000)))))
+        .isEqualTo(new Result.Refused(Refusal.SETTLED_OTHERWISE, Field.NONE));
+  }
+
+  @Test
+  void aGuessThatComesAgainWithALaterDeadlineIsHeldAsACopy() {
+    CommonId id = new CommonId("exec-1");
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, id));
+    Order.Settle first = byName(Side.RECEIVE, MAIN, id);
+    Reference purchase = instruct("one", first);
+    rebuild("beta");
+
+    send(request(purchase, order(Side.RECEIVE, MAIN, net.in(300_000)).named(first.names())));
+    send(new Control.Hold(CLIENT, purchase, false));
+    goOn("beta");
+
+    assertThat(lookUp(purchase).standing().cause()).isEqualTo(Standing.Cause.LOOK_ALIKE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMoveThatASettlementHasOvertakenIsBookedUntilTheAlarmsAreCleared(boolean areCleared) {
+    net.fund("beta", SHARE, 40);
+    Reference sale = instruct("sale", order(Side.DELIVER, MAIN, deadline));
+    backUp();
+    Leg shares = new Leg(SHARE, new Amount(40));
+    Reference out = instruct("out", new Order.Move(MAIN, OTHER, shares));
+    Command move = sent.getLast();
+    Handle purchase = trade("beta", 40, 400);
+    sellToGamma(sale);
+
+    loseAndSendAgain("beta");
+    assertThat(lookUp(out)).isNull();
+    net.apply("beta", new Clearing.Allocate(purchase.first.hash(), null, MAIN));
+    if (areCleared) {
+      goOn("beta");
+    }
+    send(move);
+
+    assertThat(sharesOfOther()).isEqualTo(areCleared ? 0 : 40);
+  }
+
+  @Test
+  void anAllocationToAnAccountThatCannotPayBooksNeitherLeg() {
+    Handle purchase = trade("beta", 40, 400);
+    rebuild("beta");
+
+    assertThat(net.apply("beta", new Clearing.Allocate(purchase.first.hash(), null, OTHER)))
+        .isEqualTo(new Result.Refused(Refusal.INSUFFICIENT_BALANCE, Field.ACCOUNT));
+    assertThat(net.ledgers.get("beta").rebuild().suspense().size()).isEqualTo(2);
+  }
+
+  private void sellToGamma(Reference sale) {
+    net.instruct("gamma", TestNetwork.answer(lookUp(sale).ticket(), Scope.NETWORK, 0));
+    net.pass(30_000);
+    assertThat(statusOf(sale)).isEqualTo(Status.SETTLED);
+  }
+
+  private void loseAndSendAgain(String... lost) {
+    rebuildTogether(List.of(lost));
+    net.pass(5_000);
+    List.copyOf(sent).forEach(this::send);
+  }
+
+  private void send(Command request) {
+    sent.add(request);
+    net.apply("beta", request);
+    net.pass(2_000);
+  }
+
+  private Reference instruct(String name, Order order) {
+    send(request(new Reference(name), order));
+    return new Reference(name);
+  }
+
+  private Command.Instruct request(Reference reference, Order order) {
+    return new Command.Instruct(CLIENT, reference, order, net.drawSecret());
+  }
+
+  private Instruction lookUp(Reference reference) {
+    return net.ledgers.get("beta").lookUp(CLIENT, reference);
+  }
+
+  private Status statusOf(Reference reference) {
+    return lookUp(reference).status();
+  }
+
+  private long sharesOfOther() {
+    return net.holding("beta", OTHER, SHARE).balance().units();
+  }
+
+  private Order.Settle byName(Side side, AccountPath shares, CommonId id) {
+    PartyName other = new PartyName(side == Side.RECEIVE ? "alpha" : "beta");
+    return order(side, shares, deadline)
+        .named(new PartyNames(null, other, new ByName(id, 0, 0, 0)));
+  }
+
+  private static Order.Settle order(Side side, AccountPath shares, Deadline by) {
+    return new Order.Settle(
+        side,
+        Split.of(SHARE, new Amount(40), shares),
+        TestNetwork.split(EURO, 400),
+        by,
+        Scope.NETWORK,
+        0,
+        null);
+  }
+}
