@@ -297,6 +297,7 @@ final class HostedReplica {
 
   @Nullable Leadership leadership() {
     if (leadership != null && leadership.isOver()) {
+      leadership.end();
       leadership = null;
       loop.ports().observer().notice(name() + ": no longer leads");
     }

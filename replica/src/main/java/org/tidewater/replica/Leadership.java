@@ -25,6 +25,7 @@ import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.cover.Coverage;
+import org.tidewater.replica.cover.Opening;
 import org.tidewater.replica.cover.Referee;
 import org.tidewater.replica.cover.Turns;
 import org.tidewater.replica.link.DescentGauge;
@@ -94,9 +95,10 @@ final class Leadership {
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
 
-  /** The entry that says that work was lost. Nothing is done before it is applied. */
+  /** The last entry that says whether work was lost. Nothing is done before it is applied. */
   private long haltIndex;
 
+  private boolean opened;
   private boolean stopProposed;
 
   private final Set<LedgerName> forgotten = new HashSet<>();
@@ -165,8 +167,20 @@ final class Leadership {
     this.hearing = new Hearing(member, links, uplink, this::log, loop.ports().observer());
     this.stand = new WitnessStand(member, links, uplink, this::log, loop.ports(), wake);
     uplink.carriers().keySet().forEach(this::watch);
-    if (ledger.recovery().isServing() && member.admission().lacksMarkedWork()) {
-      haltIndex = log(new Protecting.Halted(Protecting.Cause.GIVEN_UP));
+    open();
+  }
+
+  /** Books that were read from a backup must log that before anything else. */
+  private void open() {
+    if (opened || ledger.recovery().stage() == Recovery.Stage.FROM_BACKUP) {
+      return;
+    }
+    opened = true;
+    for (Protecting finding : Opening.of(member, guard.mayBeOld())) {
+      haltIndex = log(finding);
+      if (finding instanceof Protecting.Halted(Protecting.Cause cause)) {
+        turns.warnOnceHalted(cause);
+      }
     }
   }
 
@@ -280,6 +294,11 @@ final class Leadership {
     return neighbourClocks.differ();
   }
 
+  /** Lets go of what it holds, once it is over. */
+  void end() {
+    turns.endFeed();
+  }
+
   boolean isOver() {
     return member.readyLeader() != member.self() || member.raft().term() != term;
   }
@@ -357,6 +376,7 @@ final class Leadership {
 
   /** Does all that is due, and returns when more will be. */
   long step(long nowMillis) {
+    open();
     recallChildren(nowMillis);
     if (member.appliedIndex() < haltIndex) {
       return Long.MAX_VALUE;

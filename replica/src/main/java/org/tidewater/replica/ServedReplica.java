@@ -165,7 +165,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
   @Override
   public boolean vouchForDisk() {
     hosted.wake();
-    if (isHalted() || !member.admission().vouching().vouch()) {
+    if (isHalted() || !member.admission().vouch()) {
       return false;
     }
     Leadership leading = hosted.leadership();
@@ -185,7 +185,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
     hosted.wake();
     Leadership leading = hosted.leadership();
     if (leading == null) {
-      return member.admission().vouching().giveUpMarkedWork();
+      return member.admission().giveUpMarkedWork();
     } else if (!isHalted()) {
       return leading.giveUpMissingFunds();
     } else if (!leading.mayAcceptLoss()) {

@@ -160,11 +160,18 @@ class CoverTest extends KeptNetwork {
   }
 
   @Test
-  void anIdleLedgerLogsNothing() {
+  void anIdleLedgerLogsOnlyANewTagEveryFiveSeconds() {
     rig.run(5_000);
     long before = rig.leader(SELLER).status().lastIndex();
     rig.run(30_000);
-    assertThat(rig.leader(SELLER).status().lastIndex()).isEqualTo(before);
+    assertThat(rig.leader(SELLER).status().lastIndex() - before).isBetween(5L, 6L);
+  }
+
+  @Test
+  void aCoveredLedgerRenewsItsTagAsOftenWhateverItsWork() {
+    rig.run(2_500);
+
+    assertThat(swapsInTenSeconds(0)).isEqualTo(swapsInTenSeconds(100)).isEqualTo(2);
   }
 
   @Test

@@ -5,8 +5,6 @@ import static org.tidewater.replica.Rig.BUYER;
 import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.SELLER;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,8 +19,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.replica.backup.Backup;
-import org.tidewater.replica.backup.BackupReader;
 
 /** An operator forbids something after the backup, and the ledger then loses that. */
 class LostControlsTest {
@@ -48,7 +44,7 @@ class LostControlsTest {
   @ParameterizedTest
   @MethodSource("controls")
   void itComesBackDrainedUntilAnOperatorResumesIt(Command.Request control) throws IOException {
-    MemoryDisk backup = backup();
+    MemoryDisk backup = rig.backUp(CSD);
     rig.commit(rig.leader(CSD), control);
     restore(backup);
     assertDrained();
@@ -62,13 +58,13 @@ class LostControlsTest {
   @Test
   void soItDoesIfAProcessCannotSayThatNothingWasForbidden() throws IOException {
     group.getFirst().keepsMark = false;
-    restore(backup());
+    restore(rig.backUp(CSD));
     assertDrained();
   }
 
   @Test
   void itDoesNotIfEveryProcessCan() throws IOException {
-    MemoryDisk backup = backup();
+    MemoryDisk backup = rig.backUp(CSD);
     rig.commit(rig.leader(CSD), Orders.open("lost"));
     restore(backup);
 
@@ -112,15 +108,6 @@ class LostControlsTest {
     rig.run(5_000);
     assertThat(Rig.valueOf(rig.submit(rig.leader(CSD), Orders.issue("new", Orders.SHARE))))
         .containsExactly(new Result.Refused(Refusal.DRAINING, Field.NONE));
-  }
-
-  private MemoryDisk backup() throws IOException {
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
-    Rig.<Backup>valueOf(rig.await(group.getFirst().replica()::backUp)).writeTo(file);
-    MemoryDisk restored = new MemoryDisk();
-    new BackupReader(new ByteArrayInputStream(file.toByteArray()))
-        .restore(Rig.ledger(CSD), restored);
-    return restored;
   }
 
   private void restore(MemoryDisk backup) {

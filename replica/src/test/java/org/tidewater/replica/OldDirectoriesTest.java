@@ -2,8 +2,6 @@ package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -13,8 +11,6 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
-import org.tidewater.replica.backup.Backup;
-import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.wire.Frame;
 
 /** Data directories go back past work that moved no link, and the processes' marks do not. */
@@ -173,7 +169,7 @@ class OldDirectoriesTest {
 
   @Test
   void aRestoreGoesOnAndTheDisksThatItReplacedAreThenOld() throws IOException {
-    MemoryDisk restored = restoredFromNow();
+    MemoryDisk restored = rig.backUp(Rig.SELLER);
     work();
     restart(machine -> machine.disk);
     restart(machine -> machine.disk);
@@ -210,7 +206,7 @@ class OldDirectoriesTest {
 
   @Test
   void aRestoreThatIsBehindGivesNothingUp() throws IOException {
-    MemoryDisk restored = restoredFromNow();
+    MemoryDisk restored = rig.backUp(Rig.SELLER);
     Orders.trade(rig, "trade");
     Orders.awaitStatus(rig, Rig.SELLER, "trade", Status.SETTLED);
     rig.run(5_000);
@@ -228,7 +224,7 @@ class OldDirectoriesTest {
 
   @Test
   void aMarkFromBeforeARestoreStopsNothingAfterIt() throws IOException {
-    MemoryDisk restored = restoredFromNow();
+    MemoryDisk restored = rig.backUp(Rig.SELLER);
     restart(machine -> machine.disk);
     restart(machine -> machine.disk);
     work();
@@ -253,15 +249,6 @@ class OldDirectoriesTest {
     restart(machine -> open.get(group.indexOf(machine)));
 
     assertWithheld();
-  }
-
-  private MemoryDisk restoredFromNow() throws IOException {
-    ByteArrayOutputStream backup = new ByteArrayOutputStream();
-    Rig.<Backup>valueOf(rig.await(group.getFirst().replica()::backUp)).writeTo(backup);
-    MemoryDisk restored = new MemoryDisk();
-    new BackupReader(new ByteArrayInputStream(backup.toByteArray()))
-        .restore(Rig.ledger(Rig.SELLER), restored);
-    return restored;
   }
 
   private void giveUp() {

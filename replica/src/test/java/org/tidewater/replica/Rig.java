@@ -2,6 +2,9 @@ package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -30,6 +33,8 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.config.Tuning;
@@ -342,6 +347,16 @@ public final class Rig {
 
   static <T> Answer<T> failed(Failure failure) {
     return new Answer.Failed<>(failure);
+  }
+
+  /** A disk that a backup of the ledger, as it is now, has been restored to. */
+  MemoryDisk backUp(LedgerName ledger) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    Rig.<Backup>valueOf(await(group(ledger).getFirst().replica()::backUp)).writeTo(file);
+    MemoryDisk restored = new MemoryDisk();
+    new BackupReader(new ByteArrayInputStream(file.toByteArray()))
+        .restore(ledger(ledger), restored);
+    return restored;
   }
 
   void assertAgreed(LedgerName ledger) {

@@ -13,6 +13,8 @@ import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.seal.LedgerKey;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.PacketCodec;
 
 /** One keeper for all the ledgers of a {@link Rig}, a millisecond from each. */
 final class RigKeeper implements Clock, Observer {
@@ -25,6 +27,9 @@ final class RigKeeper implements Clock, Observer {
 
   /** It hears these, but they do not hear it. */
   final Set<LedgerName> unanswered = new HashSet<>();
+
+  /** It takes no part of a base, as if its line were slow. */
+  boolean takesNoParts;
 
   private final Rig rig;
   private final Map<HostId, Machine> askers = new HashMap<>();
@@ -56,13 +61,21 @@ final class RigKeeper implements Clock, Observer {
     keeper = null;
   }
 
-  void carry(Machine from, byte[] packet) {
+  void carry(Machine from, byte[] sent) {
+    byte[] packet = takesNoParts ? withoutParts(sent) : sent;
     inFlight.add(() -> {
       if (keeper != null && !cutOff.contains(from.ledger())) {
         askers.put(from.config.id(), from);
         keeper.receive(from.config.id(), packet);
       }
     });
+  }
+
+  private static byte[] withoutParts(byte[] packet) {
+    return PacketCodec.encode(
+        PacketCodec.decode(packet).stream()
+            .filter(one -> !(one.frame() instanceof KeeperFrame.Put))
+            .toList());
   }
 
   private void reply(HostId to, byte[] packet) {

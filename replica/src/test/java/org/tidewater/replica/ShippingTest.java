@@ -89,6 +89,29 @@ class ShippingTest {
   }
 
   @Test
+  void aBaseKeepsItsPagesUntilTheKeeperHasIt() {
+    bucket.out = true;
+    connect(1);
+    write();
+    rig.keeper.kill();
+    rig.keeper.takesNoParts = true;
+    rig.keeper.start();
+    rig.run(5_000);
+    Machine leader = rig.leader(Rig.CSD);
+    List<String> named = leader.disk.named("postings-");
+
+    bucket.out = false;
+    rig.run(30_000);
+    assertThat(leader.disk.named("postings-")).containsAll(named);
+
+    rig.keeper.takesNoParts = false;
+    rig.runUntil(() -> leader.replica().keeper().state() == KeeperStatus.State.COVERED);
+    Orders.write(rig, leader, "more", POSTINGS);
+    rig.run(30_000);
+    assertThat(leader.disk.named("postings-")).hasSizeLessThan(3);
+  }
+
+  @Test
   void aReaderThatGivesUpSaysNothingOfTheStore() {
     writeAndShip();
     bucket.out = true;

@@ -65,7 +65,7 @@ class SwitchTest extends KeptNetwork {
   }
 
   private CoverTag tag(LedgerName ledger) {
-    return rig.leader(ledger).replica().inspect().recovery().protection().tag();
+    return rig.leader(ledger).replica().inspect().recovery().protection().run();
   }
 
   @Test

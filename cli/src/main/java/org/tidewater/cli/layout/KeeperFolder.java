@@ -59,7 +59,17 @@ public record KeeperFolder(Path path) {
 
   /** Takes it out of service, and keeps its files. */
   public void retire() throws IOException {
-    Files.move(config(), path.resolve(KeeperSettings.FILE + ".retired"));
+    Files.move(config(), retiredConfig());
+  }
+
+  void endRetirement() throws IOException {
+    if (Files.exists(retiredConfig())) {
+      Files.move(retiredConfig(), config());
+    }
+  }
+
+  private Path retiredConfig() {
+    return path.resolve(KeeperSettings.FILE + ".retired");
   }
 
   /**

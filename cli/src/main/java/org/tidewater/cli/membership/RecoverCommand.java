@@ -1,5 +1,6 @@
 package org.tidewater.cli.membership;
 
+import org.tidewater.cli.layout.FormerKeeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -84,6 +85,11 @@ public final class RecoverCommand extends OperatorCommand {
   private boolean evenIfRunning;
 
   @Option(
+      names = "--former-keeper",
+      description = "Goes back to the keeper from before 'replace --keeper'. Needs --even-if-running.")
+  private boolean fromFormerKeeper;
+
+  @Option(
       names = "--wait",
       paramLabel = "SECONDS",
       description = "How long to wait for the ledger to serve (default: ${DEFAULT-VALUE}).")
@@ -93,6 +99,8 @@ public final class RecoverCommand extends OperatorCommand {
   boolean run(Keyring keyring) throws IOException {
     requireWithin("--wait", waitSeconds, 1, LONGEST_WAIT_SECONDS);
     require(accepted || !rebuilds, "--rebuild needs --accept-local-loss");
+    require(evenIfRunning || !fromFormerKeeper, "--former-keeper needs --even-if-running");
+    FormerKeeper former = new FormerKeeper(folder(), operator());
     int replicas = processes().size();
     require(
         hosts.isEmpty() || hosts.size() == replicas,
@@ -101,8 +109,11 @@ public final class RecoverCommand extends OperatorCommand {
     try (var _ = folder().lock()) {
       LedgerKeys keys = ownKeys();
       List<Card> cards = cardsOfNeighbours();
+      if (fromFormerKeeper) {
+        former.bringBackFor(processes());
+      }
       reachKeeper();
-      if (isUnderWay(underWay)) {
+      if (!evenIfRunning && isUnderWay(underWay)) {
         say("Going on with the recovery that was begun earlier.");
       } else if (hosts.isEmpty() && !evenIfRunning && isHalted()) {
         say("The replicas are running, and wait for an operator. They keep their places.");
@@ -116,7 +127,7 @@ public final class RecoverCommand extends OperatorCommand {
       startOrExplain();
     }
     try (LocalNetwork network = LocalNetwork.open(folder().path())) {
-      new RecoveryWatch(network, processes(), accepted, rebuilds, this::say)
+      new RecoveryWatch(network, processes(), former, accepted, rebuilds, this::say)
           .await(Duration.ofSeconds(waitSeconds));
     }
     Files.deleteIfExists(underWay);
@@ -131,9 +142,12 @@ public final class RecoverCommand extends OperatorCommand {
     return processes().stream().map(ProcessPlan::name).collect(joining("\n", "", "\n"));
   }
 
-  /** A second set of successors would shut out a first that may be half-way through loading. */
+  /**
+   * A second set of successors would shut out a first that may be half-way through loading. But if
+   * none answers, they may have served since and been lost in their turn.
+   */
   private boolean isUnderWay(Path marker) throws IOException {
-    if (!Files.exists(marker) || !Files.readString(marker).equals(names())) {
+    if (!Files.exists(marker) || !Files.readString(marker).equals(names()) || askReplicas().answers().isEmpty()) {
       return false;
     }
     for (ProcessPlan process : processes()) {

@@ -1,5 +1,7 @@
 package org.tidewater.cli.membership;
 
+import org.tidewater.server.config.KeptBy;
+import org.tidewater.cli.layout.FormerKeeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -51,6 +53,7 @@ final class RecoveryWatch {
 
   private final LocalNetwork network;
   private final List<ProcessPlan> processes;
+  private final FormerKeeper former;
   private final boolean lossAccepted;
   private final boolean rebuilds;
   private final Map<LedgerName, RebuildWatch> watches = new HashMap<>();
@@ -63,12 +66,14 @@ final class RecoveryWatch {
   RecoveryWatch(
       LocalNetwork network,
       List<ProcessPlan> processes,
+      FormerKeeper former,
       boolean lossAccepted,
       boolean rebuilds,
       Consumer<String> say) {
     this.rebuilds = rebuilds;
     this.network = network;
     this.processes = processes;
+    this.former = former;
     this.lossAccepted = lossAccepted;
     this.say = say;
   }
@@ -127,6 +132,7 @@ final class RecoveryWatch {
     Cover cover = requireNonNull(best.keeper());
     OperatorClient leader = network.survey().client(ledger, best.replica()).operator();
     try {
+      checkFormerKeeper(leader);
       if (!best.isLeader()) {
         giveUpMarkedWork(ledger, group);
       } else if (cover.state() == Cover.State.HALTED) {
@@ -156,6 +162,21 @@ final class RecoveryWatch {
       throw new IOException(
           "%s cannot load: %s. The keeper has lost nothing by this. %s; see %s"
               .formatted(ledger, stuck.reason(), CURES.get(stuck.obstacle()), RUNBOOK));
+    }
+  }
+
+  /** A new keeper has nothing until the replicas have been restarted, and have sent it a base. */
+  private void checkFormerKeeper(OperatorClient replica) throws IOException {
+    KeptBy kept = former.read();
+    if (kept == null) {
+      return;
+    }
+    Condition now = replica.condition().join();
+    if (now.booksAt().equals(Instant.EPOCH)
+        && (now.stage() == Condition.Stage.HALTED || now.stage() == Condition.Stage.BEHIND)) {
+      throw new IOException(
+          "the keeper of %s holds nothing of it, but its former keeper, %s at %s, may hold everything. Start that, and run this again with --former-keeper --even-if-running. If its disk is lost too, delete %s; see %s"
+              .formatted(now.ledger(), kept.keeper(), kept.address(), former.file(), RUNBOOK));
     }
   }
 

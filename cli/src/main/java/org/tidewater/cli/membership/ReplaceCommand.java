@@ -1,5 +1,6 @@
 package org.tidewater.cli.membership;
 
+import org.tidewater.cli.layout.FormerKeeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -109,6 +110,9 @@ public final class ReplaceCommand extends OperatorCommand {
     keepers.add(address);
     Placement.checkApart(plan.processes(), keepers);
 
+    if (old != null) {
+      new FormerKeeper(folder(), own.getFirst().operator()).note(old);
+    }
     KeeperFolder keeper = folder().unusedKeeper(own.getFirst().operator());
     keeper.place(folder(), own, address, listen);
     if (old != null && retires) {

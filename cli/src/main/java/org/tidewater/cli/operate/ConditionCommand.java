@@ -42,7 +42,7 @@ public final class ConditionCommand extends LedgerCommand {
             Condition now = client.operator().condition().join();
             return now.stage() == Condition.Stage.UNCONFIRMED
                     || now.stage() == Condition.Stage.REBUILDING
-                    || now.lagging() != null
+                    || (now.lagging() != null && now.stage() != Condition.Stage.HALTED)
                 ? Optional.of(verdict(now))
                 : Optional.empty();
           });
@@ -86,6 +86,10 @@ public final class ConditionCommand extends LedgerCommand {
     return unproved == null && now.stage() == Condition.Stage.SERVING && !isMismatched(now);
   }
 
+  private static boolean isStuck(Condition now) {
+    return now.stage() == Condition.Stage.BEHIND || now.stage() == Condition.Stage.HALTED;
+  }
+
   private static boolean isMismatched(Condition now) {
     return now.alarms().containsKey("omnibus_mismatch");
   }
@@ -114,7 +118,7 @@ public final class ConditionCommand extends LedgerCommand {
   }
 
   private static String verdict(Condition now) {
-    if (now.lagging() != null && now.stage() != Condition.Stage.BEHIND) {
+    if (now.lagging() != null && !isStuck(now)) {
       return "the replica of " + now.ledger() + " that answered has not caught up";
     } else if (now.stage() == Condition.Stage.SERVING && isMismatched(now)) {
       return now.ledger()

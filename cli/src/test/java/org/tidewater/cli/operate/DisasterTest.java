@@ -205,6 +205,38 @@ class DisasterTest {
     follow("Recover a ledger");
   }
 
+  @Test
+  void aRecoveryThatNobodySawEndDoesNotPassForTheNext() throws IOException, InterruptedException {
+    wipe(DEPOSITORY);
+    live.succeed("recover --ledger " + DEPOSITORY);
+    live.adoptProcesses();
+    live.network().awaitCovered();
+    // What the command leaves behind when its wait runs out.
+    Files.write(
+        live.network().folder().authorities().resolve(DEPOSITORY + ".recovering"),
+        live.network().processesOf(DEPOSITORY).stream().map(NodeProcess::name).toList());
+
+    assertThat(live.succeed("recover --even-if-running --ledger " + DEPOSITORY))
+        .contains("shuts the old machines out", "with nothing lost");
+  }
+
+  @Test
+  void machinesThatAreLostWhileTheKeeperIsBeingMovedComeBackFromTheFormerOne() throws IOException {
+    try (PortLease ports = new PortLease()) {
+      ports.take(1);
+      live.succeed("replace --ledger birch --keeper --host " + ports.next());
+      terminal.type("./tidewater up");
+    }
+    live.succeed("open --ledger birch opened/last");
+    wipe(BIRCH);
+
+    assertThat(live.fail("recover --ledger birch --accept-local-loss --rebuild"))
+        .contains("--former-keeper");
+    assertThat(live.succeed("recover --ledger birch --former-keeper --even-if-running"))
+        .contains("with nothing lost");
+    live.succeed("balances --ledger birch opened/last");
+  }
+
   private static void wipe(LedgerName ledger) throws IOException {
     List<NodeProcess> lost = live.network().processesOf(ledger);
     LocalProcess.killAll(lost);

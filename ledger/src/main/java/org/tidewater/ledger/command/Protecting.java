@@ -11,11 +11,17 @@ public sealed interface Protecting extends Command.Recovering {
    * A change of protection. Nothing more leaves the ledger until its referee has granted it.
    *
    * @param covers whether the ledger then waits for the keeper's run of that tag
-   * @param reloaded whether these books came back from the keeper
    */
-  record Turn(CoverTag tag, boolean covers, boolean reloaded) implements Protecting {}
+  record Turn(CoverTag tag, boolean covers) implements Protecting {}
 
-  /** A fresh tag for a ledger that stays uncovered. Only its clients wait for the grant. */
+  /**
+   * The leader of this term has answered for every loss that its group found before it.
+   *
+   * @param reloaded whether disks were lost, so that only the referee's tag can prove these books
+   */
+  record Started(int term, boolean reloaded) implements Protecting {}
+
+  /** A fresh tag that changes nothing else. Only an uncovered ledger's clients wait for it. */
   record Renewal(CoverTag tag) implements Protecting {}
 
   /** The referee holds this tag, or for the cash root, the depository does. */
@@ -42,13 +48,15 @@ public sealed interface Protecting extends Command.Recovering {
     /** They came from the keeper, and no referee can say that no turn followed. */
     NO_REFEREE,
     /** They lack work that a process or a child remembers, and that was given up already. */
-    GIVEN_UP
+    GIVEN_UP,
+    /** A majority's disks were lost while they relied on the keeper, which has no whole run. */
+    MAJORITY_LOST
   }
 
   default void write(ByteWriter out) {
     switch (this) {
-      case Turn(CoverTag tag, boolean covers, boolean reloaded) ->
-          tag.write(out.writeByte(1).writeBoolean(covers).writeBoolean(reloaded));
+      case Turn(CoverTag tag, boolean covers) ->
+          tag.write(out.writeByte(1).writeBoolean(covers));
       case Granted(CoverTag tag) -> tag.write(out.writeByte(2));
       case Waived() -> out.writeByte(3);
       case Swap(LedgerName child, CoverTag previous, CoverTag next) -> {
@@ -58,6 +66,7 @@ public sealed interface Protecting extends Command.Recovering {
       }
       case Halted(Cause cause) -> out.writeByte(5).writeEnum(cause);
       case Renewal(CoverTag tag) -> tag.write(out.writeByte(6));
+      case Started(int term, boolean reloaded) -> out.writeByte(8).writeInt(term).writeBoolean(reloaded);
       case ControlsLost() -> out.writeByte(7);
     }
   }
@@ -66,8 +75,7 @@ public sealed interface Protecting extends Command.Recovering {
     return switch (in.readByte()) {
       case 1 -> {
         boolean covers = in.readBoolean();
-        boolean reloaded = in.readBoolean();
-        yield new Turn(CoverTag.read(in), covers, reloaded);
+        yield new Turn(CoverTag.read(in), covers);
       }
       case 2 -> new Granted(CoverTag.read(in));
       case 3 -> new Waived();
@@ -75,6 +83,7 @@ public sealed interface Protecting extends Command.Recovering {
       case 5 -> new Halted(in.readEnum(Cause.values()));
       case 6 -> new Renewal(CoverTag.read(in));
       case 7 -> new ControlsLost();
+      case 8 -> new Started(in.readInt(), in.readBoolean());
       default -> throw new MalformedException("no such change of protection");
     };
   }

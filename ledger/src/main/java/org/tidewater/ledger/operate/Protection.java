@@ -17,7 +17,7 @@ import org.tidewater.protocol.value.LedgerName;
 /**
  * Whether the ledger waits for a keeper, and as referee, one tag for each child.
  *
- * <p>Nothing leaves a ledger between a turn and its grant. So if the referee's tag names an
+ * <p>Nothing leaves a ledger between a turn and its grant. So if the referee's tag is from an
  * unbroken run, that run holds everything that ever left the ledger.
  *
  * <p>A tag is <em>lodged</em> once a neighbour holds it. That is its grant, except at the cash
@@ -57,6 +57,11 @@ public final class Protection {
   private CoverTag lodged = CoverTag.NONE;
   private boolean renewing;
   private boolean covered;
+
+  /** Whether the granted tag is a covered renewal, so that the referee may hold the one before. */
+  private boolean presumed;
+
+  private int startedTerm;
   private boolean waived;
   private boolean reloaded;
   private boolean adrift;
@@ -83,7 +88,12 @@ public final class Protection {
     return referee;
   }
 
-  /** That of its last turn. */
+  /** The run that covers it, or none. */
+  public CoverTag run() {
+    return covered ? runs.getLast() : CoverTag.NONE;
+  }
+
+  /** That of its last turn or renewal. */
   public CoverTag tag() {
     return recent.isEmpty() ? CoverTag.NONE : recent.getLast();
   }
@@ -93,6 +103,11 @@ public final class Protection {
   }
 
   /** The last tag that the referee is known to have held. */
+  public CoverTag surelyHeld() {
+    return presumed ? recent.get(Math.max(0, recent.lastIndexOf(granted) - 1)) : granted;
+  }
+
+  /** The same, or the renewal that followed it while covered, which needs no grant. */
   public CoverTag granted() {
     return granted;
   }
@@ -134,7 +149,7 @@ public final class Protection {
     return covered;
   }
 
-  /** Whether it came back from the keeper, and has been granted no turn since. */
+  /** Whether its disks were lost, and it has been granted no turn since. */
   public boolean isReloaded() {
     return reloaded;
   }
@@ -144,9 +159,14 @@ public final class Protection {
     return adrift;
   }
 
-  /** Whether it has taken no turn since then. */
+  /** Whether it has taken no turn since either of those. */
   public boolean owesTurn() {
     return owesTurn;
+  }
+
+  /** That of the last leader that answered for its group's losses, or 0. */
+  public int startedTerm() {
+    return startedTerm;
   }
 
   public Protecting.@Nullable Cause haltedBy() {
@@ -157,7 +177,7 @@ public final class Protection {
     int place = recent.lastIndexOf(held);
     if (held.equals(tag())) {
       return Finding.CURRENT;
-    } else if (held.equals(granted) || place > recent.lastIndexOf(granted)) {
+    } else if (held.equals(surelyHeld()) || place > recent.lastIndexOf(surelyHeld())) {
       return Finding.EARLIER;
     }
     boolean forgotten = place >= 0 || held.equals(CoverTag.BLANK) || held.equals(CoverTag.NONE);
@@ -189,13 +209,17 @@ public final class Protection {
         }
       }
       case Protecting.Halted(Protecting.Cause cause) -> haltedBy = cause;
+      case Protecting.Started started -> {
+        startedTerm = started.term();
+        reloaded |= started.reloaded();
+        owesTurn |= started.reloaded();
+      }
       case Protecting.ControlsLost() -> {}
     }
   }
 
   private void take(Protecting.Turn turn) {
     covered = turn.covers();
-    reloaded |= turn.reloaded();
     owesTurn = false;
     renewing = false;
     if (covered) {
@@ -205,9 +229,14 @@ public final class Protection {
   }
 
   private void renew(CoverTag tag) {
-    if (isLodged() && !covered && !owesTurn) {
-      renewing = true;
-      bear(tag);
+    if (!isLodged() || owesTurn) {
+      return;
+    }
+    renewing = true;
+    bear(tag);
+    if (covered) {
+      lodge(tag); // The keeper has all that leaves, so nothing waits for the referee.
+      presumed = true;
     }
   }
 
@@ -230,6 +259,7 @@ public final class Protection {
   private void grant(CoverTag tag) {
     if (tag.equals(tag()) && !owesTurn) {
       granted = tag;
+      presumed = false;
       keepLast(recent, 1 + PAST_TAGS);
       keepLast(runs, 1 + PAST_RUNS);
       reloaded = false;
@@ -271,7 +301,9 @@ public final class Protection {
       boolean owesTurn,
       Protecting.@Nullable Cause haltedBy,
       Map<LedgerName, Long> childTags,
-      long otherChildren) {}
+      long otherChildren,
+      boolean presumed,
+      int startedTerm) {}
 
   Section section() {
     return Section.ofRecord("protection", Stored.class, this::stored, this::restore);
@@ -293,7 +325,9 @@ public final class Protection {
         owesTurn,
         haltedBy,
         children,
-        otherChildren.bits());
+        otherChildren.bits(),
+        presumed,
+        startedTerm);
   }
 
   private void restore(Stored stored) {
@@ -308,6 +342,8 @@ public final class Protection {
     adrift = stored.adrift();
     owesTurn = stored.owesTurn();
     haltedBy = stored.haltedBy();
+    presumed = stored.presumed();
+    startedTerm = stored.startedTerm();
     stored.childTags().forEach((child, bits) -> childTags.put(child, new CoverTag(bits)));
     otherChildren = new CoverTag(stored.otherChildren());
   }

@@ -277,6 +277,7 @@ public final class Recovery {
         }
       }
       case Protecting.ControlsLost() -> context.closures().set(null, true);
+      case Protecting.Started started -> protection.apply(started);
       case Protecting change -> {
         if (isServing()) {
           protection.apply(change);

@@ -41,6 +41,8 @@ public record KeeperStatus(State state, long keptIndex, @Nullable Obstacle obsta
     LATER_RUN("the keeper has later books than these"),
     BROKEN_RUN("these books came from a run that a crash of the keeper may have cut short"),
     NO_REFEREE("these books came from the keeper, and no referee can say that they are the last"),
+    MAJORITY_LOST(
+        "most of its disks were empty or old, and the keeper cannot show that the rest lack nothing"),
     DISKS_OLD("the replicas once applied work that none of their disks holds, and no keeper"),
     FUND_MISSING(
         "a fund joined after these books, and has yet to connect; start it, or give it up with"

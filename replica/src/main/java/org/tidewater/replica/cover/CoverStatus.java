@@ -30,6 +30,7 @@ public final class CoverStatus {
     return switch (cause) {
       case OUTDATED, GIVEN_UP -> Obstacle.OUTDATED;
       case BROKEN_RUN -> Obstacle.BROKEN_RUN;
+      case MAJORITY_LOST -> Obstacle.MAJORITY_LOST;
       case NO_REFEREE -> Obstacle.NO_REFEREE;
     };
   }

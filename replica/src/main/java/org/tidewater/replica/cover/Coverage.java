@@ -70,7 +70,7 @@ public final class Coverage {
         lastLook = null;
         return NEVER;
       }
-      lastLook = lastLook == null ? new LastLook(keeper, protection) : lastLook;
+      lastLook = lastLook == null ? new LastLook(keeper, protection, member::hasApplied) : lastLook;
       return lastLook.step(nowMillis);
     }
     long due = turns.step(nowMillis);

@@ -1,6 +1,7 @@
 package org.tidewater.replica.cover;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.wire.LinkFrame;
@@ -13,6 +14,7 @@ final class RefereeLine {
   private final Reminder reminder;
   private final RandomGenerator nonces;
   private long answeredMillis = Long.MIN_VALUE;
+  private @Nullable CoverTag held;
 
   RefereeLine(LinkEnd end, RandomGenerator nonces) {
     this.end = end;
@@ -32,6 +34,7 @@ final class RefereeLine {
         && asked.nonce() == answer.nonce()) {
       drop();
       answeredMillis = nowMillis;
+      held = answer.held();
       return true;
     }
     return false;
@@ -55,7 +58,16 @@ final class RefereeLine {
   }
 
   boolean isStale(long nowMillis) {
-    return answeredMillis <= nowMillis - STALE_MILLIS;
+    return nowMillis >= staleMillis();
+  }
+
+  long staleMillis() {
+    return answeredMillis + STALE_MILLIS;
+  }
+
+  /** Whether its last answer was this tag. */
+  boolean wasHolding(CoverTag tag) {
+    return tag.equals(held);
   }
 
   boolean hasJustAnswered(long nowMillis) {

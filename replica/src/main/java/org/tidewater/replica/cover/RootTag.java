@@ -23,11 +23,8 @@ final class RootTag {
     this.depository = depository;
   }
 
-  /** It offers a lodged tag again now and then, since a restored depository has forgotten it. */
   void offer(long nowMillis) {
-    if (!depository.isAsking()
-        && protection.hasTurned()
-        && (!protection.isLodged() || depository.isStale(nowMillis))) {
+    if (!depository.isAsking() && protection.hasTurned() && !protection.isLodged()) {
       depository.ask(protection.lodged(), protection.tag(), nowMillis);
     }
   }

@@ -118,6 +118,7 @@ public final class Turns {
     this.proposer = proposer;
     this.tags = tags;
     this.observer = observer;
+    this.loggedIndex = member.appliedIndex();
     this.start = mayBeOld && isKept() ? Start.UNTURNED : Start.DONE;
   }
 
@@ -205,7 +206,7 @@ public final class Turns {
           turnByMillis,
           feedNotBeforeMillis,
           levelDue,
-          protection.isCovered() ? NEVER : renewalMillis
+          protection.isCovered() && holder != null ? holder.staleMillis() : renewalMillis
         }) {
       due = timer > nowMillis ? Math.min(due, timer) : due;
     }
@@ -225,7 +226,7 @@ public final class Turns {
   }
 
   boolean isFeedingItsCover(Feed current) {
-    return protection.isCovered() && current.run().equals(protection.tag());
+    return current.run().equals(protection.run());
   }
 
   private void decide(long nowMillis) {
@@ -244,9 +245,8 @@ public final class Turns {
       mayResume = false;
       turnBy(nowMillis + START_MILLIS);
     }
-    Protecting.Cause cause = whyToHalt();
-    if (cause != null) {
-      halt(cause);
+    if (feed != null && feed.stage() == Feed.Stage.OUTDATED) {
+      halt(Protecting.Cause.OUTDATED);
       return;
     }
     reviewFeed(nowMillis);
@@ -274,9 +274,23 @@ public final class Turns {
       coverWhenReady(nowMillis);
     } else if (referee != null && owesCount()) {
       countFunds(referee, nowMillis);
-    } else if (referee != null && !referee.isAsking() && referee.isStale(nowMillis)) {
-      // A referee that was restored has forgotten the tag, and could prove no start until a turn.
-      referee.ask(protection.tag(), protection.tag(), nowMillis);
+    } else if (holder != null && protection.isLodged() && start == Start.DONE) {
+      renewWhileCovered(holder, nowMillis);
+    }
+  }
+
+  /**
+   * Machines that go back together with their keeper then lack the referee's tag. That is offered
+   * only once the keeper has it, or books that came back from a whole run would lack it too.
+   */
+  private void renewWhileCovered(RefereeLine line, long nowMillis) {
+    if (line.isAsking() || feed == null || feed.keptIndex() < loggedIndex) {
+      return;
+    }
+    if (!line.wasHolding(protection.tag())) {
+      line.ask(protection.surelyHeld(), protection.tag(), nowMillis);
+    } else if (line.isStale(nowMillis)) {
+      log(new Protecting.Renewal(newTag()));
     }
   }
 
@@ -323,27 +337,8 @@ public final class Turns {
     turnByMillis = Math.min(turnByMillis, millis);
   }
 
-  /** The run that these books came back from, if they did at this start. */
-  private @Nullable KeptRun reloadedFrom() {
-    KeptRun run = member.admission().reachedRun();
-    run = run == null && feed != null ? feed.found() : run;
-    return start == Start.UNTURNED
-            && !protection.isAdrift()
-            && run != null
-            && run.taken()
-            && run.tag().equals(protection.tag())
-        ? run
-        : null;
-  }
-
-  private Protecting.@Nullable Cause whyToHalt() {
-    KeptRun run = reloadedFrom();
-    if (feed != null && feed.stage() == Feed.Stage.OUTDATED) {
-      return Protecting.Cause.OUTDATED;
-    } else if (run != null && run.status() == KeptRun.Status.BROKEN) {
-      return Protecting.Cause.BROKEN_RUN;
-    }
-    return run != null && referee == null ? Protecting.Cause.NO_REFEREE : null;
+  public void warnOnceHalted(Protecting.Cause cause) {
+    halting = cause == Protecting.Cause.GIVEN_UP ? null : cause;
   }
 
   private void halt(Protecting.Cause cause) {
@@ -351,7 +346,7 @@ public final class Turns {
     log(new Protecting.Halted(cause));
     turnByMillis = NEVER;
     start = Start.UNTURNED;
-    feed = null;
+    endFeed();
     dropQuestions();
   }
 
@@ -383,7 +378,7 @@ public final class Turns {
     } else if (keeper != null && feed == null && nowMillis >= feedNotBeforeMillis) {
       feed =
           isResuming()
-              ? Feed.resuming(keeper, member.books(), protection.tag())
+              ? Feed.resuming(keeper, member.books(), protection.run())
               : Feed.opening(keeper, member.books(), newTag(), protection.isAdrift());
     }
   }
@@ -403,9 +398,16 @@ public final class Turns {
     if (feed != null && feed.found() != null) {
       heldUntilMillis = nowMillis + HOLD_MILLIS;
     }
-    feed = null;
+    endFeed();
     fence.askAgain();
     levelSinceMillis = NEVER;
+  }
+
+  public void endFeed() {
+    if (feed != null) {
+      feed.dropUpload();
+      feed = null;
+    }
   }
 
   private CoverTag newTag() {
@@ -473,9 +475,9 @@ public final class Turns {
           referee != null
               && run != null
               && run.status() == KeptRun.Status.CLOSED
-              && run.tag().equals(protection.tag());
+              && run.tag().equals(protection.run());
     }
-    log(new Protecting.Turn(tag, covers, reloadedFrom() != null));
+    log(new Protecting.Turn(tag, covers));
     start = start == Start.UNTURNED ? Start.UNGRANTED : start;
     obstacle = covers ? null : obstacle;
     if (feed != null && !feed.opens()) {
@@ -522,12 +524,12 @@ public final class Turns {
         && (finding == Protection.Finding.UNKNOWN
             || (finding == Protection.Finding.FORGOTTEN && protection.isReloaded()))) {
       halt(Protecting.Cause.OUTDATED);
-    } else if (protection.isGranted()) {
-      fence.askAgain();
-      turnAnew(nowMillis);
-    } else {
+    } else if (!protection.isGranted()) {
       proved &= finding == Protection.Finding.EARLIER;
       referee.ask(answer.held(), protection.tag(), nowMillis);
+    } else if (finding != Protection.Finding.EARLIER) {
+      fence.askAgain();
+      turnAnew(nowMillis);
     }
   }
 

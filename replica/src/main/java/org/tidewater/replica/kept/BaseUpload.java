@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.tape.Chain;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.PageLostException;
+import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
@@ -23,6 +26,8 @@ final class BaseUpload {
 
   private final KeeperLine line;
   private final DiskShelf shelf;
+  private final Runnable release;
+  private final Map<Series, LongFunction<byte[]>> tapes = new HashMap<>();
   private final CoverTag run;
   private final int term;
   private final Position position;
@@ -59,6 +64,7 @@ final class BaseUpload {
     this.lineage = image.lineage();
     this.stateId = line.nonce();
     List<Extent> needed = image.state().extents();
+    this.release = shelf.hold(needed);
     if (last != null) {
       last.history().stream().filter(pages -> pages.overlaps(needed)).forEach(history::add);
     }
@@ -126,7 +132,6 @@ final class BaseUpload {
     if (chunks.isEmpty() || nowMillis < dueMillis) {
       return chunks.isEmpty() ? Long.MAX_VALUE : dueMillis;
     }
-    // Pages go first, before the ledger lets its oldest go.
     if (pagePartsStored < pageParts.size()) {
       sendPages(pageParts.get(pagePartsStored));
     } else if (chunksStored < chunks.size()) {
@@ -142,10 +147,11 @@ final class BaseUpload {
 
   private void sendPages(BaseContents.PagePart part) {
     Extent pages = part.pages();
+    LongFunction<byte[]> tape = tapes.computeIfAbsent(pages.series(), one -> Chain.on(shelf, one));
     ByteWriter out = new ByteWriter();
     try {
       for (long page = pages.first(); page < pages.end(); page++) {
-        out.writeBytes(shelf.read(pages.series(), page));
+        out.writeBytes(tape.apply(page));
       }
       put(part.bundle(), part.part(), out.toArray());
     } catch (PageLostException e) {
@@ -155,6 +161,10 @@ final class BaseUpload {
 
   private void put(long bundle, int part, byte[] plain) {
     line.send(new KeeperFrame.Put(run, term, bundle, part, line.sealPart(bundle, part, plain)));
+  }
+
+  void releasePages() {
+    release.run();
   }
 
   boolean hasFailed() {

@@ -1,6 +1,5 @@
 package org.tidewater.replica.kept;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.protocol.value.LedgerName;
@@ -11,47 +10,26 @@ import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.start.Evidence;
 import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
-import org.tidewater.replica.wire.KeptRun.Status;
 import org.tidewater.replica.wire.LinkFrame;
 
-/**
- * What a starting replica does when its peers cannot vouch for its disk. It closes the keeper's
- * last run, so that nothing more can leave the ledger under it, and takes from it whatever the
- * group's disks lack. The first leader's turn then asks the referee whether that run was the last.
- */
+/** A starting replica's dealings with its keeper: it asks, closes and loads, and judges nothing. */
 public final class Comeback {
   private static final int RETRY_MILLIS = 100;
-
-  /** Books that were not covered may go on without an answer, unless they show to be old. */
   private static final int PATIENCE_MILLIS = 1_000;
 
-  private static final int BLOCKED_RETRY_MILLIS = 5_000;
-  private static final long NEVER = Long.MAX_VALUE;
+  /** It goes on asking a keeper that has answered, which may yet be given another disk. */
+  private static final int REPEAT_MILLIS = 1_000;
 
-  /**
-   * What the peers have said of the group's disks.
-   *
-   * @param best the end of the best log
-   * @param run the run that covers that log at its end, or none
-   * @param whole whether enough have answered to go on without a proof
-   * @param unled whether every replica is starting, so that any leader is of other machines
-   * @param heardMillis when the oldest of their answers came
-   */
-  public record Disks(
-      Position best, CoverTag run, boolean whole, boolean unled, long heardMillis) {}
+  private static final int RELOAD_MILLIS = 5_000;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** The replica that is starting. */
   public interface Replica {
     Position applied();
-
-    /** Null while it has no need of the keeper, or has yet to hear its peers. */
-    @Nullable Disks disks();
-
-    /** Whether every disk is empty, though this machine is not known to be new. */
-    boolean isWiped();
 
     /** Sends this to each replica of the neighbour that holds its tag. */
     void askReferee(LinkFrame.Swap glance);
@@ -62,9 +40,6 @@ public final class Comeback {
     /** The lost history may have used any term, so the next is far beyond this one. */
     void willLoad(int term);
 
-    /** From now on, only answers that a peer gives after this call are heard. */
-    void askPeersAfresh();
-
     boolean isForkedFrom(Position position, Lineage lineage);
 
     void install(LedgerImage image, Runnable done);
@@ -74,15 +49,6 @@ public final class Comeback {
 
     /** It has applied an entry that the run lacks. */
     void forked();
-
-    /** The keeper has nothing to add, beyond this run if there is one. */
-    void settled(@Nullable KeptRun run);
-  }
-
-  private enum Stage {
-    ASKING,
-    LOADING,
-    DONE
   }
 
   private final LedgerName ledger;
@@ -90,20 +56,21 @@ public final class Comeback {
   private final Replica replica;
   private final DiskShelf shelf;
   private final Observer observer;
-  private Stage stage = Stage.ASKING;
-  private long nonce;
-  private long askedSinceMillis = NEVER;
-  private long dueMillis;
-  private boolean answered;
-  private KeeperFrame.@Nullable Close close;
-  private @Nullable KeptRun reached;
-  private @Nullable Download download;
-  private @Nullable Obstacle obstacle;
-  private Position committed = Position.START;
-  private CoverTag seenRun = CoverTag.NONE;
-  private long seenMillis;
   private final LinkFrame.Swap glance;
+
+  private boolean needed;
+  private long nonce;
+  private KeeperFrame.@Nullable Close close;
+  private long owedSinceMillis = NEVER;
+  private long dueMillis;
+
+  private Evidence.Keeper.@Nullable Heard heard;
+  private Position committed = Position.START;
   private @Nullable CoverTag refereeHolds;
+
+  private @Nullable Download download;
+  private long damagedUntilMillis;
+  private @Nullable Obstacle obstacle;
 
   public Comeback(
       LedgerName ledger, KeeperLine line, Replica replica, DiskShelf shelf, Observer observer) {
@@ -116,43 +83,50 @@ public final class Comeback {
     this.glance = LinkFrame.Swap.glance(line.nonce());
   }
 
-  /** Returns when more is due. */
-  public long step(long nowMillis) {
-    Disks disks = stage == Stage.DONE ? null : replica.disks();
-    if (download != null && (disks != null || download.isInstalling() || download.isDone())) {
-      return load(download, nowMillis);
+  public Evidence.Keeper evidence(long nowMillis) {
+    if (needed && isSilent(nowMillis)) {
+      return new Evidence.Keeper.Silent(committed, replica.hasLastTurn(refereeHolds));
+    } else if (!needed || heard == null) {
+      return new Evidence.Keeper.Awaited(committed);
     }
-    if (disks == null) {
-      download = null;
-      stage = stage == Stage.DONE ? stage : Stage.ASKING;
-      askedSinceMillis = NEVER;
-      close = null;
-      return stage == Stage.DONE || answered ? NEVER : ask(nowMillis);
-    }
-    if (askedSinceMillis == NEVER) {
-      askedSinceMillis = nowMillis;
-      answered = false;
-      nonce = line.nonce();
-      dueMillis = 0;
-    }
-    boolean uncovered = disks.whole() && disks.run().equals(CoverTag.NONE) && !replica.isWiped();
-    if (uncovered && !answered && nowMillis >= dueMillis && nowMillis > askedSinceMillis) {
-      replica.askReferee(glance);
-    }
-    if (!answered && nowMillis >= askedSinceMillis + PATIENCE_MILLIS) {
-      // An election would put entries in the places of the keeper's, which could then not be
-      // loaded.
-      if (uncovered && (!disks.unled() || replica.hasLastTurn(refereeHolds))) {
-        settle(null);
-        return nowMillis;
-      }
-      block(Obstacle.KEEPER_SILENT);
-    }
-    return ask(nowMillis);
+    return nowMillis < damagedUntilMillis
+        ? new Evidence.Keeper.Heard(committed, heard.holdings(), Obstacle.DAMAGED_RUN)
+        : heard;
   }
 
-  private long ask(long nowMillis) {
+  private boolean isSilent(long nowMillis) {
+    return owedSinceMillis <= nowMillis - PATIENCE_MILLIS;
+  }
+
+  /** An answer counts only if it was asked for after the peers had shown the need for it. */
+  public void setNeeded(boolean now) {
+    if (needed != now) {
+      needed = now;
+      owedSinceMillis = NEVER;
+      askAfresh();
+    }
+    if (!needed && download != null && !download.isInstalling()) {
+      download = null;
+    }
+  }
+
+  private void askAfresh() {
+    heard = null;
+    close = null;
+    nonce = line.nonce();
+    dueMillis = 0;
+  }
+
+  /** Returns when more is due. */
+  public long step(long nowMillis) {
+    if (download != null) {
+      return load(download, nowMillis);
+    }
     if (nowMillis >= dueMillis) {
+      if (needed && owedSinceMillis < nowMillis) {
+        replica.askReferee(glance);
+      }
+      owedSinceMillis = Math.min(owedSinceMillis, nowMillis);
       dueMillis = nowMillis + RETRY_MILLIS;
       line.send(close != null ? close : new KeeperFrame.Survey(nonce));
     }
@@ -166,89 +140,35 @@ public final class Comeback {
   public void receive(KeeperFrame.Reply reply, long nowMillis) {
     if (download != null && reply instanceof KeeperFrame.Found found) {
       download.receive(found);
-    } else if (stage == Stage.ASKING
-        && reply instanceof KeeperFrame.Holdings holdings
-        && holdings.nonce() == nonce) {
-      Disks disks = replica.disks();
-      nonce = line.nonce();
-      close = null;
-      answered = true;
-      dueMillis = nowMillis + BLOCKED_RETRY_MILLIS;
-      KeptRun last = holdings.named();
+    } else if (reply instanceof KeeperFrame.Holdings holdings && holdings.nonce() == nonce) {
+      KeptRun run = holdings.named();
+      Obstacle unreadable = run == null ? null : line.obstacleTo(run);
       committed =
-          last == null || line.obstacleTo(last) == Obstacle.WRONG_KEY
-              ? Position.START
-              : last.committed();
-      if (disks != null && askedSinceMillis != NEVER) {
-        judge(holdings, disks, nowMillis);
-      }
+          run == null || unreadable == Obstacle.WRONG_KEY ? Position.START : run.committed();
+      heard = new Evidence.Keeper.Heard(committed, holdings, unreadable);
+      close = null;
+      nonce = line.nonce();
+      owedSinceMillis = NEVER;
+      dueMillis = nowMillis + REPEAT_MILLIS;
     }
   }
 
-  private void judge(KeeperFrame.Holdings holdings, Disks disks, long nowMillis) {
-    KeptRun last = holdings.named();
-    if (!disks.whole()
-        && (last == null
-            || !last.tag().equals(disks.run())
-            || last.status() == Status.BROKEN
-            || last.committed().isAfter(disks.best()))) {
-      return; // Nothing proves what the silent peers may hold.
-    }
-    if (last == null) {
-      if (holdings.damaged() && disks.best().equals(Position.START)) {
-        block(Obstacle.DAMAGED_RUN);
-      } else if (holdings.hasOpenRun()) {
-        close(Objects.requireNonNull(holdings.opened()), false);
-      } else {
-        settle(null);
-      }
-      return;
-    }
-    boolean behind = last.committed().isAfter(disks.best());
-    Obstacle unreadable = line.obstacleTo(last);
-    boolean takes = behind && disks.unled();
-    if (unreadable != null && (behind || !disks.whole())) {
-      block(unreadable);
-    } else if (unreadable != null) {
-      settle(null); // As after an upgrade, which keeps all that was committed.
-    } else if (takes && !last.taken() && !isHeardSince(last, disks, nowMillis)) {
-      dueMillis = nowMillis + RETRY_MILLIS;
-    } else if (holdings.hasOpenRun() || (takes && !last.taken())) {
-      close(last, takes);
-    } else if (last.last().isAfter(disks.best())) {
-      beginLoading(last);
-    } else {
-      settle(last);
+  public void close(CoverTag run, boolean takes) {
+    if (close == null) {
+      close = new KeeperFrame.Close(nonce, run, takes);
+      dueMillis = 0;
     }
   }
 
-  /** The peers may have begun this very run since they last said that they were starting. */
-  private boolean isHeardSince(KeptRun run, Disks disks, long nowMillis) {
-    if (!run.tag().equals(seenRun)) {
-      seenRun = run.tag();
-      seenMillis = nowMillis;
-      replica.askPeersAfresh();
-    }
-    return disks.heardMillis() > seenMillis;
-  }
-
-  private void close(KeptRun run, boolean takes) {
-    close = new KeeperFrame.Close(nonce, run.tag(), takes);
-    dueMillis = 0;
-  }
-
-  private void beginLoading(KeptRun last) {
+  public void beginLoading(KeptRun run) {
     if (obstacle != Obstacle.DAMAGED_RUN) {
       obstacle = null;
       observer.notice(
-          ledger
-              + ": its disks lack entry "
-              + last.last().index()
-              + ", so it loads the keeper's run");
+          "%s: its disks lack entry %d, so it loads the keeper's run"
+              .formatted(ledger, run.last().index()));
     }
-    stage = Stage.LOADING;
-    replica.willLoad(last.term());
-    download = new Download(line, replica, shelf, last);
+    replica.willLoad(run.term());
+    download = new Download(line, replica, shelf, run);
   }
 
   private long load(Download loading, long nowMillis) {
@@ -257,40 +177,23 @@ public final class Comeback {
       return loading.step(nowMillis);
     }
     download = null;
-    stage = Stage.ASKING;
-    dueMillis = nowMillis + BLOCKED_RETRY_MILLIS;
+    owedSinceMillis = NEVER;
     switch (lack) {
-      case null -> settle(loading.run());
+      case null -> {}
       case FORKED -> replica.forked();
-      case DAMAGED, TRIMMED -> block(Obstacle.DAMAGED_RUN);
-      case GONE -> dueMillis = nowMillis + RETRY_MILLIS;
+      case DAMAGED, TRIMMED -> damagedUntilMillis = nowMillis + RELOAD_MILLIS;
+      case GONE -> askAfresh();
     }
     return nowMillis;
   }
 
-  private void settle(@Nullable KeptRun last) {
-    stage = Stage.DONE;
-    reached = last;
-    obstacle = null;
-    replica.settled(last);
-  }
-
-  private void block(Obstacle why) {
-    if (obstacle != why) {
-      obstacle = why;
+  /** Tells the operator why the start waits, or that nothing stands in its way any more. */
+  public void report(@Nullable Obstacle why) {
+    if (why != null && why != obstacle) {
       observer.warn(
           ledger + ": cannot start, since " + why.text() + "; see docs/operate/disaster.md");
     }
-  }
-
-  /** Whether the keeper has shown that this log lacks committed entries. */
-  public boolean provesOld(Position best) {
-    return committed.isAfter(best) || download != null;
-  }
-
-  /** The replica has its vote by other means, or an operator's word stands in for the keeper's. */
-  public void end() {
-    stage = Stage.DONE;
+    obstacle = why;
   }
 
   /** Whether the log is being replaced, so that the replica must not take part yet. */
@@ -298,18 +201,11 @@ public final class Comeback {
     return download != null;
   }
 
-  /** The run that this start closed, and whose end the best log then reached; or null. */
-  public @Nullable KeptRun reached() {
-    return reached;
-  }
-
   /** Null unless the replica is waiting for it. */
   public @Nullable KeeperStatus status() {
     if (download != null) {
       return new KeeperStatus(KeeperStatus.State.LOADING, download.reachedIndex(), obstacle);
     }
-    return askedSinceMillis == NEVER || stage == Stage.DONE
-        ? null
-        : new KeeperStatus(KeeperStatus.State.ASKING, 0, obstacle);
+    return needed ? new KeeperStatus(KeeperStatus.State.ASKING, 0, obstacle) : null;
   }
 }

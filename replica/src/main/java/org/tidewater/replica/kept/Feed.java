@@ -136,7 +136,7 @@ public final class Feed {
         if (done != null) {
           base = done;
           line.adopted(null);
-          upload = null;
+          dropUpload();
           sinceBaseBytes = 0;
           baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
         }
@@ -339,7 +339,7 @@ public final class Feed {
 
   private long stepBase(long nowMillis) {
     if (upload != null && upload.hasFailed()) {
-      upload = null;
+      dropUpload();
       baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
     }
     if (upload == null && nowMillis >= baseNotBeforeMillis && needsBase()) {
@@ -357,7 +357,16 @@ public final class Feed {
         || (named && sinceBaseBytes > Math.max(books.baseGapBytes(), 2 * base.stateBytes()));
   }
 
+  /** Whoever drops a feed calls this, so that the pages of its base may leave the disk. */
+  public void dropUpload() {
+    if (upload != null) {
+      upload.releasePages();
+      upload = null;
+    }
+  }
+
   private void beginBase() {
+    dropUpload();
     upload = new BaseUpload(line, books.store(), run, term, books.freeze(), base, books::wake);
   }
 

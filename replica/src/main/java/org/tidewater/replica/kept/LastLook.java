@@ -1,9 +1,11 @@
 package org.tidewater.replica.kept;
 
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
 
@@ -16,13 +18,15 @@ public final class LastLook {
 
   private final KeeperLine line;
   private final Protection protection;
+  private final Predicate<Position> isApplied;
   private final long nonce;
   private long dueMillis;
   private @Nullable Obstacle obstacle = Obstacle.KEEPER_SILENT;
 
-  public LastLook(KeeperLine line, Protection protection) {
+  public LastLook(KeeperLine line, Protection protection, Predicate<Position> isApplied) {
     this.line = line;
     this.protection = protection;
+    this.isApplied = isApplied;
     this.nonce = line.nonce();
   }
 
@@ -39,10 +43,15 @@ public final class LastLook {
     if (reply instanceof KeeperFrame.Holdings holdings && holdings.nonce() == nonce) {
       KeptRun run = holdings.named();
       obstacle =
-          run == null || protection.wasCoveredBy(run.tag())
+          run == null || addsNothing(run)
               ? null
               : Objects.requireNonNullElse(line.obstacleTo(run), Obstacle.LATER_RUN);
     }
+  }
+
+  private boolean addsNothing(KeptRun run) {
+    return protection.wasCoveredBy(run.tag())
+        && (protection.isAdrift() || isApplied.test(run.committed()));
   }
 
   /** Null once the keeper has shown that it has no later books. */

@@ -3,6 +3,7 @@ package org.tidewater.replica.member;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.operate.Recovery;
@@ -13,12 +14,12 @@ import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.kept.Comeback;
 import org.tidewater.replica.kept.KeeperLine;
-import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Loss;
 import org.tidewater.replica.member.FitnessMachine.Event;
-import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.rejoin.TermSkip;
+import org.tidewater.replica.start.Evidence;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
@@ -39,7 +40,6 @@ public final class Admission {
   private final RaftContext context;
   private final AppliedLog log;
   private final CrossCheck crossCheck;
-  private final Observer observer;
   private final Departure departure;
   private final int preferredLeader;
   private final int headStartMillis;
@@ -47,15 +47,13 @@ public final class Admission {
   private final Rejoin rejoin;
   private final @Nullable Comeback comeback;
   private final FitnessMachine fitness;
-  private final Vouching vouching;
+  private final Start start;
 
   /** The fingerprint in each peer's latest mark. */
   private final Map<Integer, Long> peersControls = new HashMap<>();
 
-  private boolean warnedOfOldDisks;
   private long standsFromMillis;
   private long nextProbeMillis;
-  private long comebackDueMillis = Long.MAX_VALUE;
 
   Admission(
       MemberParts parts,
@@ -67,7 +65,6 @@ public final class Admission {
     this.context = parts.context();
     this.log = parts.log();
     this.crossCheck = parts.crossCheck();
-    this.observer = parts.observer();
     this.departure = departure;
     this.preferredLeader = preferredLeader;
 
@@ -76,7 +73,7 @@ public final class Admission {
     sessions =
         new Sessions(context.self(), route, context.clock(), context.random(), new Greetings());
     var skip = new TermSkip(context.clock(), context.random());
-    rejoin = new Rejoin(context.size(), this::standing, skip, keeper != null);
+    rejoin = new Rejoin(context.size(), skip);
     boolean unbroken = host.arrival().unbroken().contains(context.ledger()) && !store.isDoubted();
     headStartMillis = unbroken ? SHORT_HEAD_START_MILLIS : HEAD_START_MILLIS;
     if (unbroken) {
@@ -85,28 +82,13 @@ public final class Admission {
     }
     var loader =
         new FromKeeper(
-            context,
-            log,
-            rejoin,
-            sessions,
-            host.firstStart(),
-            parts.diverge(),
-            neighbours,
-            parts.wake());
+            context, log, rejoin, host.firstStart(), parts.diverge(), neighbours, parts.wake());
     comeback =
         keeper == null
             ? null
-            : new Comeback(context.ledger(), keeper, loader, store.shelf(), observer);
-    fitness = new FitnessMachine(log, rejoin, crossCheck, comeback);
-    vouching =
-        new Vouching(
-            context,
-            log,
-            rejoin,
-            comeback,
-            observer,
-            fitness::isProbing,
-            this::goOnByOperatorsWord);
+            : new Comeback(context.ledger(), keeper, loader, store.shelf(), parts.observer());
+    start = new Start(parts, sessions, rejoin, comeback, () -> own(host.firstStart()));
+    fitness = new FitnessMachine(log, start, crossCheck, comeback);
   }
 
   Sessions sessions() {
@@ -121,14 +103,9 @@ public final class Admission {
     return fitness;
   }
 
-  void beginTurn(long nowMillis) {
-    comebackDueMillis = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
-    review();
-  }
-
   /** Returns when more is due. */
   long endTurn(long nowMillis) {
-    long due = comebackDueMillis;
+    long due = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;
@@ -159,20 +136,11 @@ public final class Admission {
     }
   }
 
-  /** A peer's answer can show this, and so can the end of the keeper's run. */
-  private void warnIfGroupIsOld() {
-    Position lacked = rejoin.lacked();
-    if (lacked != null && !warnedOfOldDisks) {
-      observer.warn(
-          "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/operate/disaster.md"
-              .formatted(context.ledger(), lacked.index()));
-    }
-    warnedOfOldDisks = lacked != null;
-  }
-
   void review() {
-    warnIfGroupIsOld();
-    if (comeback != null && comeback.isLoading()) {
+    if (!rejoin.isVoting() && !fitness.isInstalling()) {
+      start.advance();
+    }
+    if (start.isLoading()) {
       return;
     }
     rejoin.review(raft().last());
@@ -181,12 +149,10 @@ public final class Admission {
     }
     if (fitness.isProbing() && rejoin.heardEnough()) {
       fitness.on(Event.HEARD_ENOUGH);
-      if (comeback != null) {
-        comeback.end();
-      }
       standsFromMillis = context.self() == preferredLeader ? 0 : now() + headStartMillis;
-
       raft().start(rejoin.highestTerm());
+    } else if (fitness.isRunning() && !rejoin.heardEnough() && comeback != null) {
+      fitness.on(Event.MUST_ASK_AGAIN);
     }
   }
 
@@ -201,9 +167,14 @@ public final class Admission {
     }
   }
 
-  /** For a new leader: whether work has been given up, and the log does not say so yet. */
-  public boolean lacksMarkedWork() {
-    return rejoin.latestMark().isAfter(log.lastFilled());
+  /** For a new leader: the losses that no earlier one has answered for in its log. */
+  public Set<Loss> unansweredLosses() {
+    Set<Loss> losses =
+        context.store().losses().since(log.ledger().recovery().protection().startedTerm());
+    if (start.evidence(false).latestMark().isAfter(log.lastFilled())) {
+      losses.add(Loss.GIVEN_UP); // Peers that were vouched for went on without this mark.
+    }
+    return losses;
   }
 
   /** Whether every process of the group remembers just the controls that these books have. */
@@ -213,8 +184,25 @@ public final class Admission {
         && Collections.frequency(peersControls.values(), controls) == context.size() - 1;
   }
 
-  public Vouching vouching() {
-    return vouching;
+  /** Returns false if the disk is known to be damaged, old or empty. */
+  public boolean vouch() {
+    if (rejoin.isVoting()) {
+      return true;
+    } else if (!start.vouch()) {
+      return false;
+    }
+    goOnByOperatorsWord();
+    return true;
+  }
+
+  /** Returns false unless the group stands still for work that neither disk nor keeper has. */
+  public boolean giveUpMarkedWork() {
+    if (!start.isHalted() || !start.giveUpMarkedWork()) {
+      return false;
+    }
+    rejoin.skipTerms(start.evidence(false));
+    goOnByOperatorsWord();
+    return true;
   }
 
   private boolean mayLoad() {
@@ -228,20 +216,20 @@ public final class Admission {
 
   /** The keeper's run that this start closed, and whose end the group's best log reached. */
   public @Nullable KeptRun reachedRun() {
-    return comeback == null ? null : comeback.reached();
+    return start.reachedRun();
   }
 
   /** Null unless this start is waiting for the keeper. */
   public @Nullable KeeperStatus comebackStatus() {
-    if (isGroupOld()) {
+    if (start.isHalted()) {
       return new KeeperStatus(KeeperStatus.State.HALTED, 0, KeeperStatus.Obstacle.DISKS_OLD);
     }
     return comeback == null ? null : comeback.status();
   }
 
-  /** Whether every disk of the group is known to lack a request that was once applied. */
-  private boolean isGroupOld() {
-    return rejoin.lacked() != null;
+  private Evidence.Own own(boolean firstStart) {
+    boolean hasReferee = log.ledger().recovery().protection().referee() != null;
+    return new Evidence.Own(standing(), context.store().isDoubted(), firstStart, hasReferee);
   }
 
   ReplicaStanding standing() {
@@ -256,7 +244,8 @@ public final class Admission {
         log.mark(),
         restored,
         context.store().timeMillis(),
-        log.runAtEnd());
+        log.runAtEnd(),
+        context.store().losses());
   }
 
   private RaftGroup raft() {
@@ -286,6 +275,7 @@ public final class Admission {
 
     @Override
     public void answered(int peer, int round, ReplicaStanding standing) {
+      context.store().save(context.store().losses().withThoseOf(standing.losses()));
       rejoin.report(peer, round, standing, now());
       raft().clock().reportSaved(peer, standing.savedMillis());
       peersControls.put(peer, standing.mark().controls());

@@ -216,8 +216,7 @@ final class AppliedLog {
         return turn.covers() ? turn.tag() : CoverTag.NONE;
       }
     }
-    Protection protection = ledger.recovery().protection();
-    return protection.isCovered() ? protection.tag() : CoverTag.NONE;
+    return ledger.recovery().protection().run();
   }
 
   /** Whether a referee that holds this tag knows of no turn beyond this log. */

@@ -1,6 +1,7 @@
 package org.tidewater.replica.member;
 
 import java.util.function.Consumer;
+import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.LedgerImage;
@@ -54,7 +55,9 @@ final class CatchUp {
 
   /** {@code leader} is the ready one, or nobody. */
   void step(long nowMillis, int leader) {
-    if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY && rejoin.lacked() == null) {
+    if (!rejoin.isVoting()
+        && raft().leader() == Vote.NOBODY
+        && fitness.now() != Fitness.DISKS_OLD) {
       startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
     }
     if (!fitness.isLevel() && !awaitsOwnDisk && holdsAllCommitted(nowMillis, leader)) {
@@ -89,6 +92,9 @@ final class CatchUp {
   /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
   private void install(Copy copy) {
     LedgerImage image = copy.image();
+    if (fitness.isProbing()) {
+      return;
+    }
     if (Fork.isShownBy(image.position(), image.lineage(), applied())) {
       diverge.accept(Fork.REASON);
       return;

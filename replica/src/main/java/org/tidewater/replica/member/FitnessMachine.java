@@ -10,7 +10,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.kept.Comeback;
-import org.tidewater.replica.rejoin.Rejoin;
 
 /**
  * The one owner of a replica's {@link Fitness}. The replica's own progress follows the table in
@@ -21,6 +20,8 @@ final class FitnessMachine {
   enum Event {
     /** Enough peers, and the keeper if need be, have said how far the log had got. */
     HEARD_ENOUGH(CATCHING_UP, PROBING),
+    /** Those who held the end of that log have lost it. */
+    MUST_ASK_AGAIN(PROBING, CATCHING_UP),
     /** It votes, and its own disk holds all that a leader has committed. */
     LEVEL(SERVING, CATCHING_UP),
     NEEDS_A_COPY(CATCHING_UP, CATCHING_UP, SERVING),
@@ -41,17 +42,16 @@ final class FitnessMachine {
   }
 
   private final AppliedLog log;
-  private final Rejoin rejoin;
+  private final Start start;
   private final CrossCheck crossCheck;
   private final @Nullable Comeback comeback;
 
   /** Here {@code SERVING} stands for any state that the log gives. */
   private Fitness state = PROBING;
 
-  FitnessMachine(
-      AppliedLog log, Rejoin rejoin, CrossCheck crossCheck, @Nullable Comeback comeback) {
+  FitnessMachine(AppliedLog log, Start start, CrossCheck crossCheck, @Nullable Comeback comeback) {
     this.log = log;
-    this.rejoin = rejoin;
+    this.start = start;
     this.crossCheck = crossCheck;
     this.comeback = comeback;
   }
@@ -70,7 +70,7 @@ final class FitnessMachine {
       return DIVERGED;
     } else if (state == SERVING) {
       return crossCheck.isDisputed() ? CATCHING_UP : Fitness.of(log.ledger().recovery());
-    } else if (rejoin.lacked() != null) {
+    } else if (start.isHalted()) {
       return Fitness.DISKS_OLD;
     }
     return isProbing() && comeback != null && comeback.status() != null

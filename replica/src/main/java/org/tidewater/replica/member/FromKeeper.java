@@ -15,8 +15,6 @@ import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.rejoin.Fork;
 import org.tidewater.replica.rejoin.Rejoin;
-import org.tidewater.replica.rejoin.Sessions;
-import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.LinkFrame;
 
 /** Lets a {@link Comeback} see a starting replica's peers, and add to its log. */
@@ -24,7 +22,6 @@ final class FromKeeper implements Comeback.Replica {
   private final RaftContext context;
   private final AppliedLog log;
   private final Rejoin rejoin;
-  private final Sessions sessions;
   private final boolean firstStart;
   private final Consumer<String> diverge;
   private final Runnable wake;
@@ -34,7 +31,6 @@ final class FromKeeper implements Comeback.Replica {
       RaftContext context,
       AppliedLog log,
       Rejoin rejoin,
-      Sessions sessions,
       boolean firstStart,
       Consumer<String> diverge,
       BiConsumer<LedgerName, LinkFrame> neighbours,
@@ -43,7 +39,6 @@ final class FromKeeper implements Comeback.Replica {
     this.context = context;
     this.log = log;
     this.rejoin = rejoin;
-    this.sessions = sessions;
     this.firstStart = firstStart;
     this.diverge = diverge;
     this.wake = wake;
@@ -52,18 +47,6 @@ final class FromKeeper implements Comeback.Replica {
   @Override
   public Position applied() {
     return log.applied();
-  }
-
-  @Override
-  public Comeback.@Nullable Disks disks() {
-    boolean hasReferee = log.ledger().recovery().protection().referee() != null;
-    return rejoin.disks(
-        hasReferee && !context.store().isDoubted(), context.clock().monotonicMillis());
-  }
-
-  @Override
-  public boolean isWiped() {
-    return !firstStart && rejoin.bestLast().equals(Position.START);
   }
 
   @Override
@@ -77,7 +60,7 @@ final class FromKeeper implements Comeback.Replica {
   @Override
   public boolean hasLastTurn(@Nullable CoverTag held) {
     Protection protection = log.ledger().recovery().protection();
-    if (rejoin.bestLast().isAfter(log.raft().last())) {
+    if (rejoin.bestOfPeers().isAfter(log.raft().last())) {
       return false;
     } else if (protection.isAdrift()) {
       return true;
@@ -92,12 +75,6 @@ final class FromKeeper implements Comeback.Replica {
   public void willLoad(int term) {
     rejoin.skipTermsAfter(term);
     log.raft().start(rejoin.highestTerm());
-  }
-
-  @Override
-  public void askPeersAfresh() {
-    sessions.renew();
-    sessions.greetAll();
   }
 
   @Override
@@ -130,14 +107,5 @@ final class FromKeeper implements Comeback.Replica {
   @Override
   public void forked() {
     diverge.accept(Fork.REASON);
-  }
-
-  @Override
-  public void settled(@Nullable KeptRun run) {
-    if (run == null && isWiped()) {
-      // If the keeper has a run after all, no entry that is logged here must pass for one of its.
-      rejoin.skipTermsAfter(0);
-    }
-    rejoin.keeperSettled(run);
   }
 }

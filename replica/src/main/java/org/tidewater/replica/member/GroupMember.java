@@ -225,7 +225,7 @@ public final class GroupMember {
     }
     copies.beginTurn(nowMillis);
     departure.beginTurn();
-    admission.beginTurn(nowMillis);
+    admission.review();
     if (!fitness.isRunning()) {
       confirmation.expire(nowMillis); // A copy may be waiting.
       gate.step(nowMillis, Vote.NOBODY);
@@ -378,6 +378,10 @@ public final class GroupMember {
 
   public Position applied() {
     return log.applied();
+  }
+
+  public boolean hasApplied(Position entry) {
+    return log.hasApplied(entry);
   }
 
   public long appliedIndex() {

@@ -18,7 +18,7 @@ final class LodgedWork {
 
   LodgedWork(Protection protection, long appliedIndex) {
     this.protection = protection;
-    this.tag = protection.tag();
+    this.tag = awaitedTag();
     this.workIndex = appliedIndex;
   }
 
@@ -28,13 +28,18 @@ final class LodgedWork {
   }
 
   void applied(long index) {
-    if (!protection.tag().equals(tag)) {
-      tag = protection.tag();
+    if (!awaitedTag().equals(tag)) {
+      tag = awaitedTag();
       tagIndex = index;
       // A turn may be that of a start on old disks, whose earlier tags prove nothing.
       workIndex = protection.isRenewing() ? workIndex : index;
     }
     lodgedIndex = protection.isLodged() ? tagIndex : lodgedIndex;
+  }
+
+  /** A covered ledger's renewals pass for lodged at once, and so must not count here. */
+  private CoverTag awaitedTag() {
+    return protection.isCovered() ? protection.run() : protection.tag();
   }
 
   /** The last entry that an answer from the books as they stand may tell of. */

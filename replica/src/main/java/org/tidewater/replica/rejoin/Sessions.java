@@ -114,6 +114,11 @@ public final class Sessions implements PeerSender {
     peers().forEach(this::greet);
   }
 
+  /** Tells each peer of a change in this replica's standing, and asks for its own. */
+  public void greetAllAtOnce() {
+    peers().forEach(peer -> sendHello(peer, true));
+  }
+
   private IntStream peers() {
     return IntStream.range(0, sessions.size()).filter(peer -> peer != self);
   }

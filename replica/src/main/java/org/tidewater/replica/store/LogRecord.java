@@ -6,6 +6,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 
@@ -24,6 +25,9 @@ sealed interface LogRecord {
   /** An agreed time that the replica has seen. */
   record Time(long agreedMillis) implements LogRecord {}
 
+  /** All that starts have found so far. */
+  record Lost(Losses losses) implements LogRecord {}
+
   default void write(LedgerName ledger, ByteWriter out) {
     ledger.write(out);
     switch (this) {
@@ -36,6 +40,7 @@ sealed interface LogRecord {
         out.writeLong(oldestSegment);
       }
       case Time(long agreedMillis) -> out.writeByte(5).writeLong(agreedMillis);
+      case Lost(Losses losses) -> losses.write(out.writeByte(6));
     }
   }
 
@@ -52,6 +57,7 @@ sealed interface LogRecord {
       case 3 -> new Doubt(in.readBoolean());
       case 4 -> new Needs(Position.read(in), in.readLong());
       case 5 -> new Time(in.readLong());
+      case 6 -> new Lost(Losses.read(in));
       default -> throw new MalformedException("unknown record in the write-ahead log");
     };
   }

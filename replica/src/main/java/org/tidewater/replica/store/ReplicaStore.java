@@ -20,6 +20,7 @@ import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.LogReplay;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Disk;
@@ -42,6 +43,7 @@ public final class ReplicaStore {
   private @Nullable LogReplay replay;
   private @Nullable Supplier<LedgerImage> source;
   private Vote vote = Vote.NONE;
+  private Losses losses = Losses.NONE;
   private boolean doubted;
   private int snapshotsUnderWay;
   private long timeMillis;
@@ -148,6 +150,17 @@ public final class ReplicaStore {
     log(new LogRecord.Time(agreedMillis));
   }
 
+  public Losses losses() {
+    return losses;
+  }
+
+  public void save(Losses found) {
+    if (!found.equals(losses)) {
+      losses = found;
+      log(new LogRecord.Lost(found));
+    }
+  }
+
   /** What every segment begins with. */
   void saveStanding() {
     save(vote);
@@ -155,6 +168,9 @@ public final class ReplicaStore {
     saveNeeds();
     if (timeMillis != 0) {
       saveTime(timeMillis);
+    }
+    if (!losses.equals(Losses.NONE)) {
+      log(new LogRecord.Lost(losses));
     }
   }
 
@@ -278,6 +294,7 @@ public final class ReplicaStore {
     switch (record) {
       case LogRecord.Voted voted -> vote = voted.vote();
       case LogRecord.Doubt doubt -> doubted = doubt.doubted();
+      case LogRecord.Lost lost -> losses = lost.losses();
       case LogRecord.Needs needs -> recorded = needs;
       case LogRecord.Time time -> timeMillis = time.agreedMillis();
       case LogRecord.Entries(long committed, EntryRun run) -> {

@@ -8,6 +8,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 
@@ -83,7 +84,9 @@ public final class PacketCodec {
   /** Only a replica that has something to put there sends the long form. */
   private static void writeHello(Frame.Hello hello, ByteWriter out) {
     ReplicaStanding standing = hello.standing();
-    boolean isLong = standing.mark().controls() != Mark.UNKNOWN_CONTROLS;
+    boolean isLong =
+        standing.mark().controls() != Mark.UNKNOWN_CONTROLS
+            || !standing.losses().equals(Losses.NONE);
     hello.epoch().write(out.writeByte(isLong ? 10 : 1));
     hello.answering().write(out);
     out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
@@ -94,6 +97,9 @@ public final class PacketCodec {
       out.writeLong(standing.mark().controls());
     }
     standing.run().write(out.writeBoolean(standing.restored()).writeLong(standing.savedMillis()));
+    if (isLong) {
+      standing.losses().write(out);
+    }
   }
 
   private static Frame.Hello readHello(ByteReader in, boolean isLong) {
@@ -110,6 +116,7 @@ public final class PacketCodec {
             new Mark(Position.read(in), isLong ? in.readLong() : Mark.UNKNOWN_CONTROLS),
             in.readBoolean(),
             in.readLong(),
-            CoverTag.read(in)));
+            CoverTag.read(in),
+            isLong ? Losses.read(in) : Losses.NONE));
   }
 }

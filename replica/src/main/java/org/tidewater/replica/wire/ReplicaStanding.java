@@ -1,6 +1,7 @@
 package org.tidewater.replica.wire;
 
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
@@ -14,6 +15,7 @@ import org.tidewater.replica.log.Vote;
  * @param restored its books are as read from a backup, so an operator gives up all that came later
  * @param savedMillis the agreed time that it last saved, or 0
  * @param run the keeper's run, if the last turn in its log covers the ledger
+ * @param losses those that its disk has saved
  */
 public record ReplicaStanding(
     int term,
@@ -23,4 +25,5 @@ public record ReplicaStanding(
     Mark mark,
     boolean restored,
     long savedMillis,
-    CoverTag run) {}
+    CoverTag run,
+    Losses losses) {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
@@ -16,15 +17,16 @@ class ReplacedPeerTest {
   /** Only the successor and this replica's lost disk held the longer log. */
   @Test
   void aRejoiningReplicaWaitsForTheSuccessorAndNotForWhatItReplaced() {
-    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000, false);
-    rejoin.report(2, 0, standing(1, SHORT), 10);
+    Rejoin rejoin = new Rejoin(3, term -> term + 1_000);
+    Rejoining replica = new Rejoining(rejoin, standing(1, SHORT));
+    replica.report(2, 0, standing(1, SHORT), 10);
 
     rejoin.discard(2);
-    rejoin.report(1, 0, standing(2, SHORT), 20);
+    replica.report(1, 0, standing(2, SHORT), 20);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
 
-    rejoin.report(2, 0, standing(2, LONG), 30);
+    replica.report(2, 0, standing(2, LONG), 30);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
     rejoin.review(LONG);
@@ -33,9 +35,10 @@ class ReplacedPeerTest {
 
   @Test
   void aWholeSetOfAnswersIsVoidIfOneCameFromTheReplacedMachine() {
-    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000, false);
-    rejoin.report(1, 0, standing(1, SHORT), 10);
-    rejoin.report(2, 0, standing(1, SHORT), 10);
+    Rejoin rejoin = new Rejoin(3, term -> term + 1_000);
+    Rejoining replica = new Rejoining(rejoin, standing(1, SHORT));
+    replica.report(1, 0, standing(1, SHORT), 10);
+    replica.report(2, 0, standing(1, SHORT), 10);
 
     rejoin.discard(2);
     rejoin.review(SHORT);
@@ -43,6 +46,7 @@ class ReplacedPeerTest {
   }
 
   private static ReplicaStanding standing(int term, Position last) {
-    return new ReplicaStanding(term, last, Vote.NOBODY, true, Mark.NONE, false, 0, CoverTag.NONE);
+    return new ReplicaStanding(
+        term, last, Vote.NOBODY, true, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE);
   }
 }

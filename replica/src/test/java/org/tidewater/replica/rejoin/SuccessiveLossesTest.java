@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
@@ -15,8 +16,7 @@ class SuccessiveLossesTest {
   private static final Position SHORT = new Position(1, 27);
   private static final Position WHOLE = new Position(1, 28);
 
-  private final Rejoin rejoin =
-      new Rejoin(5, () -> standing(Position.START, false), term -> term + 1_000, false);
+  private final Rejoin rejoin = new Rejoin(5, term -> term + 1_000);
   private int round;
 
   @BeforeEach
@@ -73,11 +73,13 @@ class SuccessiveLossesTest {
   }
 
   private void report(int peer, Position last, boolean voting) {
-    rejoin.report(peer, round, standing(last, voting), 0);
+    new Rejoining(rejoin, standing(Position.START, false))
+        .report(peer, round, standing(last, voting), 0);
   }
 
   private static ReplicaStanding standing(Position last, boolean voting) {
-    return new ReplicaStanding(1, last, Vote.NOBODY, voting, Mark.NONE, false, 0, CoverTag.NONE);
+    return new ReplicaStanding(
+        1, last, Vote.NOBODY, voting, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE);
   }
 
   private boolean votesWith(Position last) {

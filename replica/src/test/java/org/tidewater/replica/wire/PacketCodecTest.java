@@ -24,6 +24,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
@@ -117,7 +118,8 @@ class PacketCodecTest {
                     new Mark(new Position(2, 7), Mark.UNKNOWN_CONTROLS),
                     true,
                     9,
-                    TAG)),
+                    TAG,
+                    Losses.NONE)),
             new LinkFrame.Swap(1, TAG, CoverTag.BLANK),
             new LinkFrame.Swapped(2, TAG),
             new LinkFrame.Messages(

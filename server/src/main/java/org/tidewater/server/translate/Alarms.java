@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.replica.answer.Fitness;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,6 +26,9 @@ public final class Alarms {
     SortedMap<String, Long> alarms = new TreeMap<>();
     for (Alarm alarm : Alarm.values()) {
       alarms.put(Json.name(alarm), health.alarms().getOrDefault(alarm, 0L));
+    }
+    if (replica.fitness() == Fitness.DISKS_OLD) {
+      alarms.put(Json.name(Alarm.HALTED), 1L);
     }
     Set<ClockAlarm> ofClocks = replica.clockAlarms();
     for (ClockAlarm alarm : ClockAlarm.values()) {

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.replica.answer.Fitness;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -34,16 +35,7 @@ public final class Conditions {
         startedAt,
         Instant.ofEpochMilli(ledger.nowMillis()),
         replica.status().isCaughtUp() ? null : true,
-        switch (ledger.recovery().stage()) {
-          case SERVING ->
-              ledger.recovery().awaitsParent()
-                  ? Condition.Stage.UNCONFIRMED
-                  : Condition.Stage.SERVING;
-          case FROM_BACKUP, CONFIRMING -> Condition.Stage.UNCONFIRMED;
-          case BEHIND -> Condition.Stage.BEHIND;
-          case HALTED -> Condition.Stage.HALTED;
-          case REBUILDING -> Condition.Stage.REBUILDING;
-        },
+        stage(replica),
         ledger.closures().isDraining(),
         fresh ? ledger.closures().of(null).revision().number() : null,
         Alarms.raised(replica, health),
@@ -55,6 +47,20 @@ public final class Conditions {
         limits(ledger.limits()),
         ledger.links().all().stream().map(link -> link(replica, link, fresh)).toList(),
         LedgerViews.cover(replica.keeper()));
+  }
+
+  private static Condition.Stage stage(Replica replica) {
+    Recovery recovery = replica.inspect().recovery();
+    if (replica.fitness() == Fitness.DISKS_OLD) {
+      return Condition.Stage.HALTED; // Such a group has no leader, so its books cannot say so.
+    }
+    return switch (recovery.stage()) {
+      case SERVING -> recovery.awaitsParent() ? Condition.Stage.UNCONFIRMED : Condition.Stage.SERVING;
+      case FROM_BACKUP, CONFIRMING -> Condition.Stage.UNCONFIRMED;
+      case BEHIND -> Condition.Stage.BEHIND;
+      case HALTED -> Condition.Stage.HALTED;
+      case REBUILDING -> Condition.Stage.REBUILDING;
+    };
   }
 
   private static Map<String, Integer> limits(Limits limits) {

@@ -152,7 +152,7 @@ final class Disasters {
             .keeper(ledger)
             .namedRun(ledger)
             .filter(
-                run -> run.tag().equals(protection.tag()) && run.status() != KeptRun.Status.BROKEN)
+                run -> run.tag().equals(protection.run()) && run.status() != KeptRun.Status.BROKEN)
             .isPresent();
   }
 

@@ -64,8 +64,8 @@ public final class ProcedureEndpoints {
       throw new ApiException(
           ErrorCode.DISK_DAMAGED,
           null,
-          "this replica found damage on its disk, or knows that it is old, so it may lack an acknowledged"
-              + " write; its log says which. Bring the missing replica back, or see docs/operate/disaster.md");
+          "this replica found damage on its disk, or knows that it is old or empty, so it may lack an acknowledged"
+              + " write; its log says which. Bring the missing replica or keeper back, even with an empty disk, or see docs/operate/disaster.md");
     }
     reply.ok(new Done(true));
   }

@@ -1,0 +1,37 @@
+package org.tidewater.replica.cover;
+
+import java.util.List;
+import java.util.Set;
+import org.tidewater.ledger.command.Protecting;
+import org.tidewater.ledger.operate.Protection;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.replica.log.Loss;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.start.StartRule;
+
+/** A new leader's first entries, which answer for the losses that its group has saved. */
+public final class Opening {
+  private Opening() {}
+
+  public static List<Protecting> of(GroupMember member, boolean mayBeOld) {
+    Recovery recovery = member.ledger().recovery();
+    Protection protection = recovery.protection();
+    Set<Loss> losses = member.admission().unansweredLosses();
+    int term = member.raft().term();
+    if (losses.isEmpty()) {
+      // A disk that was tried and set aside may come back one day, with a loss of its own.
+      return mayBeOld && protection.hasTurned()
+          ? List.of(new Protecting.Started(term, false))
+          : List.of();
+    } else if (!recovery.isServing()) {
+      return List.of(new Protecting.Started(term, false));
+    }
+    boolean reliedOnKeeper =
+        protection.isCovered() || !(protection.isLodged() || protection.isRenewing());
+    Protecting.Cause cause =
+        StartRule.whyToHalt(losses, protection.referee() != null, reliedOnKeeper);
+    return cause != null
+        ? List.of(new Protecting.Halted(cause), new Protecting.Started(term, false))
+        : List.of(new Protecting.Started(term, protection.hasTurned() && !protection.isAdrift()));
+  }
+}

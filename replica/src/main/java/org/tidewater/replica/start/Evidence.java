@@ -1,0 +1,118 @@
+package org.tidewater.replica.start;
+
+import static java.util.Comparator.comparing;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.log.Loss;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.ReplicaStanding;
+
+/** All that a starting replica knows of its group's disks. */
+public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
+  /**
+   * The replica itself.
+   *
+   * @param damaged its start found damage on its disk
+   * @param firstStart something apart from its disk shows that it has never run
+   */
+  public record Own(
+      ReplicaStanding standing, boolean damaged, boolean firstStart, boolean hasReferee) {}
+
+  /**
+   * The other replicas.
+   *
+   * @param overdue the rest have been silent for a while, and these still answer
+   */
+  public record Peers(int count, List<ReplicaStanding> heard, boolean overdue) {}
+
+  /** What has come of asking the keeper. */
+  public sealed interface Keeper {
+    /** The furthest that it has shown the log to be committed. */
+    Position committed();
+
+    /** The ledger has none. */
+    record Absent() implements Keeper {
+      @Override
+      public Position committed() {
+        return Position.START;
+      }
+    }
+
+    /** It has not had time to answer. */
+    record Awaited(Position committed) implements Keeper {}
+
+    /** {@code hasLastTurn}: this log is the best, and the referee knows of no turn beyond it. */
+    record Silent(Position committed, boolean hasLastTurn) implements Keeper {}
+
+    /** {@code unreadable} is why its named run cannot be loaded, if it cannot. */
+    record Heard(Position committed, KeeperFrame.Holdings holdings, @Nullable Obstacle unreadable)
+        implements Keeper {}
+  }
+
+  public Stream<ReplicaStanding> all() {
+    return Stream.concat(Stream.of(own.standing()), peers.heard().stream());
+  }
+
+  /** The replica whose log is most up to date. */
+  public ReplicaStanding best() {
+    return all().max(comparing(ReplicaStanding::last)).orElseThrow();
+  }
+
+  public Position latestMark() {
+    return all().map(one -> one.mark().work()).max(Position::compareTo).orElseThrow();
+  }
+
+  public boolean lacksMarkedWork() {
+    return latestMark().isAfter(best().last());
+  }
+
+  boolean isBehindKeeper() {
+    return keeper.committed().isAfter(best().last());
+  }
+
+  boolean areAllHeard() {
+    return peers.heard().size() == peers.count();
+  }
+
+  boolean isMajorityHeard() {
+    return isMajority(all());
+  }
+
+  /** Each of them has passed this rule, and any majority that held an entry includes one. */
+  boolean isMajorityVoting() {
+    return isMajority(peers.heard().stream().filter(ReplicaStanding::voting));
+  }
+
+  /** They may have been the only ones to hold an entry. */
+  public boolean isMajorityLost() {
+    return isMajority(all().filter(one -> isEmpty(one) || isOld(one))) && !isNewLedger();
+  }
+
+  boolean areAllEmpty() {
+    return isEmpty(best());
+  }
+
+  boolean isNewLedger() {
+    return areAllEmpty() && own.firstStart();
+  }
+
+  boolean haveAllSaved(Loss loss, Position end) {
+    return all().allMatch(one -> one.losses().has(loss, end.term()));
+  }
+
+  static boolean isEmpty(ReplicaStanding replica) {
+    return replica.last().equals(Position.START);
+  }
+
+  static boolean isOld(ReplicaStanding replica) {
+    return replica.mark().work().isAfter(replica.last());
+  }
+
+  private boolean isMajority(Stream<ReplicaStanding> replicas) {
+    return replicas.count() > (peers.count() + 1) / 2;
+  }
+}

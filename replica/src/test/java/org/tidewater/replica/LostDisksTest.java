@@ -1,0 +1,171 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.replica.Rig.RESERVE;
+import static org.tidewater.replica.Rig.SELLER;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Fitness;
+import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.answer.KeeperStatus.State;
+
+/** What a start finds out stays with the disks that it is true of, and with no others. */
+class LostDisksTest extends KeptNetwork {
+  private final List<Machine> group = rig.group(SELLER);
+
+  private void crashKeeper() {
+    rig.run(500);
+    keeper.kill();
+    keeper.start();
+  }
+
+  private void loseAllButALaggingFollower(LedgerName ledger, Runnable meanwhile) {
+    Machine survivor = rig.followers(ledger).getLast();
+    survivor.paused = true;
+    open(ledger, "confirmed");
+    meanwhile.run();
+    rig.group(ledger).stream()
+        .filter(machine -> !machine.equals(survivor))
+        .forEach(machine -> machine.restartWith(new MemoryDisk()));
+    survivor.paused = false;
+  }
+
+  @Test
+  void aSurvivorDoesNotMakeABrokenRunWhole() {
+    loseAllButALaggingFollower(SELLER, this::crashKeeper);
+
+    rig.runUntil(() -> status(SELLER).obstacle() == Obstacle.BROKEN_RUN);
+    assertServesNobody(SELLER);
+  }
+
+  @Test
+  void norDoesItStandInForTheRefereeThatTheCashRootLacks() {
+    loseAllButALaggingFollower(RESERVE, () -> rig.run(500));
+
+    rig.runUntil(() -> status(RESERVE).obstacle() == Obstacle.NO_REFEREE);
+  }
+
+  @Test
+  void noRestartMakesReplicasForgetThatTheirRunWasBroken() {
+    open(SELLER, "confirmed");
+    crashKeeper();
+    for (int millis = 0; millis < 120; millis += 3) {
+      wipe(SELLER);
+      rig.run(millis);
+      restart(SELLER);
+      rig.runUntil(() -> status(SELLER).obstacle() == Obstacle.BROKEN_RUN);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seller", "reserve"})
+  void theLastDisksServeAgainAfterEmptyOnesHaveHalted(String name) {
+    LedgerName ledger = new LedgerName(name);
+    List<Machine> machines = rig.group(ledger);
+    open(ledger, "confirmed");
+    crashKeeper();
+    List<MemoryDisk> last = machines.stream().map(machine -> machine.disk).toList();
+    wipe(ledger);
+    await(ledger, State.HALTED);
+
+    machines.forEach(machine -> machine.restartWith(last.get(machines.indexOf(machine))));
+
+    assertHas(ledger, "confirmed");
+  }
+
+  @Test
+  void aVouchForEmptyDisksIsRefusedAndTheyLoadOnceTheKeeperIsBack() {
+    open(SELLER, "confirmed");
+    keeper.stop();
+    group.forEach(machine -> machine.keepsMark = true);
+    wipe(SELLER);
+    rig.run(3_000);
+
+    assertThat(group).noneMatch(machine -> machine.replica().vouchForDisk());
+    keeper.start();
+    assertHas(SELLER, "confirmed");
+  }
+
+  @Test
+  void disksThatAreKnownToBeOldGoOnAskingAKeeperThatHadTheWrongDisk() {
+    open(SELLER, "confirmed");
+    keeper.stop();
+    var right = new TreeMap<>(keeper.vault.files);
+    keeper.vault.files.clear();
+    keeper.start();
+    group.forEach(machine -> machine.keepsMark = true);
+    wipe(SELLER);
+    rig.runUntil(
+        () -> group.stream().allMatch(one -> one.replica().fitness() == Fitness.DISKS_OLD));
+
+    keeper.stop();
+    keeper.vault.files.clear();
+    keeper.vault.files.putAll(right);
+    keeper.start();
+
+    assertHas(SELLER, "confirmed");
+  }
+
+  @Test
+  void machinesThatGoBackWithTheirKeeperHalt() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "confirmed");
+    rig.run(5_500);
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    rollBack.run();
+
+    rig.runUntil(() -> status(SELLER).obstacle() == Obstacle.OUTDATED);
+    assertServesNobody(SELLER);
+  }
+
+  @Test
+  void aBackupOfCoveredBooksIsRestoredWithItsPrecautions() throws IOException {
+    MemoryDisk backup = rig.backUp(SELLER);
+    open(SELLER, "lost");
+
+    group.forEach(one -> one.restartWith(one.equals(group.getLast()) ? backup : new MemoryDisk()));
+
+    assertTookPrecautions();
+  }
+
+  /** A start replays the blank entries of earlier elections, which are past every mark. */
+  @Test
+  void anAcceptedLossBringsItsPrecautionsThoughEveryLeaderDiesAsItIsElected() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "given-up");
+    group.forEach(machine -> machine.keepsMark = true);
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    rollBack.run();
+    rig.run(3_000);
+    assertThat(group).allMatch(machine -> machine.replica().acceptLoss());
+
+    for (int election = 0; election < 3; election++) {
+      List<Long> ends = group.stream().map(machine -> machine.status().lastIndex()).toList();
+      long end = Collections.max(ends);
+      rig.runUntil(() -> group.stream().anyMatch(one -> one.status().appliedIndex() > end));
+      Machine leader =
+          group.stream().filter(one -> one.status().appliedIndex() > end).findAny().orElseThrow();
+      group.forEach(one -> one.restartWith(one.equals(leader) ? new MemoryDisk() : one.disk));
+    }
+
+    assertTookPrecautions();
+  }
+
+  private void assertTookPrecautions() {
+    await(SELLER, State.COVERED);
+    assertThat(rig.leader(SELLER).replica().inspect().health(rig.wallMillis()).alarms())
+        .containsKey(Alarm.RESTORED);
+  }
+}
