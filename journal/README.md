@@ -37,6 +37,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [The keeper as a process](keeper-process.md) | How is a keeper placed, trusted and stored, and what does one command need to bring a ledger back? |
 | [Restrictions that a restore loses](lost-controls.md) | How does a ledger avoid giving back a right that it cannot remember taking away? |
+| [One rule for a start](one-rule-for-a-start.md) | Who decides that books may serve, and how does a sign of loss outlive its own repair? |
 | [The keeper](keeper.md) | Where does a ledger's memory live, besides its own machines? |
 | [Witnesses of a restore](restore-witnesses.md) | Who can confirm a restored ledger? |
 | [The log's time](log-time.md) | Which clocks does the log believe, and when? |

@@ -19,8 +19,9 @@ The cash root gives up its keeper only once the depository has answered a fresh 
 That left machines that were uncovered already, at any ledger: they have no gate. So an uncovered ledger takes requests only for 4 s after it put a question that its keeper or its referee then answered. The cash root's fresh reads need the same.
 It asks each second whatever its work, since a question for each write would tell a parent of local work. After an unproved recovery, `recover` waits those 4 s before it says that the ledger serves.
 
-A virtual machine whose clock stands still while it is frozen has the rest of its 4 s when it wakes.
+A virtual machine whose clock stands still while it is frozen has the rest of its 4 s when it wakes. It confirms no write then, since that needs a tag at its referee.
+But a test showed that such a cash root still gave fresh reads. While uncovered, it now asks the depository for each batch of them, which costs that round trip.
 
 ## Test
 
-`ComebackTest.aCashRootThatIsShutOutDoesNotGoOnWithoutItsKeeper`, `norDoesOneThatWasUncoveredAlready` and `oldMachinesThatWereUncoveredStopToo`.
+`ComebackTest.aCashRootThatIsShutOutDoesNotGoOnWithoutItsKeeper`, `norDoesOneThatWasUncoveredAlready` and `oldMachinesThatWereUncoveredStopToo`. `UncoveredTest.machinesThatAreShutOutAnswerNothingEvenWithinTheirLease`.

@@ -40,7 +40,7 @@ The same argument shows what has no fix: the referee's machines go back together
 A ledger that is set up without a keeper is also still exposed. It could take tags too, but would then be slow for good and answer nobody while its referee is down. Its remedy is a keeper, which is the default.
 
 A vouch used to give up marked work with no precautions, so a cancelled sale could settle and a revoked token come back. It is now refused. `vouch --accept-local-loss` gives the work up, and the first leader then treats its books as restored.
-If every process dies between that leader's election and its next entry, a few milliseconds, the precautions are skipped.
+A crash just after that election [once skipped the precautions](skipped-precautions.md).
 
 A mark is written before its request is answered, and synced beside the loop, at once but at most once a second. So a power cut at every machine, and old directories on all of them, can together hide the last second or so. Left to the kernel, as at first, that was half a minute. Closing that would cost each write a third sync.
 

@@ -26,3 +26,4 @@ Serving only the other parent's tree fails in the same way for a write, whose re
 ## Test
 
 `ComebackTest.aLedgerThatRestartsWholeServesWhileItsOtherParentIsAway`. `KnownIssuesTest.aGroupThatRestartsWholeServesWhileAParentIsDown`, in `replica`, has no keeper, and is expected to fail.
+So are three cases of `KeptKnownIssuesTest`, each with the referee away: timers after a restart, a keeper that has returned, and a new ledger.

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Alarm;
@@ -48,6 +50,18 @@ class CoverTest extends KeptNetwork {
     assertThat(alarms(SELLER)).isEmpty();
     wipe(SELLER);
     assertHas(SELLER, "meanwhile");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "base"})
+  void aRunThatRotsAtTheKeeperIsReplacedBeforeItIsNeeded(String kind) {
+    open(SELLER, "local");
+    rig.run(500);
+    keeper.vault.rotten.add(keeper.vault.of(SELLER, kind).getLast().getLast());
+    rig.run(30_000);
+
+    wipe(SELLER);
+    assertHas(SELLER, "local");
   }
 
   @Test

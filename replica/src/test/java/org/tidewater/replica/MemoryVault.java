@@ -2,8 +2,11 @@ package org.tidewater.replica;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.Vault;
@@ -12,6 +15,9 @@ import org.tidewater.replica.port.Vault;
 final class MemoryVault implements Vault {
   final Map<String, List<byte[]>> files = new TreeMap<>();
   boolean full;
+
+  /** Records that fail their checksums. */
+  final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
 
   @Override
   public List<String> files(LedgerName ledger) {
@@ -32,7 +38,11 @@ final class MemoryVault implements Vault {
     if (record >= count(ledger, file)) {
       throw new IOException("no record " + record + " in " + file);
     }
-    return files.get(ledger + "/" + file).get(record);
+    byte[] found = files.get(ledger + "/" + file).get(record);
+    if (rotten.contains(found)) {
+      throw new IOException("record " + record + " of " + file + " is damaged");
+    }
+    return found;
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.tidewater.replica.Rig.SELLER;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,8 +67,26 @@ class UncoveredTest extends KeptNetwork {
     assertHalts(ledger);
   }
 
+  /** To machines whose clocks stood still while they were replaced, no time has passed. */
+  @ParameterizedTest
+  @FieldSource("ALL")
+  void machinesThatAreShutOutAnswerNothingEvenWithinTheirLease(LedgerName ledger) {
+    uncover();
+    Machine leader = rig.leader(ledger);
+    rig.drop = frame -> frame.from().ledger().equals(ledger) != frame.to().ledger().equals(ledger);
+    rig.run(5);
+    List<Answer<?>> answers = new ArrayList<>();
+
+    leader.replica().readFresh(Set.of(), LedgerReader::nowMillis, answers::add);
+    rig.run(50);
+    leader.replica().submit(List.of(Orders.open("late")), answers::add);
+
+    rig.runUntil(() -> answers.size() == 2);
+    assertThat(answers).allMatch(Answer.Failed.class::isInstance);
+  }
+
   @Test
-  void soDoThoseThatLackWhatAReadHasShown() {
+  void disksThatLackWhatAReadHasShownHalt() {
     uncover();
     Runnable rollBack = snapshot(SELLER);
     assertThat(rig.read(writeUnanswered(), UncoveredTest::hasIt)).isEqualTo(new Answer.Ok<>(true));

@@ -1,6 +1,5 @@
 package org.tidewater.cli.membership;
 
-import org.tidewater.cli.layout.FormerKeeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -18,6 +17,7 @@ import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.cli.layout.FormerKeeper;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Spares;
@@ -86,7 +86,8 @@ public final class RecoverCommand extends OperatorCommand {
 
   @Option(
       names = "--former-keeper",
-      description = "Goes back to the keeper from before 'replace --keeper'. Needs --even-if-running.")
+      description =
+          "Goes back to the keeper from before 'replace --keeper'. Needs --even-if-running.")
   private boolean fromFormerKeeper;
 
   @Option(
@@ -147,7 +148,9 @@ public final class RecoverCommand extends OperatorCommand {
    * none answers, they may have served since and been lost in their turn.
    */
   private boolean isUnderWay(Path marker) throws IOException {
-    if (!Files.exists(marker) || !Files.readString(marker).equals(names()) || askReplicas().answers().isEmpty()) {
+    if (!Files.exists(marker)
+        || !Files.readString(marker).equals(names())
+        || askReplicas().answers().isEmpty()) {
       return false;
     }
     for (ProcessPlan process : processes()) {

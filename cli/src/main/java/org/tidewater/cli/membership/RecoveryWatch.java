@@ -1,7 +1,5 @@
 package org.tidewater.cli.membership;
 
-import org.tidewater.server.config.KeptBy;
-import org.tidewater.cli.layout.FormerKeeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,6 +19,7 @@ import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.cli.layout.FormerKeeper;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.LocalNetwork;
@@ -28,6 +27,7 @@ import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.operate.RebuildWatch;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.cover.Turns;
+import org.tidewater.server.config.KeptBy;
 
 /** Follows a ledger's new replicas as they load from its keeper, until it serves. */
 final class RecoveryWatch {

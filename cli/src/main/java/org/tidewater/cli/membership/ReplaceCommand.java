@@ -1,6 +1,5 @@
 package org.tidewater.cli.membership;
 
-import org.tidewater.cli.layout.FormerKeeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.operator.Peers;
+import org.tidewater.cli.layout.FormerKeeper;
 import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;

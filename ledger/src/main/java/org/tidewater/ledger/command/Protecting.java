@@ -55,8 +55,7 @@ public sealed interface Protecting extends Command.Recovering {
 
   default void write(ByteWriter out) {
     switch (this) {
-      case Turn(CoverTag tag, boolean covers) ->
-          tag.write(out.writeByte(1).writeBoolean(covers));
+      case Turn(CoverTag tag, boolean covers) -> tag.write(out.writeByte(1).writeBoolean(covers));
       case Granted(CoverTag tag) -> tag.write(out.writeByte(2));
       case Waived() -> out.writeByte(3);
       case Swap(LedgerName child, CoverTag previous, CoverTag next) -> {
@@ -66,7 +65,8 @@ public sealed interface Protecting extends Command.Recovering {
       }
       case Halted(Cause cause) -> out.writeByte(5).writeEnum(cause);
       case Renewal(CoverTag tag) -> tag.write(out.writeByte(6));
-      case Started(int term, boolean reloaded) -> out.writeByte(8).writeInt(term).writeBoolean(reloaded);
+      case Started(int term, boolean reloaded) ->
+          out.writeByte(8).writeInt(term).writeBoolean(reloaded);
       case ControlsLost() -> out.writeByte(7);
     }
   }

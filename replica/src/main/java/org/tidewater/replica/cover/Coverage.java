@@ -1,5 +1,7 @@
 package org.tidewater.replica.cover;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.operate.Protection;
@@ -145,13 +147,10 @@ public final class Coverage {
       if (feed != null && turns.isFeedingItsCover(feed)) {
         fence.askKeeper(feed);
       }
-    } else if (holder == null
-        || protection.referee() == null
-        || !protection.hasTurned()
-        || protection.isWaived()) {
-      if (isLeased()) {
-        fence.pass();
-      }
+    } else if (holder == null || !protection.hasTurned() || protection.isWaived()) {
+      fence.pass();
+    } else if (protection.referee() == null) {
+      fence.askDepository(requireNonNull(presence), nowMillis);
     } else if (!turns.isLogging() && protection.isGranted()) {
       fence.askReferee(holder, protection.tag(), nowMillis);
     }

@@ -12,6 +12,7 @@ final class Fence {
   private @Nullable Runnable waiting;
   private boolean asked;
   private long round;
+  private long askedMillis;
 
   void await(Runnable done) {
     waiting = done;
@@ -44,6 +45,15 @@ final class Fence {
     if (!asked) {
       asked = true;
       referee.ask(tag, tag, nowMillis);
+    }
+  }
+
+  /** For the cash root, which has no referee. A lease would outlast a clock that stood still. */
+  void askDepository(Presence depository, long nowMillis) {
+    askedMillis = asked ? askedMillis : nowMillis;
+    asked = true;
+    if (depository.isHeardSince(askedMillis, nowMillis)) {
+      pass();
     }
   }
 

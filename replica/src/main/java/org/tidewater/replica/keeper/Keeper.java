@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,19 @@ import org.tidewater.replica.wire.PacketCodec;
  * from memory. Its driver calls it on one thread.
  */
 public final class Keeper {
+  /** One ledger's files are checked so often, since every answer waits meanwhile. */
+  private static final int PATROL_MILLIS = 250;
+
   private final Clock clock;
   private final Network network;
   private final Vault vault;
   private final Observer observer;
   private final BiPredicate<HostId, LedgerName> isMember;
-  private final Map<LedgerName, Runs> ledgers = new TreeMap<>();
+  private final NavigableMap<LedgerName, Runs> ledgers = new TreeMap<>();
   private boolean stopped;
   private long refused;
+  private @Nullable LedgerName patrolled;
+  private long patrolMillis;
 
   /** {@code isMember} says whether a host has a replica of a ledger that is kept here. */
   public Keeper(
@@ -68,8 +74,19 @@ public final class Keeper {
         }
       }
       send(from, replies);
+      patrolIfDue();
     } catch (IOException | RuntimeException e) {
       halt(e);
+    }
+  }
+
+  private void patrolIfDue() throws IOException {
+    if (!ledgers.isEmpty() && clock.monotonicMillis() >= patrolMillis) {
+      Map.Entry<LedgerName, Runs> next = patrolled == null ? null : ledgers.higherEntry(patrolled);
+      next = next == null ? ledgers.firstEntry() : next;
+      patrolled = next.getKey();
+      next.getValue().patrol();
+      patrolMillis = clock.monotonicMillis() + PATROL_MILLIS;
     }
   }
 

@@ -176,6 +176,15 @@ final class Run {
     }
   }
 
+  boolean isOpen() {
+    return status == Status.OPEN;
+  }
+
+  /** Its leader is then refused, and opens another run with a whole new base. */
+  void abandon() {
+    status = Status.BROKEN;
+  }
+
   boolean isTaken() {
     return taken;
   }

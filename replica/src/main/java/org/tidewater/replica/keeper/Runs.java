@@ -27,6 +27,7 @@ final class Runs {
   private final Clock clock;
   private final Observer observer;
   private final Register register;
+  private final Patrol patrol;
   private @Nullable Run named;
   private @Nullable Run opened;
   private boolean damaged;
@@ -37,6 +38,7 @@ final class Runs {
     this.locker = locker;
     this.observer = observer;
     register = new Register(locker);
+    patrol = new Patrol(locker);
     Register.Found found = register.recover(observer);
     named = found.named();
     opened = found.opened();
@@ -67,6 +69,22 @@ final class Runs {
       case KeeperFrame.ReadEntries(long nonce, CoverTag tag, Position after) ->
           read(nonce, tag, nowMillis, run -> run.read(nonce, after));
     };
+  }
+
+  /** Checks a little more of the run that covers the ledger. */
+  void patrol() throws IOException {
+    Run run = named;
+    if (run == null || !run.isOpen()) {
+      return;
+    }
+    try {
+      patrol.step(run.chain());
+    } catch (IOException e) {
+      observer.warn(
+          locker.ledger() + ": its run is damaged, and must be sent again: " + e.getMessage());
+      run.abandon();
+      register.save(named, opened);
+    }
   }
 
   private Stream<Run> both() {

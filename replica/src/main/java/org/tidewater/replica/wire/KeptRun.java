@@ -30,7 +30,7 @@ public record KeptRun(
     OPEN,
     /** It takes nothing more, and holds all that the keeper acknowledged. */
     CLOSED,
-    /** It was open when the keeper crashed, so its end may be missing. */
+    /** It was open when the keeper crashed or found damage, so its end may be missing. */
     BROKEN
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.replica.answer.Fitness;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Fitness;
 
 /** A ledger's links, closures and recovery, as the API shows them. */
 public final class Conditions {
@@ -55,7 +55,8 @@ public final class Conditions {
       return Condition.Stage.HALTED; // Such a group has no leader, so its books cannot say so.
     }
     return switch (recovery.stage()) {
-      case SERVING -> recovery.awaitsParent() ? Condition.Stage.UNCONFIRMED : Condition.Stage.SERVING;
+      case SERVING ->
+          recovery.awaitsParent() ? Condition.Stage.UNCONFIRMED : Condition.Stage.SERVING;
       case FROM_BACKUP, CONFIRMING -> Condition.Stage.UNCONFIRMED;
       case BEHIND -> Condition.Stage.BEHIND;
       case HALTED -> Condition.Stage.HALTED;

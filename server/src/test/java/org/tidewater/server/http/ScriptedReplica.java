@@ -54,6 +54,8 @@ final class ScriptedReplica implements Replica {
   /** While false, it answers nothing and shows no events, like a replica that is cut off. */
   volatile boolean connected = true;
 
+  volatile boolean disksOld;
+
   /** While false, its leader waits for a parent's word. */
   volatile boolean open = true;
 
@@ -259,7 +261,7 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public Fitness fitness() {
-    return Fitness.of(inspect().recovery());
+    return disksOld ? Fitness.DISKS_OLD : Fitness.of(inspect().recovery());
   }
 
   @Override

@@ -1,0 +1,84 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.replica.Rig.RESERVE;
+import static org.tidewater.replica.Rig.SELLER;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus.State;
+
+/** As {@link KnownIssuesTest}, for ledgers that have a keeper. */
+class KeptKnownIssuesTest extends KeptNetwork {
+  private void assertNoReadLacksIt() {
+    rig.run(10_000);
+    Answer<Boolean> found =
+        rig.read(
+            rig.leader(SELLER),
+            books -> books.accounts(null, null, 9).contains(new AccountPath("confirmed")));
+    assertThat(found).isNotEqualTo(new Answer.Ok<>(false));
+  }
+
+  @Test
+  @ExpectedToFail(value = "rollback-with-keeper-unnoticed", withExceptions = AssertionError.class)
+  void aRollbackWithTheKeeperIsNoticedThoughNoTagFollowedTheWork() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "confirmed");
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    rollBack.run();
+
+    assertNoReadLacksIt();
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-directories-unnoticed", withExceptions = AssertionError.class)
+  void soIsThatOfAnUncoveredLedgerWithItsReferee() {
+    keeper.kill();
+    ALL.forEach(ledger -> await(ledger, State.UNCOVERED));
+    List<Machine> machines = ALL.stream().flatMap(ledger -> rig.group(ledger).stream()).toList();
+    List<MemoryDisk> old = machines.stream().map(machine -> machine.disk.backup()).toList();
+    open(SELLER, "confirmed");
+    machines.forEach(machine -> machine.restartWith(old.get(machines.indexOf(machine))));
+
+    assertNoReadLacksIt();
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
+  void aCoveredGroupThatRestartsWholeRunsItsTimersWhileItsRefereeIsDown() {
+    Orders.expectInVain(rig, SELLER, "due", 20_000);
+    rig.group(RESERVE).forEach(Machine::kill);
+    long restartMillis = rig.wallMillis();
+    restart(SELLER);
+    rig.run(30_000);
+
+    assertThat(rig.leader(SELLER).replica().inspect().nowMillis()).isGreaterThan(restartMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
+  void aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown() {
+    keeper.stop();
+    await(SELLER, State.UNCOVERED);
+    rig.group(RESERVE).forEach(Machine::kill);
+    keeper.start();
+    rig.run(10_000);
+
+    assertThat(rig.submit(rig.leader(SELLER), Orders.open("served"))).isInstanceOf(Answer.Ok.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
+  void aNewLedgerWithAKeeperServesBeforeItsRefereeHasAnswered() {
+    Rig alone = new Rig(1, 3, Rig.SMALL, SELLER).startAnewWithKeeper(true);
+    alone.run(10_000);
+
+    assertThat(alone.submit(alone.leader(SELLER), Orders.open("served")))
+        .isInstanceOf(Answer.Ok.class);
+  }
+}
