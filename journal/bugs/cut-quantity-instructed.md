@@ -10,11 +10,10 @@ Many programs write no line break after the last row, so the cut file has exactl
 
 ## Fix
 
-There is none. A reader is a function of the bytes, and the file for 1000 without its last byte is the file for 100. So any reader that refuses the first refuses the second, and RFC 4180 allows the second. Only something that is declared beside the rows can tell them apart, and `require-totals` makes a ledger demand that.
+The cut file and a whole one have the same bytes, so both are refused. A last cell that is a number needs a line break, a total, quotes or a ticket, unless it has all its decimals after a mark that is surely decimal.
 
-With no total it is read, because it matches nothing: it is a tenth of the other side's figure or less. A ticket's taker is refused under that field. A counterparty can still accept it as an allegement.
-[Cuts that could settle](../declared-totals.md#the-last-cell) are refused. A quantity total or a control total shows this one too.
+Up to 0.4.0 it was read, on the ground that it matches nothing. But a counterparty can accept it as an allegement. The cost is that a whole file with `quantity` last and no final line break is refused, with the advice to add one.
 
 ## Test
 
-`DamagedFileTest.aCutQuantityIsRefusedWithoutATotal` is expected to fail.
+`DamagedFileTest.aCutQuantityIsRefusedWithoutATotal` and `anAmountThatMayHaveLostWholeDigitsNeedsALineBreak`.

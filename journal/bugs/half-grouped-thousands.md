@@ -23,4 +23,4 @@ Such a number is refused by row and field if the file also has the other decimal
 ## Cost
 
 A comma-separated file whose only decimal commas are like `2500,000` needs `--decimal-mark comma`. A file that mixes both marks and has such a number must be mended.
-With another separator and no number that shows the other mark, `2500,000` is still 2500: an export with three decimals has the very same bytes.
+With another separator, `2500,000` and `2500.000` are refused too, unless another number shows the mark. An export whose every number has three decimals needs `--decimal-mark`.

@@ -26,7 +26,7 @@ So the door opens a second after the first EXPECT, which the parents have seen a
 
 ## What is left
 
-Each is a missing answer, and not a wrong one. State the date on the issuer's side, or trade by name.
+A short or held issuer hears once it could settle. In the other cases below no note can go, so a taker's date is refused if it is on a later day and over two hours away. Refusing every such date would refuse each sese.023 that takes an undated ticket today. State the date on the issuer's side, or trade by name.
 
 | Case | Why |
 |---|---|

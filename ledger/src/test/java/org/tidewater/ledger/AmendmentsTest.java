@@ -8,6 +8,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.OpenInstructions;
@@ -60,6 +64,29 @@ class AmendmentsTest extends NamedDesks {
     assertThat(page(null).rows().getFirst().instruction().reference())
         .as("the most urgent")
         .isEqualTo(sales.get(140).first.reference());
+  }
+
+  @Test
+  void noVersionActsAgainOnceItsInstructionIsForgotten() {
+    Draft first = due(20 * 86_400);
+    Draft second = due(19 * 86_400);
+    Handle sale = first.send();
+    Handle reused = first.send();
+    for (Handle each : List.of(sale, reused)) {
+      second.amend(each, 1);
+      sale().amend(each, 2);
+    }
+    for (int hour = 0; hour < 30; hour++) {
+      net.tickAt(net.nowMillis + 3_600_000);
+      net.apply("alpha", new Command.Tick());
+    }
+    due(60).send();
+    assertThat(sale.now()).as("forgotten").isNull();
+
+    Result used = new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE);
+    assertThat(first.amend(sale, 0)).isEqualTo(used);
+    assertThat(due(600).amend(reused, 0)).isInstanceOf(Result.Accepted.class);
+    assertThat(second.amend(reused, 1)).isEqualTo(used);
   }
 
   private Draft due(int seconds) {

@@ -157,6 +157,23 @@ class BusinessDaysTest extends NamedDesks {
   }
 
   @Test
+  void aMatchedOneHasSixtyBusinessDaysHoweverFewAreOpen() {
+    BusinessCalendar usual = net.ledgers.get("M").rulebook().calendar();
+    var fridays =
+        new BusinessCalendar(usual.zone(), usual.offsets(), 0x10, List.of(), usual.hours());
+    net.apply("M", new Command.Publish(fridays, Revision.ANY));
+    Handle sale = on(FRIDAY, sale()).held().send();
+    Handle purchase = on(FRIDAY, purchase()).send();
+    net.pass(10_000);
+    assertThat(schedule(sale).lastDay()).isEqualTo(FRIDAY + 420);
+
+    goPast(FRIDAY + 420, 9);
+    hold(sale, false);
+    net.pass(10_000);
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @Test
   void yesterdaysDateIsDueTodayButNotTwiceUnderOneReference() {
     Handle sale = on(FRIDAY - 1, sale()).send();
     Handle purchase = on(FRIDAY - 1, purchase()).send();

@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
@@ -170,6 +172,20 @@ class TakersDateTest {
         .forEach(ledger -> net.apply(ledger, new Command.Restrict(null, false, Revision.ANY)));
     net.pass(70_000);
     assertThat(heardBy(sale)).isEqualTo(tomorrow);
+  }
+
+  @Test
+  void aLaterDayIsRefusedIfTheIssuerCannotHearOfIt() {
+    SettlementDate later = SettlementDate.ofDay(tomorrow.epochDay() + 1);
+    Order.Settle sale = Orders.sale(split(SHARE, 1), later.nominalDeadline(), 0);
+    Order.Settle purchase =
+        TestNetwork.answer(sale.ticketFor(net.drawSecret().hash()), Scope.NETWORK, 0);
+
+    assertThat(net.submit("beta", purchase.deferred(later, false)))
+        .isEqualTo(new Result.Refused(Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE));
+    assertThat(net.submit("beta", purchase.deferred(tomorrow, false)))
+        .as("two minutes away")
+        .isInstanceOf(Result.Accepted.class);
   }
 
   private Order saleOf(long shares) {

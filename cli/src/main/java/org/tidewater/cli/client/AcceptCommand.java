@@ -29,6 +29,11 @@ public final class AcceptCommand extends SettlingCommand {
         sent != null && id.equals(sent.allegement())
             ? sent
             : find(client).acceptance(reference(), null);
+    require(
+        theirs.isin() != null
+            || terms.text(InstructionField.SECURITIES_ACCOUNT) == null
+            || terms.text(InstructionField.CASH_ACCOUNT) == null,
+        "a payment has one account, so give only one of --account and --cash-account");
     InstructionRequest request = inItsOnlyAccount(terms.over(theirs));
     return follow(client, report(client.instructAfresh(() -> request)));
   }

@@ -1,6 +1,7 @@
 package org.tidewater.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
@@ -8,8 +9,11 @@ import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -137,6 +141,97 @@ class ByNameTest {
         .isEqualTo(day.minusDays(1).toString());
   }
 
+  @Test
+  void aWorksheetDoesNotMoveSharedCashToOneAccount() {
+    live.client(ALDER).open(List.of("income")).join();
+    live.succeed(
+        sell("shared", 6012, "600")
+            + " --allocate-cash income=400 --allocate-cash "
+            + ACCOUNT
+            + "=200");
+    assertThatThrownBy(() -> correctInWorksheet(",6012,", ",66,"))
+        .hasMessageContaining("securities_account");
+    assertThat(termsOf("shared").cashAllocations()).hasSize(2);
+  }
+
+  @Test
+  void aFileThatIsSentAgainIsAnsweredWithItsAmendedTerms() throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("again.csv"),
+            "reference,side,isin,quantity,amount,currency,deadline,account,counterparty\n"
+                + "again,sell,%s,7001,71.00,USD,%s,%s,birch\n"
+                    .formatted(
+                        LiveNetwork.SHARES,
+                        Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS),
+                        ACCOUNT));
+    Path answer = folder.resolve("answer.csv");
+    live.succeed("instruct --ledger alder --by-name " + file);
+    live.succeed("amend again --ledger alder --quantity 7002");
+    live.succeed("instruct --ledger alder --by-name " + file + " --out " + answer);
+    assertThat(answer).content().contains(",7002,").doesNotContain(",7001,");
+  }
+
+  @Test
+  void aDryRunRefusesTheSecondAcceptanceOfOneAllegement() throws Exception {
+    live.succeed(buy("once", 8001, "81.81"));
+    String id = awaitAllegement(ALDER, "81.81").id();
+    Path sheet = folder.resolve("alleged.csv");
+    live.succeed("allegements --ledger alder --out " + sheet);
+    List<String> lines = Files.readAllLines(sheet);
+    String row =
+        lines.stream()
+            .filter(line -> line.startsWith("A-" + id + ","))
+            .findAny()
+            .orElseThrow()
+            .replace("Z,", "Z," + ACCOUNT);
+    Files.write(sheet, List.of(lines.getFirst(), row, "other" + row));
+    assertThat(live.fail("instruct --ledger alder --dry-run " + sheet))
+        .contains("1 would be accepted", "1 refused");
+  }
+
+  @Test
+  void aPaymentIsNotAcceptedIntoTwoAccounts() throws InterruptedException {
+    live.succeed(
+        "transfer --ledger alder --reference dues --counterparty birch --asset USD --amount 6.66 --from "
+            + ACCOUNT);
+    String id = awaitAllegement(BIRCH, "6.66").id();
+    assertThat(
+            live.run("accept " + id + " --ledger birch --cash-account other --account " + ACCOUNT)
+                .toString())
+        .contains("give only one");
+  }
+
+  @Test
+  void aDeskSeesTheFailsOnItsAccountsWhoeverInstructedThem() {
+    live.succeed(
+        sell("missed", 91, "9100")
+            + " --settlement-date "
+            + LocalDate.now(ZoneOffset.UTC).minusDays(2));
+    live.client(ALDER).open(List.of("apart")).join();
+    assertThat(failsSeenFrom("own", ACCOUNT)).contains("missed");
+    assertThat(failsSeenFrom("apart", "apart")).doesNotContain("missed");
+  }
+
+  private static String failsSeenFrom(String desk, String account) {
+    Path profile = folder.resolve(desk + ".json");
+    live.succeed(
+        "credential issue --ledger alder %s --role trader --account %s --out %s"
+            .formatted(desk, account, profile));
+    return live.succeed("fails --profile " + profile);
+  }
+
+  private static Allegement awaitAllegement(LedgerName ledger, String amount)
+      throws InterruptedException {
+    Supplier<Optional<Allegement>> alleged =
+        () ->
+            live.client(ledger).desk().allegements(null, 100).join().allegements().stream()
+                .filter(one -> amount.equals(one.amount()))
+                .findAny();
+    LiveNetwork.await("it is alleged", () -> alleged.get().isPresent());
+    return alleged.get().orElseThrow();
+  }
+
   /** Sends back only the rows that have the wrong text. */
   private static void correctInWorksheet(String wrong, String right) throws IOException {
     Path sheet = Files.createTempDirectory(folder, "sheet").resolve("unmatched.csv");
@@ -159,15 +254,10 @@ class ByNameTest {
     live.succeed(
         "transfer --ledger alder --reference fee --counterparty birch --asset USD --amount 5.55 --from "
             + ACCOUNT);
-    Supplier<Optional<Allegement>> alleged =
-        () ->
-            live.client(BIRCH).desk().allegements(null, 100).join().allegements().stream()
-                .filter(one -> "5.55".equals(one.amount()))
-                .findAny();
-    LiveNetwork.await("it is alleged", () -> alleged.get().isPresent());
+
     String accept =
         "accept "
-            + alleged.get().orElseThrow().id()
+            + awaitAllegement(BIRCH, "5.55").id()
             + " --ledger birch --wait --account "
             + ACCOUNT;
     assertThat(live.succeed(accept)).contains("settled");

@@ -176,6 +176,10 @@ class InstructionFieldsTest {
   @ParameterizedTest
   @FieldSource("REQUESTS")
   void throughTheOptions(InstructionRequest request) {
+    assertThat(fromOptions(request)).isEqualTo(request);
+  }
+
+  static InstructionRequest fromOptions(InstructionRequest request) {
     List<String> arguments = new ArrayList<>();
     for (InstructionField field : given(request)) {
       if (field.form() == ALLOCATIONS) {
@@ -189,10 +193,8 @@ class InstructionFieldsTest {
     InstructCommand command = new InstructCommand();
     new CommandLine(command).parseArgs(arguments.toArray(String[]::new));
 
-    assertThat(
-            InstructionRequest.of(command.terms::value)
-                .with(InstructionField.REFERENCE, command.reference()))
-        .isEqualTo(request);
+    return InstructionRequest.of(command.terms::value)
+        .with(InstructionField.REFERENCE, command.reference());
   }
 
   /** The form spells the side as an action, and a block in its account's box. */
@@ -212,7 +214,7 @@ class InstructionFieldsTest {
     }
   }
 
-  private static InstructionRequest read(String csv) {
+  static InstructionRequest read(String csv) {
     List<InstructionRow> rows =
         InstructionFile.read(
             "a.csv",
@@ -225,11 +227,11 @@ class InstructionFieldsTest {
     return rows.getFirst().instruction();
   }
 
-  private static String row(InstructionRequest request) {
+  static String row(InstructionRequest request) {
     return given(request).stream().map(field -> field.textOf(request)).collect(joining(","));
   }
 
-  private static List<InstructionField> given(InstructionRequest request) {
+  static List<InstructionField> given(InstructionRequest request) {
     return Stream.of(InstructionField.values()).filter(field -> field.of(request) != null).toList();
   }
 

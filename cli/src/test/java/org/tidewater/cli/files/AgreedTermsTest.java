@@ -91,6 +91,15 @@ class AgreedTermsTest {
   }
 
   @Test
+  void aNameThatLooksLikeABicLeavesNoSellerUnchecked() {
+    String ticket = ticketOf("instruct --ledger alder --side sell --counterparty VANGUARD" + TERMS);
+    String buy =
+        "instruct --ledger birch --side buy --hold --party VANGUARD --ticket " + ticket + TERMS;
+    assertThat(live.fail(buy + " --counterparty cedar")).contains("ticket_mismatch");
+    live.succeed(buy + " --counterparty alder");
+  }
+
+  @Test
   void aCommandsNumbersArePlainDigitsToo() {
     assertThat(live.fail("instruct --ledger alder --side sell --deadline 1h --priority ٣" + TERMS))
         .contains("plain digits");

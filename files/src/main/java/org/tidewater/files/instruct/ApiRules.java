@@ -23,7 +23,19 @@ public interface ApiRules {
    */
   Asset security(String isin);
 
+  /** 0 for a bad code, which gets an error of its own. */
+  default int decimalsOf(String isin) {
+    try {
+      return security(Words.code(isin)).decimals();
+    } catch (IllegalArgumentException _) {
+      return 0;
+    }
+  }
+
   boolean isFaceAmount(String isin);
+
+  /** Whether the ledger's cards show that these do not name one counterparty. */
+  boolean areTwoParties(String name, String other);
 
   /** Whether a longer account starts with this one, and its sender could use both. */
   boolean startsAnotherAccount(String account);

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,7 +66,9 @@ final class ColumnLayout {
   private final Set<Integer> reported = new HashSet<>();
   private final Twins twins;
   private final int lastRead;
-  private final boolean statesFaceAmounts;
+  private final int[] faceAmountPositions;
+  private final int[] unitsPositions;
+  private final int[] otherNamePositions;
   private final int tradeDatePosition;
 
   ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
@@ -89,9 +92,10 @@ final class ColumnLayout {
     if (!positions.containsKey(Column.DEADLINE) && !positions.containsKey(Column.SETTLEMENT_DATE)) {
       throw problems.stop(header.line(), "the header lacks deadline, or settlement_date");
     }
-    statesFaceAmounts =
-        has(Column.QUANTITY)
-            && ColumnSynonyms.isFaceAmount(name(positions.getOrDefault(Column.QUANTITY, 0)));
+    faceAmountPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isFaceAmount(name(at)));
+    unitsPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isUnits(name(at)));
+    otherNamePositions = positionsOf(Column.COUNTERPARTY, at -> uses.get(at) == Use.ECHO);
+
     lastRead = Collections.max(positions.values());
     tradeDatePosition =
         IntStream.range(0, header.width())
@@ -127,8 +131,33 @@ final class ColumnLayout {
     return positions.containsKey(column);
   }
 
-  boolean statesFaceAmounts() {
-    return statesFaceAmounts;
+  boolean statesFaceAmount(List<String> cells) {
+    return !filled(cells, faceAmountPositions).isEmpty();
+  }
+
+  boolean statesUnits(List<String> cells) {
+    return !filled(cells, unitsPositions).isEmpty();
+  }
+
+  /** What the row calls its counterparty, besides the name that is read. */
+  List<String> otherNames(List<String> cells) {
+    return filled(cells, otherNamePositions);
+  }
+
+  private static List<String> filled(List<String> cells, int[] positions) {
+    return positions.length == 0
+        ? List.of()
+        : IntStream.of(positions)
+            .mapToObj(at -> CsvRow.text(cells, at))
+            .filter(cell -> !cell.isEmpty())
+            .toList();
+  }
+
+  private int[] positionsOf(Column column, IntPredicate wanted) {
+    return IntStream.range(0, header.width())
+        .filter(at -> columns.get(at) == column)
+        .filter(wanted)
+        .toArray();
   }
 
   int tradeDatePosition() {
@@ -287,7 +316,7 @@ final class ColumnLayout {
     return null;
   }
 
-  /** One party has a code, a name, a BIC and an LEI, and those cannot be compared. */
+  /** One party has a code, a name, a BIC and an LEI, and only its card can compare those. */
   private boolean namesOtherwise(CsvRecord row, int position, Column meant) {
     return (meant == Column.PARTY || meant == Column.COUNTERPARTY)
         && !text(row, meant).isEmpty()

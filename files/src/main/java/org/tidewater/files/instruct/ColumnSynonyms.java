@@ -17,6 +17,7 @@ import org.tidewater.files.csv.Titles;
 final class ColumnSynonyms {
   private static final String FACE_AMOUNTS = "face amount, FaceAmt";
 
+  private static final String UNITS = "shares, units";
   private static final Pattern COMMA = Pattern.compile(",");
   private static final Pattern SERIAL =
       Pattern.compile(".*(id|no|number|ref|reference)|row|line|index");
@@ -70,6 +71,10 @@ final class ColumnSynonyms {
     return keys(FACE_AMOUNTS).contains(Titles.key(title));
   }
 
+  static boolean isUnits(String title) {
+    return keys(UNITS).contains(Titles.key(title));
+  }
+
   static boolean isTradeDate(String title) {
     return TRADE_DATES.contains(Titles.key(title));
   }
@@ -87,7 +92,7 @@ final class ColumnSynonyms {
           """;
       case SIDE -> "direction, buy/sell, deliver/receive, movement type";
       case ISIN -> "isin code, security isin";
-      case QUANTITY -> "qty, shares, units, settlement quantity, " + FACE_AMOUNTS;
+      case QUANTITY -> "qty, settlement quantity, " + UNITS + ", " + FACE_AMOUNTS;
       case AMOUNT -> "settlement amount, net amount, cash amount, consideration, net consideration";
       case CURRENCY -> "ccy, currency code, settlement currency, settlement ccy";
       case DEADLINE -> "cut-off, settlement deadline";

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -57,6 +58,10 @@ final class CsvInstructions {
   private final RowWitnesses witnesses = new RowWitnesses();
   private final Set<Total> totalled = EnumSet.noneOf(Total.class);
   private final List<Stated> stated = new ArrayList<>();
+
+  /** By reference, whom each block's first row names. */
+  private final Map<String, Map<Column, String>> partiesOfBlocks = new HashMap<>();
+
   private int largestScale;
   private int mostDecimals;
   private @Nullable Ending ending;
@@ -107,7 +112,7 @@ final class CsvInstructions {
 
   /** Keeps the rows that state totals, and hands on the others. */
   private RowAction sorting(ColumnLayout layout, RowAction action, Problems problems) {
-    Ending end = new Ending(layout, rules, totalled.contains(Total.CONTROL_TOTAL));
+    Ending end = new Ending(layout, rules, totalled);
     ending = end;
     char separator = layout.header().separator();
     return new RowAction() {
@@ -159,7 +164,7 @@ final class CsvInstructions {
   }
 
   private RowAction observing(ColumnLayout layout) {
-    RunOns runOns = new RunOns(layout, witnesses, totalled);
+    RunOns runOns = new RunOns(layout, witnesses, totalled, rules);
     return (row, _) -> {
       runOns.observe(row);
       numbers.observe(layout.text(row, Column.QUANTITY));
@@ -171,7 +176,7 @@ final class CsvInstructions {
   }
 
   private RowAction drafting(ColumnLayout layout, Consumer<InstructionDraft> action) {
-    RunOns runOns = new RunOns(layout, witnesses, totalled);
+    RunOns runOns = new RunOns(layout, witnesses, totalled, rules);
     return (row, quoted) -> {
       long number = row.getStartingLineNumber();
       InstructionDraft draft = draft(layout, number, row.getFields(), numbers::plain);
@@ -185,6 +190,9 @@ final class CsvInstructions {
           quoted,
           cells -> draft(layout, number, cells, numbers::anyReading).finish(rules),
           draft);
+      if (draft.isInBlock()) {
+        partiesOfBlocks.putIfAbsent(layout.text(row, Column.REFERENCE), draft.parties());
+      }
       action.accept(draft);
     };
   }
@@ -217,8 +225,12 @@ final class CsvInstructions {
           isOfWorksheet ? Cells.unguarded(text) : text,
           spelling(layout, row, column, draft, reader));
     }
-    if (layout.statesFaceAmounts()) {
-      draft.statesFaceAmount(true);
+    draft.counts(layout.statesUnits(row), layout.statesFaceAmount(row));
+    draft.alsoCallsCounterparty(layout.otherNames(row));
+    if (draft.isInBlock()) {
+      partiesOfBlocks
+          .getOrDefault(layout.text(row, Column.REFERENCE), Map.of())
+          .forEach(draft::setIfAbsent);
     }
     // Or the sales that happen to lack an id would get tickets, among others that match.
     if (layout.has(Column.COMMON_ID) && draft.get(Column.COUNTERPARTY) != null) {
@@ -275,13 +287,7 @@ final class CsvInstructions {
 
   /** It matters only to a quantity with a point or a comma, and most have none. */
   private int decimalsOf(String isin, String quantity) {
-    try {
-      return NumberSpelling.decimals(quantity) == 0
-          ? 0
-          : rules.security(Words.code(isin)).decimals();
-    } catch (IllegalArgumentException _) {
-      return 0; // The ISIN gets an error of its own.
-    }
+    return NumberSpelling.decimals(quantity) == 0 ? 0 : rules.decimalsOf(isin);
   }
 
   static int scale(String currency) {

@@ -2,11 +2,16 @@ package org.tidewater.files.instruct;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
+import org.tidewater.files.Total;
 import org.tidewater.files.iso.Aliases;
 
 /**
@@ -28,9 +33,12 @@ final class Ending {
       Pattern.compile("(?i)(Z|UTC|GMT|[+-]\\d\\d:?\\d\\d)$");
   private static final Pattern ENDS_IN_ONE_DIGIT = Pattern.compile("\\D\\d$");
 
+  /** As 1.25 may be the start of 1.250,00. */
+  private static final Pattern START_OF_THOUSANDS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{1,3}");
+
   private final ColumnLayout layout;
   private final ApiRules rules;
-  private final boolean amountsAreTotalled;
+  private final Set<Total> totalled;
   private @Nullable CsvRecord last;
   private boolean lastIsQuoted;
 
@@ -38,11 +46,12 @@ final class Ending {
   private boolean hasRows;
   private int longestTime;
   private boolean datesHaveTimes;
+  private final Set<DecimalMark> decimalMarks = EnumSet.noneOf(DecimalMark.class);
 
-  Ending(ColumnLayout layout, ApiRules rules, boolean amountsAreTotalled) {
+  Ending(ColumnLayout layout, ApiRules rules, Set<Total> totalled) {
     this.layout = layout;
     this.rules = rules;
-    this.amountsAreTotalled = amountsAreTotalled;
+    this.totalled = totalled;
   }
 
   void note(CsvRecord row, BitSet quoted) {
@@ -56,6 +65,9 @@ final class Ending {
     hasRows = true;
     if (last != null) {
       longestTime = Math.max(longestTime, timeLength(layout.text(last, Column.DEADLINE)));
+      if (decimalMarks.isEmpty() && layout.header().separator() != ',') {
+        decimalMarkOf(layout.text(last, Column.AMOUNT)).ifPresent(decimalMarks::add);
+      }
       datesHaveTimes |= layout.text(last, Column.SETTLEMENT_DATE).contains(":");
     }
     last = null;
@@ -86,17 +98,20 @@ final class Ending {
                     (isShort ? SHORT : OPEN) + ADVICE)));
   }
 
-  /**
-   * A number that has lost a whole digit matches nothing that the other side states. One that has
-   * lost only decimals may be within the tolerance, and the other side may take a deadline as
-   * given.
-   */
+  /** The other side may accept a cut number or deadline as given, unless a ticket has the whole. */
   private boolean mayGoOn(CsvRecord row, Column column, String cell, boolean isShort) {
     boolean hasCash = !layout.text(row, Column.CURRENCY).isEmpty();
     return switch (column) {
       case SIDE, TICKET -> false; // No part of one passes, and a ledger refuses a lack of one.
-      case ISIN, CURRENCY, QUANTITY -> isShort;
-      case AMOUNT -> isShort || mayLackDecimals(row, cell);
+      case ISIN, CURRENCY -> isShort;
+      case QUANTITY ->
+          isShort
+              || (isUnchecked(row, cell, Total.QUANTITY_TOTAL)
+                  && numberMayGoOn(cell, rules.decimalsOf(layout.text(row, Column.ISIN))));
+      case AMOUNT ->
+          isShort
+              || (isUnchecked(row, cell, Total.CONTROL_TOTAL)
+                  && numberMayGoOn(cell, CsvInstructions.scale(layout.text(row, Column.CURRENCY))));
       case ACCRUED_INTEREST ->
           hasCash
               && NumberSpelling.decimals(cell)
@@ -137,13 +152,22 @@ final class Ending {
     return colon < 0 ? 0 : cell.length() - colon;
   }
 
-  private boolean mayLackDecimals(CsvRecord row, String cell) {
-    int scale = CsvInstructions.scale(layout.text(row, Column.CURRENCY));
-    return scale > 0
-        && !cell.isEmpty()
-        && NumberSpelling.decimals(cell) != scale
-        && !amountsAreTotalled
-        && !hasTicket(row);
+  private boolean isUnchecked(CsvRecord row, String number, Total total) {
+    return !number.isEmpty() && !totalled.contains(total) && !hasTicket(row);
+  }
+
+  /** Only all its decimals show that a number is whole, and only if its mark is surely decimal. */
+  private boolean numberMayGoOn(String number, int scale) {
+    return scale == 0
+        || NumberSpelling.decimals(number) != scale
+        || (layout.header().separator() != ','
+            && START_OF_THOUSANDS.matcher(number).matches()
+            && decimalMarks.stream().noneMatch(mark -> mark.isIn(number)));
+  }
+
+  private static Optional<DecimalMark> decimalMarkOf(String number) {
+    List<DecimalMark> fitting = NumberSpelling.fitting(number);
+    return fitting.size() == 1 ? Optional.of(fitting.getFirst()) : Optional.empty();
   }
 
   /** A ledger holds such a row to its ticket's terms exactly. */

@@ -102,7 +102,7 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
       }
       out.writeRecord(titles);
       for (RowVerdict verdict : all) {
-        InstructionRequest terms = verdict.row().instruction();
+        InstructionRequest terms = terms(verdict);
         Line line = line(verdict);
         ApiError error = line.error();
         out.writeRecord(
@@ -129,6 +129,13 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The status is that of the instruction as it is now, so the terms beside it must be too. */
+  private static InstructionRequest terms(RowVerdict verdict) {
+    InstructionRequest now =
+        verdict instanceof RowVerdict.Accepted accepted ? accepted.state().instruction() : null;
+    return now != null && now.amendment() != null ? now : verdict.row().instruction();
   }
 
   /** A ticket has one though its issuer stated none, and the other side's file may need it. */

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -38,8 +39,11 @@ final class InstructionDraft {
   private final List<Problem> otherFaults = new ArrayList<>();
   private Runnable whenByName = () -> {};
 
-  /** Null if the file does not say what its quantity counts. */
-  private @Nullable Boolean isFaceAmount;
+  private List<String> otherNames = List.of();
+
+  // What the file says that its quantity counts.
+  private boolean countsUnits;
+  private boolean countsFaceAmount;
 
   /** {@code places} says where the format keeps a field, if its name does not. */
   InstructionDraft(long number, Function<Column, String> places) {
@@ -90,8 +94,43 @@ final class InstructionDraft {
     }
   }
 
-  void statesFaceAmount(boolean does) {
-    isFaceAmount = does;
+  void counts(boolean units, boolean faceAmount) {
+    countsUnits = units;
+    countsFaceAmount = faceAmount;
+  }
+
+  void alsoCallsCounterparty(List<String> names) {
+    otherNames = names;
+  }
+
+  /** Refuses it, and says so, if another of its names for the counterparty is somebody else's. */
+  boolean refuseSecondCounterparty(ApiRules rules) {
+    String name = get(Column.COUNTERPARTY);
+    for (String other : otherNames) {
+      if (name != null && rules.areTwoParties(name, other)) {
+        refuse(
+            Column.COUNTERPARTY,
+            "is given as both %s and %s, which by this ledger's cards are not one party"
+                .formatted(Problems.quote(name), Problems.quote(other)));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isInBlock() {
+    return Boolean.parseBoolean(get(Column.BLOCK));
+  }
+
+  /** The names that it gives. */
+  Map<Column, String> parties() {
+    Map<Column, String> names = new EnumMap<>(values);
+    names.keySet().retainAll(Set.of(Column.PARTY, Column.COUNTERPARTY));
+    return Map.copyOf(names);
+  }
+
+  void setIfAbsent(Column column, String text) {
+    values.putIfAbsent(column, text);
   }
 
   /** For what is a term of a trade by name, and only describes a trade by ticket. */
@@ -177,15 +216,17 @@ final class InstructionDraft {
 
   private void checkKindOfQuantity(ApiRules rules) {
     String isin = faults.containsKey(Column.ISIN) ? null : get(Column.ISIN);
-    if (isFaceAmount != null
-        && isin != null
-        && !faults.containsKey(Column.QUANTITY)
-        && isFaceAmount != rules.isFaceAmount(isin)) {
+    if (isin == null || faults.containsKey(Column.QUANTITY)) {
+      return;
+    }
+    if (countsFaceAmount && !rules.isFaceAmount(isin)) {
       refuse(
           Column.QUANTITY.title(),
-          isFaceAmount
-              ? "only a number of units can settle, since this ISIN is not listed by face amount"
-              : "this ISIN is listed by face amount, so give FaceAmt and not a number of units");
+          "only a number of units can settle, since this ISIN is not listed by face amount");
+    } else if (countsUnits && rules.isFaceAmount(isin)) {
+      refuse(
+          Column.QUANTITY.title(),
+          "this ISIN is listed by face amount, so give FaceAmt and not a number of units");
     }
   }
 

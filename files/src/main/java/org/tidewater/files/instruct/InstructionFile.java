@@ -147,7 +147,7 @@ public final class InstructionFile {
     if (++count > maxRows) {
       throw problems.stop(draft.number(), "a file has at most " + maxRows + " rows; split it");
     }
-    boolean inBlock = Boolean.parseBoolean(draft.get(Column.BLOCK));
+    boolean inBlock = draft.isInBlock();
     String reference = draft.get(Column.REFERENCE);
     Use earlier =
         reference == null
@@ -161,7 +161,7 @@ public final class InstructionFile {
       draft.refuse(Column.REFERENCE, "is the same as in row " + earlier.row + how);
       instruction = null;
     }
-    if (instruction == null) {
+    if (instruction == null || draft.refuseSecondCounterparty(rules)) {
       for (Problem problem : draft.problems()) {
         problems.add(problem);
       }

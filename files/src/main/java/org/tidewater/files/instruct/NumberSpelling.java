@@ -27,9 +27,9 @@ final class NumberSpelling {
   private final Set<DecimalMark> seen = EnumSet.noneOf(DecimalMark.class);
 
   /**
-   * Whether a number has a decimal comma that is not just before three digits with a spare zero.
+   * The decimal marks that some number has elsewhere than before three digits with a spare zero.
    */
-  private boolean commaIsProved;
+  private final Set<DecimalMark> proved = EnumSet.noneOf(DecimalMark.class);
 
   NumberSpelling(@Nullable DecimalMark chosen) {
     this.chosen = chosen;
@@ -42,14 +42,15 @@ final class NumberSpelling {
     }
     if (hasPlainPoint(text)) {
       seen.add(DecimalMark.POINT);
+      proved.add(DecimalMark.POINT);
       return;
     }
     List<DecimalMark> fitting = fitting(text);
     if (fitting.size() == 1) {
       seen.add(fitting.getFirst());
-      commaIsProved |=
-          fitting.getFirst() == DecimalMark.COMMA
-              && !(HALF_GROUPED.matcher(text).matches() && text.endsWith("0"));
+      if (!(HALF_GROUPED.matcher(text).matches() && text.endsWith("0"))) {
+        proved.add(fitting.getFirst());
+      }
     }
   }
 
@@ -107,13 +108,16 @@ final class NumberSpelling {
     return number.toPlainString();
   }
 
-  /** If the file has the other decimal mark, or leads one to expect it and these are spare. */
+  /**
+   * If the file has the other decimal mark, or these decimals are spare and nothing shows this
+   * mark. Commas between cells show that the point is decimal.
+   */
   private boolean mayBeHalfGrouped(String text, DecimalMark mark, int scale, char separator) {
+    boolean isShown = proved.contains(mark) || (mark == DecimalMark.POINT && separator == ',');
     boolean otherIsLikely =
-        mark == DecimalMark.POINT
-            ? seen.contains(DecimalMark.COMMA)
-            : seen.contains(DecimalMark.POINT)
-                || (separator == ',' && !commaIsProved && scale < GROUP_DIGITS);
+        seen.contains(mark == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT)
+            || (!isShown && scale < GROUP_DIGITS);
+
     return otherIsLikely && HALF_GROUPED.matcher(text).matches();
   }
 
@@ -166,7 +170,7 @@ final class NumberSpelling {
     return text.length() <= MAX_LENGTH && mark.fits(text);
   }
 
-  private static List<DecimalMark> fitting(String text) {
+  static List<DecimalMark> fitting(String text) {
     return Arrays.stream(DecimalMark.values()).filter(mark -> fits(text, mark)).toList();
   }
 }

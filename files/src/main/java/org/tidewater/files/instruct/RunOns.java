@@ -35,12 +35,14 @@ final class RunOns {
   private final ColumnLayout layout;
   private final RowWitnesses witnesses;
   private final Set<Total> totalled;
+  private final ApiRules rules;
   private final List<Integer> numberPositions;
   private final int pricePosition;
   private final int serialPosition;
 
   /** {@code totalled} has the totals that are stated for the file. */
-  RunOns(ColumnLayout layout, RowWitnesses witnesses, Set<Total> totalled) {
+  RunOns(ColumnLayout layout, RowWitnesses witnesses, Set<Total> totalled, ApiRules rules) {
+    this.rules = rules;
     this.layout = layout;
     this.witnesses = witnesses;
     this.totalled = totalled;
@@ -67,7 +69,7 @@ final class RunOns {
     }
     InstructionRequest asWritten = reader.apply(row.getFields());
     for (Reading reading : readings) {
-      InstructionRequest joined = isLikely(reading) ? reader.apply(reading.cells) : null;
+      InstructionRequest joined = isLikely(reading, row) ? reader.apply(reading.cells) : null;
       if (readings.size() > MAX_READINGS || (joined != null && !isRuledOut(joined, asWritten))) {
         Column column = layout.read(reading.position);
         draft.refuse(
@@ -114,13 +116,17 @@ final class RunOns {
                 && !Objects.equals(joined.quantity(), asWritten.quantity())));
   }
 
-  /** Nobody gives decimals to shares and none to their price, as 100,250.00,7 would if joined. */
-  private boolean isLikely(Reading reading) {
+  /**
+   * Nobody gives decimals to whole shares and none to their price, as 100,250.00,7 would if joined.
+   */
+  private boolean isLikely(Reading reading, CsvRecord row) {
+
     String amount = layout.text(reading.cells, Column.AMOUNT);
     return !layout.text(reading.cells, Column.QUANTITY).contains(".")
         || amount.isEmpty()
         || amount.contains(".")
-        || layout.read(reading.position) != Column.QUANTITY;
+        || layout.read(reading.position) != Column.QUANTITY
+        || rules.decimalsOf(layout.text(row, Column.ISIN)) > 0;
   }
 
   /** By the position of their first join. */
@@ -150,7 +156,7 @@ final class RunOns {
       int limit = Math.min(cells.size(), start + MAX_GROUPS);
       for (int end = start + 1; end < limit && !quoted.get(end + shift); end++) {
         number += "," + cells.get(end).stripTrailing();
-        if (isOneNumber(number, start, end)) {
+        if (isOneNumber(number, start, end, row)) {
           List<String> joined = new ArrayList<>(cells);
           joined.subList(start + 1, end + 1).clear();
           joined.set(start, number);
@@ -166,15 +172,18 @@ final class RunOns {
   }
 
   /** Whether the cells from {@code start} to {@code end}, which make this text, may be one. */
-  private boolean isOneNumber(String text, int start, int end) {
+  private boolean isOneNumber(String text, int start, int end, CsvRecord row) {
     if (NumberSpelling.fits(text, DecimalMark.POINT)) {
       return true;
     }
-    // Shares have no decimals, and a lone digit is at home under a title such as priority.
     int decimals = NumberSpelling.decimals(text);
+    // A lone digit is at home under a title such as priority.
     return NumberSpelling.fits(text, DecimalMark.COMMA)
-        && decimals <= MAX_DECIMALS
-        && (layout.read(start) != Column.QUANTITY || text.endsWith(",00"))
-        && (decimals > 1 || layout.read(end) == null);
+        && (layout.read(start) == Column.QUANTITY
+            ? text.endsWith(",00") || decimals <= rules.decimalsOf(layout.text(row, Column.ISIN))
+            : decimals <= MAX_DECIMALS)
+        && (decimals > 1
+            || layout.read(end) == null
+            || (layout.read(start) == Column.QUANTITY && layout.read(end) == Column.AMOUNT));
   }
 }

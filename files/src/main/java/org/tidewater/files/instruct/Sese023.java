@@ -126,7 +126,7 @@ final class Sese023 {
         Column.QUANTITY,
         "QtyAndAcctDtls/SttlmQty",
         "only a number of units or a face amount can settle");
-    draft.statesFaceAmount(isOfABond());
+    draft.counts(!isOfABond(), isOfABond());
     if (isOfABond() && !message.all(UNITS).isEmpty()) {
       draft.refuse(FACE_AMOUNT, "stands beside a number of units");
     }
@@ -141,11 +141,11 @@ final class Sese023 {
     new Sese023Parties(message, draft).read(delivers());
     readNotes();
     readMark(Column.BY_NAME, BY_NAME, _ -> "true");
+    readMark(Column.AMENDMENT, AMENDMENT, Words::count);
+    readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
     draft.readIfByName(() -> {
       set(Column.COMMON_ID, Sese023::id);
       set(Column.TRADE_DATE, text -> date(Words.day(text)));
-      readMark(Column.AMENDMENT, AMENDMENT, Words::count);
-      readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
     });
     refuseLinks();
     checkValueDate();

@@ -104,6 +104,9 @@ final class Sese023Parties {
     } else {
       draft.set(column, name.get(), Words::name);
     }
+    if (column == Column.COUNTERPARTY) {
+      draft.alsoCallsCounterparty(parties.getFirst().texts("LEI"));
+    }
   }
 
   private boolean identifiesSomebody(String path) {

@@ -27,16 +27,25 @@ public final class Worksheets {
         bytes);
   }
 
-  /** Each row is the next amendment of an instruction. A block's has no accounts. */
+  /** Each row is the next amendment of an instruction. */
   public static void writeUnmatched(List<InstructionState> unmatched, OutputStream bytes)
       throws IOException {
-    write(
-        unmatched.stream()
-            .map(state ->
-                cells(
-                    state.nextAmendment(),
-                    state.nearMiss() == null ? "" : state.nearMiss().text())),
-        bytes);
+    write(unmatched.stream().map(Worksheets::amendment), bytes);
+  }
+
+  /**
+   * A block's row has no account, since one would stand for all its allocations. So it is refused.
+   */
+  private static List<String> amendment(InstructionState state) {
+    InstructionRequest next = state.nextAmendment();
+    String differences = state.nearMiss() == null ? "" : state.nearMiss().text();
+    if (next.securitiesAllocations() == null && next.cashAllocations() == null) {
+      return cells(next, differences);
+    }
+    return cells(
+        next.with(InstructionField.SECURITIES_ACCOUNT, null)
+            .with(InstructionField.CASH_ACCOUNT, null),
+        (differences + " (a block: correct it with amend, which keeps its allocations)").strip());
   }
 
   private static void write(Stream<List<String>> rows, OutputStream bytes) throws IOException {

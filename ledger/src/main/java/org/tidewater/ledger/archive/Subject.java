@@ -39,6 +39,14 @@ public record Subject(int kind, String owner, String text) {
         : null;
   }
 
+  /** One version of an instruction by name. A later use of the reference has another deadline. */
+  public static Subject version(ClientId client, Reference reference, Order.Settle order) {
+    return new Subject(
+        21,
+        client.value(),
+        order.amendment() + " " + order.deadline().epochMillis() + "\n" + reference.composed());
+  }
+
   /** One client's controls of another's instruction. */
   public static Subject controlBy(ClientId sender, Control control) {
     return new Subject(

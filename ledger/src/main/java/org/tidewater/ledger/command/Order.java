@@ -69,7 +69,7 @@ public sealed interface Order {
       long accruedUnits,
       boolean endsWithItsDay)
       implements Order {
-    /** No calendar carries an instruction further past its date. */
+    /** No calendar carries an unmatched instruction further past its date. */
     public static final int MOST_DAYS_LATE = 180;
 
     /** With a day more, for the calendar's time zone. */
@@ -233,7 +233,7 @@ public sealed interface Order {
       return isByTheDay() && byName() != null;
     }
 
-    /** By which it has ended, under any calendar. */
+    /** By which it has matched or ended, under any calendar. */
     public Deadline latestDeadline() {
       return isByTheDay() ? new Deadline(deadline.epochMillis() + MOST_LATE_MILLIS) : deadline;
     }
@@ -285,7 +285,7 @@ public sealed interface Order {
           again
               .ending(deadline, endsWithItsDay)
               .deferred(date, again.held)
-              .named(again.names.between(names.ledgers()).reachedBy(names.replyKey()));
+              .named(asStored(again.names).between(names.ledgers()).reachedBy(names.replyKey()));
       return level > 0
           ? again.level > 0 && means(respelt.atLevel(level))
           : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).means(atLevel(Ticket.LEVEL));
@@ -310,6 +310,17 @@ public sealed interface Order {
     @Override
     public Settle simplified() {
       return (level > Ticket.LEVEL ? atLevel(Ticket.LEVEL) : this).rescaled(Asset::inWholeUnits);
+    }
+
+    /** Up to 0.4.0, an issuer that gave only its taker's BIC was not given its ledger's name. */
+    private PartyNames asStored(PartyNames later) {
+      boolean wasLeftUnnamed =
+          names.party() == null
+              && names.counterparty() != null
+              && byName() == null
+              && holdsSecret()
+              && scope.stepsUp() != 0;
+      return wasLeftUnnamed ? new PartyNames(null, later.counterparty(), later.byName()) : later;
     }
 
     private boolean means(Settle other) {

@@ -125,6 +125,8 @@ public enum Refusal {
   THEIR_ROUTE_TOO_OLD(
       "when the other party instructed, a ledger on its route ran a release that cannot carry this kind of instruction; nothing is locked, and both can instruct anew once that ledger is upgraded"),
   OTHER_DAY("the ticket states another settlement day"),
+  DATE_UNTOLD(
+      "the ticket has no settlement date, and its issuer cannot be told of this one; ask for a ticket that states it"),
   OTHER_ISSUER(
       "the ticket is from a party of another name; one that gives no party goes by its ledger's name"),
   OTHER_TAKER(
@@ -137,7 +139,7 @@ public enum Refusal {
       "only the depository publishes the calendar, the tolerances and the instruments"),
   NOT_A_BUSINESS_DAY("the network's calendar is closed on this day"),
   REFERENCE_USED_FOR_DATE(
-      "this reference was used for this settlement date, by an instruction that has finished and is no longer kept"),
+      "this reference was used with this settlement date or deadline, by an instruction that has finished and is no longer kept"),
   UNKNOWN_INSTRUMENT("the depository has not listed this ISIN"),
   /** Worth retrying. */
   JUST_LISTED("this ISIN was listed while the request was on its way; send it again"),

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.command;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -11,6 +13,16 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public record Subtree(@Nullable AccountPath top) {
   public static final Subtree WHOLE = new Subtree(null);
+
+  /** The least that covers all of an instruction's accounts. */
+  public static Subtree around(Order.Settle order) {
+    Split some = requireNonNull(order.securities() != null ? order.securities() : order.cash());
+    Subtree least = new Subtree(some.allocations().getFirst().account());
+    while (!least.covers(order)) {
+      least = new Subtree(requireNonNull(least.top).parent());
+    }
+    return least;
+  }
 
   public boolean isWhole() {
     return top == null;

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Actor;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -19,6 +21,7 @@ import org.tidewater.protocol.value.Leg;
  *
  * @param day since 1970, as is {@code settlementDay}
  * @param cash as it was matched
+ * @param accounts the least that holds all of the instruction's. 0.4.0 did not record it
  */
 public record Fail(
     ClientId client,
@@ -29,9 +32,11 @@ public record Fail(
     Side side,
     @Nullable Leg securities,
     @Nullable Leg cash,
-    String counterparty) {
+    String counterparty,
+    Subtree accounts) {
   private static final Actor NOBODY = new Actor("", false);
   private static final String NO_LEG = "-";
+  private static final String UNDER = "under:";
 
   public Action toAction() {
     String detail =
@@ -44,7 +49,8 @@ public record Fail(
             text(securities),
             text(cash),
             counterparty);
-    return new Action(NOBODY, Action.Verb.MISS_CUT_OFF, client, reference, detail);
+    String under = accounts.isWhole() ? "" : UNDER + accounts.top() + " ";
+    return new Action(NOBODY, Action.Verb.MISS_CUT_OFF, client, reference, under + detail);
   }
 
   public static boolean isIn(Action action) {
@@ -52,7 +58,9 @@ public record Fail(
   }
 
   public static Fail of(Action action) {
-    String[] words = action.detail().split(" ", 7);
+    String detail = action.detail();
+    int start = detail.startsWith(UNDER) ? detail.indexOf(' ') + 1 : 0;
+    String[] words = detail.substring(start).split(" ", 7);
     return new Fail(
         requireNonNull(action.client()),
         action.subject(),
@@ -62,7 +70,10 @@ public record Fail(
         Side.valueOf(words[3]),
         leg(words[4]),
         leg(words[5]),
-        words[6]);
+        words[6],
+        start == 0
+            ? Subtree.WHOLE
+            : new Subtree(new AccountPath(detail.substring(UNDER.length(), start - 1))));
   }
 
   private static int day(String text) {

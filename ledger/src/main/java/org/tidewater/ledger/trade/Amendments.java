@@ -17,7 +17,7 @@ import org.tidewater.ledger.command.Subtree;
  * An amendment is a whole instruction under the reference of an unmatched one. Its number orders it
  * among the copies that may still be on their way, so none of those undoes it.
  */
-record Amendments(Parties parties) {
+record Amendments(Parties parties, PastRefusals refusals) {
   /** Whether a request is for another version of an instruction than the one that is here. */
   static boolean concern(@Nullable Instruction current, Order order) {
     return order.amendment() != (current == null ? 0 : current.order().amendment());
@@ -68,6 +68,7 @@ record Amendments(Parties parties) {
             old.priorityRevision().next(),
             parties.days().handOver(old));
 
+    refusals.noteAmendment(request, before);
     parties.retire(old, false);
     parties.party(old).advance();
     return parties.startByName(

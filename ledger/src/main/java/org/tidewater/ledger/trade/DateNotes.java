@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.pair.Replies;
@@ -86,13 +87,18 @@ final class DateNotes {
     if (ticket == null || !order.date().isStated() || ticket.date().isStated()) {
       return;
     }
-    if (order.scope().stepsUp() == 0) {
-      say(ticket.hash(), null, order.date(), order.deadline().epochMillis());
-    } else if (ticket.replyKey() != null
-        && !order.scope().isInternal()
-        && context.config().securities() != null) {
-      say(ticket.hash(), ticket.replyKey(), order.date(), order.deadline().epochMillis());
+    if (canReachIssuer(order, context.config())) {
+      ReplyKey key = order.scope().isInternal() ? null : ticket.replyKey();
+      say(ticket.hash(), key, order.date(), order.deadline().epochMillis());
     }
+  }
+
+  /** It is at this ledger, or its ticket has a key and a note may go by the depository. */
+  static boolean canReachIssuer(Order.Settle taker, LedgerConfig config) {
+    Ticket ticket = taker.ticket();
+    return taker.scope().isInternal()
+        ? taker.scope().stepsUp() == 0
+        : ticket != null && ticket.replyKey() != null && config.securities() != null;
   }
 
   /** A taker that had the use of its ticket has its outcome. */

@@ -13,6 +13,9 @@ import org.tidewater.protocol.wire.ByteWriter;
  * from 1970.
  */
 abstract sealed class DatedRow extends OrderRow permits NamedRow {
+  /** The last that a field can hold. */
+  static final int LAST_DAY = 0xffff;
+
   private static final FailCause[] CAUSES = FailCause.values();
 
   private static final RowLayout LAYOUT = new RowLayout(OrderRow.WORDS);

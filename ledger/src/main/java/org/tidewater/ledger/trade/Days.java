@@ -8,6 +8,7 @@ import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Schedule;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.Journal;
@@ -210,7 +211,9 @@ final class Days {
 
   private int lastDay(int day, boolean isMatched) {
     int last = calendar().after(day, isMatched ? MATCHED_BUSINESS_DAYS : UNMATCHED_BUSINESS_DAYS);
-    while (last > day && (last > day + Order.Settle.MOST_DAYS_LATE || !calendar().isOpen(last))) {
+    // An unmatched one cannot outlast its offer.
+    int bound = isMatched ? DatedRow.LAST_DAY : day + Order.Settle.MOST_DAYS_LATE;
+    while (last > day && (last > bound || !calendar().isOpen(last))) {
       last--;
     }
     return last;
@@ -267,7 +270,8 @@ final class Days {
                 order.side(),
                 legIn(Tree.SECURITIES, row),
                 legIn(Tree.CASH, row),
-                String.valueOf(order.names().counterparty()))
+                String.valueOf(order.names().counterparty()),
+                Subtree.around(order))
             .toAction());
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
@@ -25,6 +26,8 @@ final class PastRefusals {
       new Result.Refused(Refusal.REFERENCE_REFUSED, Field.REFERENCE);
   private static final Result.Refused USED_BY_CONTROL =
       new Result.Refused(Refusal.REFERENCE_CONTROLLED, Field.REFERENCE);
+  private static final Result.Refused USED_BEFORE =
+      new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE);
   private static final Result.Refused TOO_SOON =
       new Result.Refused(Refusal.CONTROLLED_TOO_SOON, Field.NONE);
 
@@ -39,7 +42,10 @@ final class PastRefusals {
     StoredRefusal latest = archive.latestRefusal(Subject.of(request));
     if (latest == null || isNewTry(request, latest)) {
       Subject date = request.order().amendment() == 0 ? Subject.date(request) : null;
-      return date == null ? null : binding(date);
+      Result.Refused used = date == null ? null : binding(date);
+      return used == null && request.order() instanceof Order.Settle order && order.byName() != null
+          ? binding(Subject.version(request.client(), request.reference(), order))
+          : used;
     }
     if (latest.answer().equals(USED_BY_CONTROL)) {
       return USED_BY_CONTROL;
@@ -55,7 +61,17 @@ final class PastRefusals {
   void noteDate(Command.Instruct accepted) {
     Subject date = Subject.date(accepted);
     if (date != null) {
-      keep(date, new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE));
+      keep(date, USED_BEFORE);
+    }
+  }
+
+  /**
+   * An instruction is forgotten by its last version's deadline, which may not stop a copy of
+   * another.
+   */
+  void noteAmendment(Command.Instruct amendment, Order.Settle replaced) {
+    for (Order.Settle version : List.of(replaced, (Order.Settle) amendment.order())) {
+      keep(Subject.version(amendment.client(), amendment.reference(), version), USED_BEFORE);
     }
   }
 

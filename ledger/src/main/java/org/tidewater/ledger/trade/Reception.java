@@ -99,8 +99,8 @@ public final class Reception implements Clerk {
     this.parties = parties;
     this.archive = archive;
     this.journal = journal;
-    this.amendments = new Amendments(parties);
     this.refusals = new PastRefusals(archive);
+    this.amendments = new Amendments(parties, refusals);
     this.credentials = new Credentials(context, this::hasInstructed);
     this.access = new AccessChanges(credentials, refusals);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);

@@ -126,7 +126,19 @@ final class Vetting {
     } else if (parties.days().namesAClosedDay(order)) {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
     }
-    return checkTimes(parties.days().timed(order, nowMillis), nowMillis);
+    return checkTimes(parties.days().timed(order, nowMillis), nowMillis)
+        .or(() ->
+            unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE));
+  }
+
+  /** Whether a taker would make its ticket's issuer wait for another day, and not know which. */
+  private boolean defersUntold(Order.Settle order, long nowMillis) {
+    long opensMillis = calendar().opensMillis(order.date());
+    return opensMillis > nowMillis + INTRADAY_MILLIS
+        && calendar().dayAt(opensMillis) > calendar().dayAt(nowMillis)
+        && order.ticket() != null
+        && !order.ticket().date().isStated()
+        && !DateNotes.canReachIssuer(order, context.config());
   }
 
   private Optional<Refused> checkSplit(

@@ -54,7 +54,7 @@ public record PartyName(String value) {
     return new ByteReader(Sha256.newDigest().digest(text.toArray())).readInt() | 1;
   }
 
-  private static String key(String name) {
+  public static String key(String name) {
     char[] chars = (isAscii(name) ? name : Normalizer.normalize(name, Form.NFKD)).toCharArray();
     int kept = 0;
     for (char c : chars) {

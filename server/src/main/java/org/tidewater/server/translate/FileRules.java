@@ -1,6 +1,8 @@
 package org.tidewater.server.translate;
 
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
@@ -10,6 +12,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.SettlementDate;
@@ -20,6 +23,10 @@ public final class FileRules implements ApiRules {
   private final InstrumentList listed;
   private final BusinessCalendar calendar;
   private final Predicate<AccountPath> startsAnother;
+  private final Supplier<Directory> directory;
+
+  /** Few files need them, so they are read at the first row that does. */
+  private @Nullable KnownParties parties;
 
   /** As on a network that has listed nothing. */
   public FileRules() {
@@ -31,11 +38,15 @@ public final class FileRules implements ApiRules {
   }
 
   public FileRules(InstrumentList listed, Predicate<AccountPath> startsAnother) {
-    this(listed, BusinessCalendar.ALWAYS_OPEN, startsAnother);
+    this(listed, BusinessCalendar.ALWAYS_OPEN, startsAnother, () -> new Directory(0, 0, List.of()));
   }
 
   public FileRules(
-      InstrumentList listed, BusinessCalendar calendar, Predicate<AccountPath> startsAnother) {
+      InstrumentList listed,
+      BusinessCalendar calendar,
+      Predicate<AccountPath> startsAnother,
+      Supplier<Directory> directory) {
+    this.directory = directory;
     this.listed = listed;
     this.calendar = calendar;
     this.startsAnother = startsAnother;
@@ -60,6 +71,14 @@ public final class FileRules implements ApiRules {
   @Override
   public boolean isFaceAmount(String isin) {
     return listed.isFaceAmount(isin);
+  }
+
+  @Override
+  public synchronized boolean areTwoParties(String name, String other) {
+    if (parties == null) {
+      parties = new KnownParties(directory.get());
+    }
+    return parties.areTwo(name, other);
   }
 
   @Override

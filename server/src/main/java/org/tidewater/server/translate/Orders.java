@@ -60,9 +60,8 @@ public final class Orders {
   private static final LegFields CASH =
       new LegFields("currency", "amount", "cash_account", "cash_allocations", AssetCodes::currency);
 
-  private static final Pattern BIC =
-      Pattern.compile("[A-Z0-9]{4}([A-Z]{2})[A-Z0-9]{2}([A-Z0-9]{3})?");
-  private static final Pattern LEI = Pattern.compile("[A-Z0-9]{18}[0-9]{2}");
+  static final Pattern BIC = Pattern.compile("[A-Z0-9]{4}([A-Z]{2})[A-Z0-9]{2}([A-Z0-9]{3})?");
+  static final Pattern LEI = Pattern.compile("[A-Z0-9]{18}[0-9]{2}");
   private static final Set<String> COUNTRIES = Set.of(Locale.getISOCountries());
 
   private static final List<InstructionField> ONLY_BY_NAME =
@@ -152,8 +151,8 @@ public final class Orders {
 
   /**
    * The same, at a ledger. A file's row names only the other side, so the ledger's name stands for
-   * this one. Beside a BIC or an LEI it does not, as the other side would give a code for it too.
-   * Nor does it between two desks of that ledger.
+   * this one, unless both are desks of that ledger. A taker that gives what looks like a BIC or an
+   * LEI is held to that name too, but is left unnamed here so that a refusal asks for its own code.
    */
   public static Order.Settle settle(InstructionRequest request, LedgerName ledger, Rulebook rules) {
     Order.Settle order = settle(request, rules.instruments(), rules.calendar());
@@ -161,7 +160,7 @@ public final class Orders {
     return order.byName() == null
             && order.names().party() == null
             && other != null
-            && !isCode(other.value())
+            && (order.holdsSecret() || !isCode(other.value()))
             && order.scope().stepsUp() != 0
         ? order.named(new PartyNames(new PartyName(ledger.value()), other))
         : order;
@@ -212,7 +211,7 @@ public final class Orders {
     return name == null || name.isPlaceholder() ? null : name;
   }
 
-  private static boolean isCode(String name) {
+  static boolean isCode(String name) {
     Matcher bic = BIC.matcher(name);
     return LEI.matcher(name).matches() || (bic.matches() && COUNTRIES.contains(bic.group(1)));
   }

@@ -31,10 +31,12 @@ import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.Replica;
@@ -126,6 +128,7 @@ class MisleadingAnswersTest extends WithClient {
     Instant noon = day.atTime(12, 0).toInstant(ZoneOffset.UTC);
     String ticket =
         Orders.settle(InstructionRequest.receive("in", noon).leg(SHARES, 1, "a").build())
+            .named(PartyNames.NONE.reachedBy(new ReplyKey(1, 2)))
             .ticketFor(new Secret(1, 2, 3, 4).hash())
             .text();
     StringBuilder file =

@@ -151,6 +151,8 @@ class CsvMeaningTest {
           , | 100,2500.00 | "1250,000",2500.00 | quantity: '1250,000'
           , | 100,2500    | "1250,000",2500    | quantity: '1250,000'
           ; | 100;2500,00 | 1250.000;2500,00   | quantity: '1250.000'
+          ; | 100;2500    | 100;2500,000       | amount: '2500,000'
+          ; | 100;2500    | 1250.000;2500      | quantity: '1250.000'
           ; | 100;2500.00 | 100;2500,000       | amount: '2500,000'
           """)
   void thousandsWithAGapLeftOutAreNotTakenForDecimals(
@@ -173,8 +175,8 @@ class CsvMeaningTest {
           , | USD | 1250.000,"2,500.00"  | 2500.00
           , | KWD | 1250,"2500,125"      | 2500.125
           , | KWD | "1250,000","2500,125" | 2500.125
-          ; | USD | 1250,000;2500,000    | 2500.00
-          ; | USD | 1250.000;2500        | 2500.00
+          ; | USD | 1250,000;2500,00     | 2500.00
+          ; | USD | 1250.000;2500.00     | 2500.00
           """)
   void threeDecimalsAreReadWhereNothingSpeaksAgainstThem(
       String separator, String currency, String cells, String amount) {
@@ -383,11 +385,11 @@ class CsvMeaningTest {
   @Test
   void aLastAmountMayHaveTheDecimalsOfItsOwnCurrency() {
     String before = String.join("\n", HEADER, A, B, "C");
-    for (String last : List.of("JPY 250000", "KWD 2500.125", "EUR 2500.00")) {
+    for (String last : List.of("KWD 2500.125", "EUR 2500.00")) {
       String row = TERMS.replace("USD", last.substring(0, 3)) + "100," + last.substring(4);
       assertThat(parse(before + row, Conventions.DEFAULT)).hasSize(3);
     }
-    for (String cut : List.of("KWD 2500", "EUR 250", "EUR 2500.0")) {
+    for (String cut : List.of("JPY 250000", "KWD 2500", "EUR 250", "EUR 2500.0")) {
       String row = TERMS.replace("USD", cut.substring(0, 3)) + "100," + cut.substring(4);
       assertThatThrownBy(() -> parse(before + row, Conventions.DEFAULT))
           .hasMessageContaining("cut off");

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Total;
 import org.tidewater.files.instruct.Conventions;
@@ -305,6 +304,7 @@ class DamagedFileTest {
     "deadline, , 2031-03-20T17:00",
     "deadline, , 2031-03-20T17:00:00+05",
     "deadline, 2031-03-20T17:00:00+09:00, 2031-03-20T17:00:00",
+    "quantity, , 100",
     "deadline, 2031-03-20 17:00:30, 2031-03-20 17:00",
     "deadline, 2031-03-20 5:00 PM, 2031-03-20 5:00"
   })
@@ -320,7 +320,6 @@ class DamagedFileTest {
   @CsvSource({
     "amount, , 2500.50",
     "amount, 99.5, 2500.55",
-    "quantity, , 100",
     "deadline, , 2031-03-20T17:00:00Z",
     "deadline, , 2031-03-20T17:00:00+05:30",
     "deadline, 2031-03-19 9:30, 2031-03-20 17:00",
@@ -333,11 +332,23 @@ class DamagedFileTest {
   }
 
   @Test
-  @ExpectedToFail(value = "cut-quantity-instructed", withExceptions = AssertionError.class)
   void aCutQuantityIsRefusedWithoutATotal() {
     String whole = endingIn("quantity", null, "1000");
 
     refused(whole.substring(0, whole.length() - 1), "cut off");
+  }
+
+  @Test
+  void aTotalStandsForTheLineBreakAfterAQuantity() {
+    assertThat(read("Total quantity,1000\n" + endingIn("quantity", null, "1000"))).hasSize(1);
+  }
+
+  @Test
+  void anAmountThatMayHaveLostWholeDigitsNeedsALineBreak() {
+    refused(endingIn("amount", null, "2500").replace("USD", "JPY"), "amount", "cut off");
+    refused(endingIn("amount", null, "1.25").replace(',', ';'), "amount", "cut off");
+    assertThat(read(endingIn("amount", "2.50", "1.25").replace(',', ';'))).hasSize(2);
+    assertThat(read(endingIn("amount", null, "1.25"))).hasSize(1);
   }
 
   /** A file of one or two sales with this column last, and no line break after the last. */

@@ -3,14 +3,22 @@ package org.tidewater.server.translate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.PartyName;
 
 /** Which rows go by name. One that got a ticket from 0.3.0 must get one still. */
 class FilesByNameTest {
@@ -38,10 +46,7 @@ class FilesByNameTest {
 
   @Test
   void aSaleThatOnlyNamesItsCounterpartyGoesByTicketWhateverDescribesIt() {
-    for (String file :
-        List.of(
-            csv(HEADER, SALE.replace("29-Jan-2030", "last week")),
-            MESSAGE.replace("NOTES", "AMENDMENT/2"))) {
+    for (String file : List.of(csv(HEADER, SALE.replace("29-Jan-2030", "last week")), MESSAGE)) {
       assertThat(read(file, false))
           .containsKey("counterparty")
           .doesNotContainKeys("by_name", "common_id", "trade_date", "amendment");
@@ -111,6 +116,60 @@ class FilesByNameTest {
         .doesNotContainKey("common_id");
     assertThatThrownBy(() -> read(HEADER + "\n" + SALE.replace("29-Jan-2030", "2030-01-2"), true))
         .hasMessageContaining("cut off");
+  }
+
+  @Test
+  void aSellersMarkSelectsIt() {
+    assertThat(read(MESSAGE.replace("NOTES", "ALLEGEMENT/15"), false))
+        .containsEntry("allegement", "15")
+        .containsEntry("common_id", "X-1");
+    assertThat(read(MESSAGE.replace("NOTES", "AMENDMENT/2"), false))
+        .containsEntry("amendment", "2");
+  }
+
+  @Test
+  void onlyABlocksFirstRowNeedNameTheCounterparty() {
+    String rows = SALE + ",y,\n" + SALE.replace("f/a,Birch", "f/b,") + ",y,";
+    assertThat(
+            List.of(
+                read(csv(HEADER + ",block,notes", rows), true),
+                read(csv(HEADER + ",block,common_id", rows), false),
+                read(csv(HEADER + ",block,notes", rows.replace("sell", "buy")), false)))
+        .allSatisfy(row ->
+            assertThat(row).containsEntry("by_name", "true").containsEntry("quantity", "20"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "birch, CEDRGB2L, true",
+    "birch, OTHRGB2L, true",
+    "birch, brchgb2lxxx, false",
+    "birch, BRCHGB2L123, false",
+    "Birch Asset Management, BRCHGB2L, false",
+    "birch, N/A, false",
+    "oak, OAKKGB2L, false"
+  })
+  void twoNamesForTheCounterpartyAreComparedByTheCards(String name, String bic, boolean differ) {
+    Directory cards =
+        new Directory(1, 1, List.of(entry("birch", "BRCHGB2L"), entry("cedar", "CEDRGB2L")));
+    FileRules rules =
+        new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards);
+    byte[] file =
+        csv(HEADER + ",Counterparty BIC", SALE.replace("Birch", name) + "," + bic).getBytes(UTF_8);
+
+    Throwable refusal =
+        catchThrowable(() ->
+            InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1));
+    if (differ) {
+      assertThat(refusal).hasMessageContainingAll("counterparty", name, bic);
+    } else {
+      assertThat(refusal).isNull();
+    }
+  }
+
+  private static Directory.Entry entry(String ledger, String bic) {
+    Card card = new Card(new PartyName(ledger), List.of(new PartyName(bic)), 1, null);
+    return new Directory.Entry(card.name(), List.of(card), Directory.State.IDLE, 0);
   }
 
   private static String csv(String header, String row) {

@@ -43,6 +43,17 @@ class NamedPartiesTest {
     assertThat(names(SALE, "BIRCGB2L")).isEqualTo(new PartyNames(null, new PartyName("BIRCGB2L")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"VANGUARD", "Vanguard", "BIRCGB2L"})
+  void anIssuerGoesByItsLedgersNameHoweverItSpellsTheOthers(String other) {
+    InstructionRequest receipt =
+        SALE.with(InstructionField.SIDE, InstructionRequest.Side.RECEIVE)
+            .with(InstructionField.COUNTERPARTY, other);
+    var order = Orders.settle(receipt, new LedgerName("alder"), Rulebook.UNPUBLISHED);
+    assertThat(order.names().party()).isEqualTo(new PartyName("alder"));
+    assertThat(Orders.settle(receipt).isRepeatedBy(order)).as("if it was stored unnamed").isTrue();
+  }
+
   private static PartyNames names(InstructionRequest request, String counterparty) {
     return Orders.settle(
             request.with(InstructionField.COUNTERPARTY, counterparty),

@@ -16,6 +16,7 @@ import org.tidewater.api.json.Statement;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.JournalLine;
@@ -107,13 +108,14 @@ public final class ActionEndpoint {
                 "fails are kept from " + Instant.ofEpochMilli(journal.keptFromMillis()) + " on");
           }
           Predicate<Action> visible = visibleTo(caller, books.credentials());
+          Subtree desk = caller.subtree();
           Consumer<Consumer<SettlementFail>> source =
               each ->
                   journal
                       .actions(Math.max(fromMillis, journal.keptFromMillis()), Long.MAX_VALUE)
                       .map(JournalLine.Acted::action)
                       .filter(Fail::isIn)
-                      .filter(visible)
+                      .filter(visible.or(fail -> desk.covers(Fail.of(fail).accounts())))
                       .map(Fail::of)
                       .filter(fail -> fail.day() >= first && fail.day() <= last)
                       .map(FailViews::of)

@@ -100,21 +100,31 @@ final class FileSubmission {
 
   /** Says what {@link #carryOut} would, but for overload, and changes nothing. */
   FileAnswers rehearse() {
-    Set<String> tickets = new HashSet<>();
+    Set<String> taken = new HashSet<>();
     for (List<Integer> batch : batches(all())) {
       List<Command.Request> requests = requests(batch);
       List<Result> results =
           sideJob.read(ledger -> ledger.rehearse(caller.signed(requests), noteTime()));
       for (int i = 0; i < batch.size(); i++) {
-        String ticket = rows.get(batch.get(i)).instruction().ticket();
-        boolean taken =
-            results.get(i) instanceof Result.Done && ticket != null && !tickets.add(ticket);
+        Result alone = results.get(i);
         note(
             batch.get(i),
-            taken ? new Result.Refused(Refusal.TICKET_IN_USE, Field.TICKET) : results.get(i));
+            alone instanceof Result.Done
+                ? take(rows.get(batch.get(i)).instruction(), taken)
+                : alone);
       }
     }
     return new FileAnswers(true, Instant.ofEpochMilli(nowMillis), verdicts);
+  }
+
+  /** The ledger rehearses each row alone, but only one may take a ticket or an allegement. */
+  private static Result take(InstructionRequest row, Set<String> taken) {
+    if (row.ticket() != null && !taken.add(row.ticket())) {
+      return new Result.Refused(Refusal.TICKET_IN_USE, Field.TICKET);
+    }
+    return row.allegement() != null && !taken.add(row.allegement())
+        ? new Result.Refused(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT)
+        : Result.DONE;
   }
 
   private boolean begin() {

@@ -216,7 +216,8 @@ public final class Upload implements Body {
                 new FileRules(
                     caller.instruments(),
                     caller.rulebook().calendar(),
-                    account -> startsAnother(account, sideJob)),
+                    account -> startsAnother(account, sideJob),
+                    () -> sideJob.read(LedgerReader::directory)),
                 room.maxRows()),
             caller.confine("account", null),
             caller.instruments(),
