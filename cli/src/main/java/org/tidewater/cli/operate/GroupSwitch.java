@@ -86,7 +86,7 @@ final class GroupSwitch implements AutoCloseable {
   void awaitReady() throws IOException {
     Predicate<UpgradeState> tried =
         state ->
-            hasBegun(state)
+            isUnderWayAt(state)
                 || (rules.equals(state.next()) && state.stage() != Stage.WARMING)
                 || state.stage() == Stage.REFUSED;
     // One that restarts warms again, but has shown that it can.
@@ -96,7 +96,7 @@ final class GroupSwitch implements AutoCloseable {
     Map<ProcessPlan, UpgradeState> states = states();
     for (var state : states.entrySet()) {
       if (state.getValue().stage() == Stage.REFUSED
-          && states.values().stream().noneMatch(this::hasBegun)) {
+          && !hasBegun(states)) {
         throw new IOException(
             "%s refuses this release, and goes on serving under its own: %s"
                 .formatted(state.getKey().name(), state.getValue().problem()));
@@ -104,27 +104,57 @@ final class GroupSwitch implements AutoCloseable {
     }
   }
 
-  boolean hasBegun(UpgradeState state) {
+  /** A replica with an empty disk may have been started under these rules, so one proves nothing. */
+  boolean hasBegun(Map<ProcessPlan, UpgradeState> states) {
+    return isMajority(namesUnderTheseRules(states).size())
+        || states.values().stream().anyMatch(state -> state.stage() == Stage.SWITCHING);
+  }
+
+  private List<String> namesUnderTheseRules(Map<ProcessPlan, UpgradeState> states) {
+    return states.entrySet().stream()
+        .filter(state -> state.getValue().rules().equals(rules))
+        .map(state -> state.getKey().name())
+        .toList();
+  }
+
+  /** Names the replicas that may be in the way, to end a message. */
+  private String thoseAhead() {
+    Map<ProcessPlan, UpgradeState> states = states();
+    List<String> ahead = namesUnderTheseRules(states);
+    return ahead.isEmpty() || states.values().stream().allMatch(this::isUnderWayAt)
+        ? ""
+        : ". Only %s run this release. If it started them on empty disks, empty those again, and start them from the earlier release"
+            .formatted(ahead);
+  }
+
+  boolean isUnderWayAt(UpgradeState state) {
     return state.rules().equals(rules) || state.stage() == Stage.SWITCHING;
   }
 
   /** Returns the time from the request until every ledger had answered a fresh read again. */
   Duration carryOut() throws IOException {
+    try {
+      return switchAndAwaitService();
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + thoseAhead(), e);
+    }
+  }
+
+  private Duration switchAndAwaitService() throws IOException {
     Polling keenly = new Polling(polling.limit(), KEENLY);
     AtomicReference<Instant> asked = new AtomicReference<>(Instant.now());
     keenly.await(() -> {
-      if (anyAnswers(
-              ledgers.getFirst(), operator -> operator.upgradeState().thenApply(this::hasBegun))
-          .join()) {
+      if (hasBegun(states())) {
         return Optional.empty();
       }
       Instant now = Instant.now();
       if (anyAnswers(ledgers.getFirst(), operator -> operator.switchTo(rules).thenApply(_ -> true))
           .join()) {
         asked.set(now);
-        var _ =
-            new Polling(Duration.ofSeconds(2), KEENLY)
-                .poll(() -> anyAnswers(ledgers.getFirst(), this::serves).join(), served -> served);
+        if (new Polling(Duration.ofSeconds(2), KEENLY)
+            .poll(() -> anyAnswers(ledgers.getFirst(), this::serves).join(), served -> served)) {
+          return Optional.empty();
+        }
       }
       return Optional.of("no leader of " + ledgers.getFirst() + " has logged the switch");
     });

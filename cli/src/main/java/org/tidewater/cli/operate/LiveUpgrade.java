@@ -47,7 +47,7 @@ record LiveUpgrade(
       old.removeIf(
           process -> states.containsKey(process) && states.get(process).rules().equals(RULES));
       List<ProcessPlan> missed = old.isEmpty() ? List.of() : stage(old, states);
-      boolean begun = states.values().stream().anyMatch(group::hasBegun);
+      boolean begun = group.hasBegun(states);
       if (!begun) {
         progress.accept(operator + ": staged, and warming");
         group.awaitReady();
@@ -165,7 +165,7 @@ record LiveUpgrade(
         throw new IOException(
             operator + " has logged its switch, and cannot go back; finish the upgrade");
       }
-      boolean isThis = after.stream().anyMatch(group::hasBegun);
+      boolean isThis = after.stream().anyMatch(group::isUnderWayAt);
       progress.accept(
           "%s: %s, and it serves under %s release"
               .formatted(

@@ -75,32 +75,21 @@ final class Connections implements KnownOperators {
   /** Null until the host listens. Before that there is no connection to review. */
   private @Nullable Host host;
 
-  Connections(NodeFiles files, LoopConfig config, EventLoop loop, Consumer<Throwable> onHalt)
+  Connections(NodeFiles files, DataDirectory data, LoopConfig config, EventLoop loop, Consumer<Throwable> onHalt)
       throws IOException {
     this.self = config.host();
     this.givenCards = files.folder().resolve(Cards.GIVEN);
-    this.data = files.data();
+    this.data = data;
     this.credentials = files.credentials();
     this.keys = files.keys();
     this.loop = loop;
     this.onHalt = onHalt;
-    directory = new Directory(files.config(), config, files.folder(), new Editions());
-    KeptBy keeper = files.keeper();
-    if (keeper != null) {
-      directory.addKeeper(keeper.address(), Certificates.decode(keeper.authority()));
-    }
+    directory = Acquaintances.read(files, config);
     known = new Known(files.folder());
-    known.checkWritable();
-    // Either copy may be the one that is left, or the later.
-    for (Path learned : List.of(data.file(Known.cardsName(self)), known.cardsFile(self))) {
-      take(learned, Cards.read(learned), directory::restore);
-    }
     known.keep(self, directory.cards());
     for (LedgerEntry ledger : config.ledgers()) {
       tokens.put(ledger.name(), new SeenTokens(known, ledger.name()));
-      known.admittedBy(ledger.name()).forEach(directory::record);
     }
-    take(givenCards, Cards.read(givenCards), this::offer);
     tls = new NodeTls(files.config(), self, files.folder(), directory);
     FixedSettings fixed = FixedSettings.of(files.config(), config);
     network =
@@ -118,16 +107,6 @@ final class Connections implements KnownOperators {
 
   private void offer(List<Card> cards) {
     cards.forEach(directory::offer);
-  }
-
-  private static void take(Path file, List<Card> cards, Consumer<List<Card>> taker)
-      throws ConfigException {
-    try {
-      taker.accept(cards);
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException(
-          file, e.getMessage() + "; copy it again, and keep the first authority in operators", e);
-    }
   }
 
   void listen(Address address, Host recovered) throws IOException {
@@ -155,9 +134,7 @@ final class Connections implements KnownOperators {
 
   /** Reads the cards, the certificate and the key again. It blocks, so call it off the loop. */
   void reload() throws IOException {
-    take(
-        givenCards,
-        Cards.read(givenCards),
+    Acquaintances.take(givenCards,
         cards -> loop.executor().submit(() -> offer(cards)).syncUninterruptibly());
     X509Certificate before = tls.certificate();
     tls.reload();

@@ -94,18 +94,9 @@ public final class Node implements AutoCloseable {
           FixedSettings.of(config, loop).checkAgainst(node.data.file(settingsOf(loop)));
         }
       }
-      LedgerKeys ledgerKeys = LedgerKeys.beside(configFile, config.ledgerNames());
-      NodeFiles files =
-          new NodeFiles(
-              config,
-              folder,
-              credentials,
-              ledgerKeys,
-              KeptBy.beside(configFile, config.ledgerNames()),
-              ObjectStore.beside(configFile),
-              node.data);
+      NodeFiles files = NodeFiles.read(config, configFile);
       for (LoopConfig loop : config.loops()) {
-        node.hosts.add(new RunningHost(files, loop, arrival, node.standby, onHalt));
+        node.hosts.add(new RunningHost(files, node.data, loop, arrival, node.standby, onHalt));
       }
       long memoryMib = 0;
       for (RunningHost host : node.hosts) {

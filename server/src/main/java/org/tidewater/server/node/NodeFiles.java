@@ -1,5 +1,7 @@
 package org.tidewater.server.node;
 
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.server.bucket.ObjectStore;
@@ -20,5 +22,20 @@ record NodeFiles(
     CredentialList credentials,
     LedgerKeys keys,
     @Nullable KeptBy keeper,
-    @Nullable ObjectStore store,
-    DataDirectory data) {}
+    @Nullable ObjectStore store) {
+  /** Throws if a start must refuse any of them. */
+  static NodeFiles read(NodeConfig config, Path configFile) throws IOException {
+    Path folder = requireNonNull(configFile.toAbsolutePath().getParent());
+    return new NodeFiles(
+        config,
+        folder,
+        CredentialList.read(folder.resolve(config.credentials())),
+        LedgerKeys.beside(configFile, config.ledgerNames()),
+        KeptBy.beside(configFile, config.ledgerNames()),
+        ObjectStore.beside(configFile));
+  }
+
+  Path data() {
+    return folder.resolve(config.dataDirectory());
+  }
+}

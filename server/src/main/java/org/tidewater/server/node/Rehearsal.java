@@ -1,5 +1,7 @@
 package org.tidewater.server.node;
 
+import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.NodeTls;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -51,18 +53,17 @@ final class Rehearsal {
     NodeConfig config = ConfigFiles.readNode(configFile);
     NamedFiles.check(config, configFile);
     ListenNames.check(config, configFile);
-    Path folder = requireNonNull(configFile.toAbsolutePath().getParent());
-    var _ = CredentialList.read(folder.resolve(config.credentials()));
-    LedgerKeys keys = LedgerKeys.beside(configFile, config.ledgerNames());
-    var _ = KeptBy.beside(configFile, config.ledgerNames());
-    Path data = folder.resolve(config.dataDirectory());
+    NodeFiles files = NodeFiles.read(config, configFile);
+    Path data = files.data();
     long memoryMib = 0;
     for (LoopConfig loop : config.loops()) {
       Path recorded = data.resolve(loop.host() + ".json");
       FixedSettings settings = FixedSettings.of(config, loop);
       settings.under(requireNonNull(FixedSettings.read(recorded).rules())).checkAgainst(recorded);
-      var _ = settings.digestFor(loop.host(), keys);
-      var _ = Cards.toJson(Cards.read(new Known(folder).cardsFile(loop.host())));
+      var _ = settings.digestFor(loop.host(), files.keys());
+      Directory directory = Acquaintances.read(files, loop);
+      var _ = Cards.toJson(directory.cards());
+      var _ = new NodeTls(config, loop.host(), files.folder(), directory);
       for (ReplicaConfig replica : config.hostConfig(loop).replicas()) {
         memoryMib += openBooks(DataDirectory.diskAt(data.resolve(loop.host().value())), replica);
       }

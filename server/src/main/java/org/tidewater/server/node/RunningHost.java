@@ -77,6 +77,7 @@ final class RunningHost implements AutoCloseable {
   /** Starts to recover on the loop's thread, so that a process's hosts recover side by side. */
   RunningHost(
       NodeFiles files,
+      DataDirectory data,
       LoopConfig config,
       Arrival arrival,
       Standby standby,
@@ -95,14 +96,14 @@ final class RunningHost implements AutoCloseable {
             .withMarks(marks.read())
             .after(arrival)
             .withFirstStart(new Known(files.folder()).isFirstStart());
-    Disk disk = files.data().watchedDisk(id);
-    dataFolder = files.data().file(id.value()).toFile();
+    Disk disk = data.watchedDisk(id);
+    dataFolder = data.file(id.value()).toFile();
     loop =
         isLoneRoot(files.config())
             ? EventLoop.withSocketThread(id.value(), clock, onHalt)
             : new EventLoop(id.value(), clock, onHalt);
     try {
-      connections = new Connections(files, config, loop, onHalt);
+      connections = new Connections(files, data, config, loop, onHalt);
     } catch (IOException e) {
       loop.close();
       throw e;
