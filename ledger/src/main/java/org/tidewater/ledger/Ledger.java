@@ -518,6 +518,11 @@ public final class Ledger implements StateMachine {
     parts.context.limitMemory(mib);
   }
 
+  /** For restored books, whose peers may start under those rules and must be told to move on. */
+  public void noteSwitch(Command.Stop stop) {
+    parts.succession.apply(stop);
+  }
+
   /** Rebuilds a ledger from a {@link #snapshot}, and a shelf that holds the pages that it names. */
   public static Ledger restore(LedgerConfig config, List<byte[]> chunks, Shelf shelf, Salt salt) {
     Ledger ledger = new Ledger(config, shelf, salt);

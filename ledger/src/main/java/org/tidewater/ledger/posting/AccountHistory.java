@@ -72,7 +72,7 @@ public final class AccountHistory {
     if (top == null) {
       forEachPosting(linesFrom(opening, _ -> {}), posting -> undo(posting, query, balances));
     }
-    balances.keySet().removeIf(asset -> query.asset() != null && !asset.equals(query.asset()));
+    balances.keySet().removeIf(asset -> query.asset() != null && !asset.hasCodeOf(query.asset()));
     return new StatementReader(query, balances, linesFrom(opening, _ -> {}).skipping(wanted));
   }
 

@@ -16,6 +16,6 @@ public record StatementQuery(
     @Nullable AccountPath account, @Nullable Asset asset, long fromMillis, long toMillis) {
 
   boolean covers(AccountPath path, Asset held) {
-    return (asset == null || asset.equals(held)) && (account == null || account.contains(path));
+    return (asset == null || asset.hasCodeOf(held)) && (account == null || account.contains(path));
   }
 }

@@ -136,7 +136,7 @@ public final class LockLister {
         owner == null
             ? entry.relay().stakeOfChild(record)
             : owner.stake(Direction.OUT, parties.book());
-    if (query.asset() != null && !query.asset().equals(stake.asset())) {
+    if (query.asset() != null && !query.asset().hasCodeOf(stake.asset())) {
       return 1;
     }
     boolean hidden = owner != null && !query.viewer().covers(owner.order(Abridgement.BRIEF));

@@ -177,7 +177,7 @@ public final class OpenWorkLister {
   private static boolean matches(OpenInstructions.Query query, @Nullable Split split) {
     AccountPath account = query.account();
     return split != null
-        && (query.asset() == null || query.asset().equals(split.asset()))
+        && (query.asset() == null || query.asset().hasCodeOf(split.asset()))
         && (account == null
             || split.allocations().stream().anyMatch(share -> account.contains(share.account())));
   }

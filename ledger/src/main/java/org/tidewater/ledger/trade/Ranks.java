@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Split;
 import static java.util.Objects.requireNonNull;
 
 import org.tidewater.ledger.command.CommonId;
@@ -23,9 +24,18 @@ final class Ranks {
 
   static long of(Order.Settle trade) {
     CommonId id = requireNonNull(trade.byName()).commonId();
-    long terms = requireNonNull(trade.securities()).units();
+    long terms = digitsOf(requireNonNull(trade.securities()));
     terms += id == null ? 0 : id.value().hashCode();
     return Math.unsignedMultiplyHigh(terms * 0x9e3779b97f4a7c15L, LIMIT);
+  }
+
+  /** Without the zeros that listing its ISIN may add, since a rank is no part of a snapshot. */
+  private static long digitsOf(Split quantity) {
+    long digits = quantity.units();
+    for (int left = quantity.asset().decimals(); left > 0 && digits % 10 == 0; left--) {
+      digits /= 10;
+    }
+    return digits;
   }
 
   void settled(long rank) {

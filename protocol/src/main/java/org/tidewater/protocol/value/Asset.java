@@ -83,6 +83,11 @@ public record Asset(long packed) implements Comparable<Asset> {
     return decimals() == 0 ? this : withDecimals(0);
   }
 
+  /** Whether it is this currency or ISIN, whatever its decimals. */
+  public boolean hasCodeOf(Asset other) {
+    return equals(other) || (stem() == other.stem() && inWholeUnits().equals(other.inWholeUnits()));
+  }
+
   /** The same for one ISIN, whatever its decimals. */
   public long stem() {
     return packed / RADIX;

@@ -1,5 +1,8 @@
 package org.tidewater.replica.backup;
 
+import org.tidewater.ledger.command.Command;
+import org.tidewater.replica.log.Position;
+import org.tidewater.ledger.config.Rules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -44,6 +47,7 @@ public final class BackupReader {
   /** Null if it carries all its pages. */
   private @Nullable List<Extent> carried;
 
+  private @Nullable Rules rulesOfEmptyDisks;
   private Earlier earlier = _ -> {};
   private int firstReleaseMib = Limits.NO_MEMORY_LIMIT;
 
@@ -68,6 +72,11 @@ public final class BackupReader {
   /** Release 0.1.0 had no memory limit. If it made this backup, the ledger gets this one. */
   public void limitFirstReleaseTo(int memoryMib) {
     firstReleaseMib = blocks.isBefore(2) ? memoryMib : Limits.NO_MEMORY_LIMIT;
+  }
+
+  /** After an upgrade, an emptied replica starts under the earlier rules until it hears a Stop. */
+  public void succeed(Rules ofEmptyDisks) {
+    rulesOfEmptyDisks = ofEmptyDisks;
   }
 
   public Backup.Heading heading() {
@@ -156,6 +165,12 @@ public final class BackupReader {
     shelf.takeUnsynced().sync(ledger.extents());
     shelf.closeFiles();
     limit(ledger, firstReleaseMib);
+    if (rulesOfEmptyDisks != null && rulesOfEmptyDisks.stamp() != config.rules().stamp()) {
+      Position end = heading.position();
+      ledger.noteSwitch(
+          new Command.Stop(
+              rulesOfEmptyDisks.stamp(), config.rules().stamp(), end.term(), end.index(), List.of()));
+    }
     mark.accept(ledger);
     Store.seed(
         disk,

@@ -52,13 +52,24 @@ import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
 import org.tidewater.server.trust.Passes;
 
-/** Reads all that a host knows of other hosts when it starts, and changes nothing. */
+/** Reads all that a host knows of other hosts when it starts. */
 final class Acquaintances {
   private Acquaintances() {}
 
+  /** For a start that is only tried, which saves no edition. */
   static Directory read(NodeFiles files, LoopConfig config) throws IOException {
+    return read(files, config, new Directory.Listener() {
+      @Override
+      public void save(List<Card> cards) {}
+
+      @Override
+      public void changed(Operator operator, Set<HostId> replaced) {}
+    });
+  }
+
+  static Directory read(NodeFiles files, LoopConfig config, Directory.Listener listener) throws IOException {
     HostId self = config.host();
-    Directory directory = new Directory(files.config(), config, files.folder(), new Editions());
+    Directory directory = new Directory(files.config(), config, files.folder(), listener);
     KeptBy keeper = files.keeper();
     if (keeper != null) {
       directory.addKeeper(keeper.address(), Certificates.decode(keeper.authority()));

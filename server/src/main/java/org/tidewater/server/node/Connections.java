@@ -84,8 +84,8 @@ final class Connections implements KnownOperators {
     this.keys = files.keys();
     this.loop = loop;
     this.onHalt = onHalt;
-    directory = Acquaintances.read(files, config);
     known = new Known(files.folder());
+    directory = Acquaintances.read(files, config, new Editions());
     known.keep(self, directory.cards());
     for (LedgerEntry ledger : config.ledgers()) {
       tokens.put(ledger.name(), new SeenTokens(known, ledger.name()));

@@ -1,5 +1,8 @@
 package org.tidewater.server.node;
 
+import java.util.HexFormat;
+import org.tidewater.server.upgrade.Releases;
+import org.tidewater.ledger.config.Rules;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -63,6 +66,9 @@ public final class Restore {
     backup.limitFirstReleaseTo(
         Heap.limitFitting(
             List.of(Heap.optionsIfAlone(configFile, ConfigFiles.readNode(configFile)))));
+    Releases.beside(configFile)
+        .named(Releases.FIRST)
+        .ifPresent(rules -> backup.succeed(new Rules(HexFormat.fromHexDigitsToLong(rules))));
     Known known = new Known(requireNonNull(configFile.toAbsolutePath().getParent()));
     try (DataDirectory data = DataDirectory.lock(place.dataDirectory())) {
       List<Newcomer> admitted =

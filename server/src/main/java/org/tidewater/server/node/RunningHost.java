@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import org.tidewater.server.disk.DataDirectory;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
