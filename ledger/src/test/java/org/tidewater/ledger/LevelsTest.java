@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.config.LedgerConfig;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -108,6 +110,16 @@ class LevelsTest {
     net.pass(10_000);
     assertThat(net.balance("beta", SHARE)).isEqualTo(10);
     net.assertEverythingEnds();
+  }
+
+  @Test
+  @ExpectedToFail(value = "no-way-back-though-unused", withExceptions = AssertionError.class)
+  void aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks() {
+    LedgerConfig before = net.ledgers.get("alpha").config();
+    net.upgrade(NEXT, "alpha");
+    Ledger books = net.ledgers.get("alpha");
+    Ledger trial = Ledger.restore(before, books.snapshot(), books.shelf(), Salt.NONE);
+    assertThat(trial.levels().whyUnfit(new LedgerName("cust1"))).isNull();
   }
 
   @Test
