@@ -1,25 +1,24 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.view.OpenInstructions;
-import org.tidewater.ledger.posting.JournalLine;
-import org.tidewater.ledger.posting.StatementQuery;
-import org.tidewater.protocol.value.Asset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.EnumSet;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
 
 /** What was worked out from an instruction's first decimals or deadline must follow them. */
 class ChangedTermsTest extends NamedDesks {

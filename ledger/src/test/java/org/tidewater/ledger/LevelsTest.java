@@ -1,13 +1,12 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.config.LedgerConfig;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -15,6 +14,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.table.Salt;

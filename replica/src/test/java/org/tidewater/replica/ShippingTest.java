@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -40,6 +41,7 @@ class ShippingTest {
   private static final class MemoryBucket implements Bucket {
     final NavigableMap<String, byte[]> objects = new TreeMap<>();
     boolean out;
+    boolean abandoned;
     boolean spoils;
 
     @Override
@@ -52,7 +54,9 @@ class ShippingTest {
 
     @Override
     public byte[] get(String name, long offset, int length) throws IOException {
-      if (out) {
+      if (abandoned) {
+        throw new InterruptedIOException();
+      } else if (out) {
         throw new IOException("it is out");
       }
       byte[] all = objects.getOrDefault(name, new byte[0]);
@@ -114,12 +118,10 @@ class ShippingTest {
   @Test
   void aReaderThatGivesUpSaysNothingOfTheStore() {
     writeAndShip();
-    bucket.out = true;
-    Thread.currentThread().interrupt();
+    bucket.abandoned = true;
     assertThatThrownBy(() -> HistoryOnDiskTest.audit(rig.leader(Rig.CSD)))
         .isInstanceOf(PageLostException.class);
 
-    assertThat(Thread.interrupted()).isTrue();
     assertThat(troubles()).doesNotContain(Trouble.STORE_UNREACHABLE);
   }
 

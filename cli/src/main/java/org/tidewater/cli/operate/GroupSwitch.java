@@ -95,8 +95,7 @@ final class GroupSwitch implements AutoCloseable {
         () -> lacking(tried, passed, "has not warmed this release; was it staged there?"));
     Map<ProcessPlan, UpgradeState> states = states();
     for (var state : states.entrySet()) {
-      if (state.getValue().stage() == Stage.REFUSED
-          && !hasBegun(states)) {
+      if (state.getValue().stage() == Stage.REFUSED && !hasBegun(states)) {
         throw new IOException(
             "%s refuses this release, and goes on serving under its own: %s"
                 .formatted(state.getKey().name(), state.getValue().problem()));
@@ -104,7 +103,9 @@ final class GroupSwitch implements AutoCloseable {
     }
   }
 
-  /** A replica with an empty disk may have been started under these rules, so one proves nothing. */
+  /**
+   * A replica with an empty disk may have been started under these rules, so one proves nothing.
+   */
   boolean hasBegun(Map<ProcessPlan, UpgradeState> states) {
     return isMajority(namesUnderTheseRules(states).size())
         || states.values().stream().anyMatch(state -> state.stage() == Stage.SWITCHING);

@@ -66,13 +66,15 @@ public final class Pauses {
 
   /**
    * When the pause of one that has just been funded ends. One that {@code resumes} keeps any end
-   * that it had, as far as its policy and its deadline now allow, or its owner could draw until a pause was short.
+   * that it had, as far as its policy and its deadline now allow, or its owner could draw until a
+   * pause was short.
    */
   long endMillis(Claimant one, ResolvedLeg stake, boolean resumes, long chainMillis) {
     long nowMillis = context.nowMillis();
     long mostMillis = policies.of(stake).mostMillis();
     long earlierMillis = resumes ? one.pauseEndMillis() : 0;
-    if (earlierMillis != 0 && earlierMillis <= nowMillis + Math.min(mostMillis, spareMillis(one) / MOST_PARTS)) {
+    if (earlierMillis != 0
+        && earlierMillis <= nowMillis + Math.min(mostMillis, spareMillis(one) / MOST_PARTS)) {
       return earlierMillis;
     }
     Leg leg = one.leg();

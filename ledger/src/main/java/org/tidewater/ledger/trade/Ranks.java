@@ -1,10 +1,10 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Split;
 import static java.util.Objects.requireNonNull;
 
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

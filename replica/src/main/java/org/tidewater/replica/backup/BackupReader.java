@@ -1,8 +1,5 @@
 package org.tidewater.replica.backup;
 
-import org.tidewater.ledger.command.Command;
-import org.tidewater.replica.log.Position;
-import org.tidewater.ledger.config.Rules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -12,9 +9,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -22,6 +21,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.replica.store.Store;
@@ -169,7 +169,11 @@ public final class BackupReader {
       Position end = heading.position();
       ledger.noteSwitch(
           new Command.Stop(
-              rulesOfEmptyDisks.stamp(), config.rules().stamp(), end.term(), end.index(), List.of()));
+              rulesOfEmptyDisks.stamp(),
+              config.rules().stamp(),
+              end.term(),
+              end.index(),
+              List.of()));
     }
     mark.accept(ledger);
     Store.seed(

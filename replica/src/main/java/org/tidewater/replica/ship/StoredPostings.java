@@ -1,6 +1,7 @@
 package org.tidewater.replica.ship;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -127,7 +128,7 @@ final class StoredPostings {
   }
 
   private boolean fail(IOException cause) {
-    if (Thread.currentThread().isInterrupted()) {
+    if (cause instanceof InterruptedIOException) {
       return false; // The reader has given up, which says nothing of the store.
     }
     failures.incrementAndGet();

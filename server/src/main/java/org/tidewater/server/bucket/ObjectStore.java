@@ -3,6 +3,7 @@ package org.tidewater.server.bucket;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -108,6 +109,12 @@ public final class ObjectStore {
     }
   }
 
+  private IOException failure(RuntimeException cause) {
+    return Thread.currentThread().isInterrupted()
+        ? new InterruptedIOException("the caller has given up")
+        : new IOException(settings + ": " + cause.getMessage(), cause);
+  }
+
   /** Whatever a strange answer makes the library throw, it must not halt the process. */
   private final class Folder implements Bucket {
     private final String prefix;
@@ -128,7 +135,7 @@ public final class ObjectStore {
                     bytes.length,
                     "application/octet-stream"));
       } catch (RuntimeException e) {
-        throw new IOException(settings + ": " + e.getMessage(), e);
+        throw failure(e);
       }
     }
 
@@ -145,7 +152,7 @@ public final class ObjectStore {
             || (e instanceof S3Exception s3 && s3.statusCode() == PAST_THE_END)) {
           return new byte[0];
         }
-        throw new IOException(settings + ": " + e.getMessage(), e);
+        throw failure(e);
       }
     }
   }

@@ -36,7 +36,6 @@ import org.tidewater.replica.backup.SealedBackup;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.server.config.Address;
-import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.KeptBy;
@@ -75,7 +74,12 @@ final class Connections implements KnownOperators {
   /** Null until the host listens. Before that there is no connection to review. */
   private @Nullable Host host;
 
-  Connections(NodeFiles files, DataDirectory data, LoopConfig config, EventLoop loop, Consumer<Throwable> onHalt)
+  Connections(
+      NodeFiles files,
+      DataDirectory data,
+      LoopConfig config,
+      EventLoop loop,
+      Consumer<Throwable> onHalt)
       throws IOException {
     this.self = config.host();
     this.givenCards = files.folder().resolve(Cards.GIVEN);
@@ -134,8 +138,8 @@ final class Connections implements KnownOperators {
 
   /** Reads the cards, the certificate and the key again. It blocks, so call it off the loop. */
   void reload() throws IOException {
-    Acquaintances.take(givenCards,
-        cards -> loop.executor().submit(() -> offer(cards)).syncUninterruptibly());
+    Acquaintances.take(
+        givenCards, cards -> loop.executor().submit(() -> offer(cards)).syncUninterruptibly());
     X509Certificate before = tls.certificate();
     tls.reload();
     if (!tls.certificate().equals(before)) {

@@ -1,6 +1,7 @@
 package org.tidewater.server.node;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,6 @@ import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.NodeConfig;
-import org.tidewater.server.disk.DataDirectory;
 
 /**
  * What a process starts from.

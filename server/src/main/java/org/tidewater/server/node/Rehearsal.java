@@ -1,7 +1,5 @@
 package org.tidewater.server.node;
 
-import org.tidewater.server.trust.Directory;
-import org.tidewater.server.trust.NodeTls;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -22,10 +20,7 @@ import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.store.Store;
 import org.tidewater.server.config.ConfigFiles;
-import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
-import org.tidewater.server.config.KeptBy;
-import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.ListenNames;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NamedFiles;
@@ -33,7 +28,8 @@ import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.RunningRules;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.disk.Folders;
-import org.tidewater.server.trust.Known;
+import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.upgrade.Releases;
 
 /**

@@ -1,8 +1,5 @@
 package org.tidewater.server.node;
 
-import java.util.HexFormat;
-import org.tidewater.server.upgrade.Releases;
-import org.tidewater.ledger.config.Rules;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +18,7 @@ import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.BackupFile;
@@ -39,6 +38,7 @@ import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.trust.Admissions;
 import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.PemFiles;
+import org.tidewater.server.upgrade.Releases;
 
 /** Reads a backup by the configuration of a process that is not running. */
 public final class Restore {

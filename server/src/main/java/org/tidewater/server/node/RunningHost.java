@@ -1,6 +1,5 @@
 package org.tidewater.server.node;
 
-import org.tidewater.server.disk.DataDirectory;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -40,6 +39,7 @@ import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.http.HttpApi;
 import org.tidewater.server.loop.BackgroundThreads;
 import org.tidewater.server.loop.EventLoop;

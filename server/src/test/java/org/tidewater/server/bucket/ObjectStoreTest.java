@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -95,6 +96,16 @@ class ObjectStoreTest {
             });
 
     assertThat(bucket.get("object", 0, 100)).hasSize(100);
+  }
+
+  @Test
+  void aCallerThatGivesUpIsToldApartFromAFailure() {
+    Bucket bucket = bucket(Duration.ofSeconds(8), _ -> {});
+    Thread.currentThread().interrupt();
+
+    assertThatIOException()
+        .isThrownBy(() -> bucket.get("object", 0, 100))
+        .isInstanceOf(InterruptedIOException.class);
   }
 
   private Bucket bucket(Duration longestCall, HttpHandler store) {
