@@ -5,7 +5,6 @@ import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -16,6 +15,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** What a start finds out stays with the disks that it is true of, and with no others. */
 class LostDisksTest extends KeptNetwork {
@@ -151,16 +151,27 @@ class LostDisksTest extends KeptNetwork {
     rig.run(3_000);
     assertThat(group).allMatch(machine -> machine.replica().acceptLoss());
 
+    rig.drop =
+        frame ->
+            group.contains(frame.from())
+                && frame.peerMessage() instanceof PeerMessage.Append append
+                && append.run().entries().stream().anyMatch(entry -> entry.body().length > 0);
     for (int election = 0; election < 3; election++) {
-      List<Long> ends = group.stream().map(machine -> machine.status().lastIndex()).toList();
-      long end = Collections.max(ends);
-      rig.runUntil(() -> group.stream().anyMatch(one -> one.status().appliedIndex() > end));
-      Machine leader =
-          group.stream().filter(one -> one.status().appliedIndex() > end).findAny().orElseThrow();
-      group.forEach(one -> one.restartWith(one.equals(leader) ? new MemoryDisk() : one.disk));
+      group.forEach(machine -> machine.notices.clear());
+      rig.runUntil(() -> group.stream().anyMatch(LostDisksTest::wasElected));
+      rig.run(300);
+      group.stream()
+          .filter(LostDisksTest::wasElected)
+          .forEach(one -> one.restartWith(new MemoryDisk()));
     }
+    restart(SELLER);
+    rig.drop = _ -> false;
 
     assertTookPrecautions();
+  }
+
+  private static boolean wasElected(Machine machine) {
+    return machine.notices.stream().anyMatch(text -> text.contains("leads in term"));
   }
 
   private void assertTookPrecautions() {
