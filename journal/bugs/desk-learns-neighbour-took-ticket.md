@@ -1,6 +1,6 @@
 # A desk can tell that another desk has used a ticket
 
-Fixed for purchases. Open for one-leg payments.
+Fixed.
 
 ## Found by
 
@@ -17,27 +17,21 @@ That is no disguise where an instruction would lock before it has seen the other
 
 ## Fix
 
-The server gives a desk's purchase no tag, so it makes no bid, and waits for READY with nothing locked. That is what a shadowed one shows.
+The first fix gave a desk's purchase no tag. That left payments as they were, and [showed a bank which purchases were a desk's](bank-sorts-purchases-by-desk.md).
 
-## What is left
-
-A transfer has no READY, so its payer must lock first. With its receiver away, a payment is `locked` and counts attempts, and a shadowed one stays `pending` with none.
+A shadowed instruction now makes real attempts under a decoy: a keyed hash that no secret opens and nobody expects. So it behaves just as one whose other side is away. Only its messages bear the decoy, and `locks` shows the ticket's hash. If the ticket passes to it, it ends that attempt and starts a true one.
 
 | Idea | Why not |
 |---|---|
-| Leave out the tag, as for a purchase | A payment has none. The test below compares two with no tag, and they differ from the receipt on |
-| Show attempts that were never made | Not built. Balances, `locks` and the desk's other instructions would all have to see the funds locked, and freed after a round trip to the root that varies as real ones do |
-| Let the shadowed payment lock | The first payment shows the secret along its route, and anyone there could claim the second |
-| Lock under another hash, which nobody expects | Not built. It is safe, but the hash is a party's name in every table and in `locks`, and must change when the ticket passes on |
+| Show attempts that were never made | Balances, `locks` and the desk's other instructions would all have to see the funds locked, and freed after a round trip that varies as real ones do |
+| Lock under the ticket's hash | The first payment shows the secret along its route, and anyone there could claim the second |
 
-A desk also still sees that a trade does not settle though it knows its seller to be ready.
+A desk still sees that a trade does not settle though it knows its seller to be ready.
 
 ## Test
 
-`WritesTest.aDesksPurchaseHasNoTagAndSoMakesNoBid` fails without the fix. `SharedTicketTest` compares all that a desk sees of its instruction, from the receipt to its expiry.
-It passes for a purchase, and is expected to fail for a payment.
+`SharedTicketTest` compares all that a desk sees of its instruction and its locks, for a purchase and for a payment.
 
 ## Cost
 
-A desk's purchase takes the longer path. When [bids were brought in](../four-trips.md), that had a p50 of 372 ms against 176 on the small network, and 193 against 56 to 73 on the medium one.
-It was not measured again. A credential for the whole ledger still bids.
+A second use of a ticket locks its desk's funds for each attempt, and its banks see those attempts.

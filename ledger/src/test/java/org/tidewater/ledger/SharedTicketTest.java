@@ -1,5 +1,13 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Status;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.protocol.value.Tree;
+import java.util.Set;
+import org.tidewater.ledger.view.Locks;
+import org.tidewater.protocol.value.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -36,7 +44,7 @@ class SharedTicketTest {
           new Subtree(new AccountPath("fund")),
           "1".repeat(64));
 
-  /** The server gives a desk's purchase no tag, and so it makes no bid. */
+  
   @Test
   void aPurchaseLooksTheSameWhetherOrNotAnotherClientHasUsedItsTicket() {
     Function<TestNetwork, Handle> seller =
@@ -49,9 +57,7 @@ class SharedTicketTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "desk-learns-neighbour-took-ticket",
-      withExceptions = AssertionError.class)
+  
   void aPaymentLooksTheSameWhetherOrNotAnotherClientHasUsedItsTicket() {
     Function<TestNetwork, Handle> receiver =
         net -> {
@@ -63,6 +69,34 @@ class SharedTicketTest {
     assertThat(watch(receiver, true)).isEqualTo(watch(receiver, false));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 3000", "false, 0", "false, 3000"})
+  void aTicketSettlesOnceWhetherItsFirstUserGoesAheadOrCancels(boolean cancels, long afterMillis) {
+    TestNetwork net = TestNetwork.standard();
+    net.apply("beta", new Access.Issue(DESK));
+    net.fund("beta", EURO, 60);
+    net.fund("alpha", SHARE, 4);
+    Order.Settle order = answer(net.sell("alpha", 2, 30).ticket(), Scope.NETWORK, 0);
+    Reference first = net.instruct("beta", order.deferred(0, true)).first.reference();
+    net.apply("beta", new Access.Signed(DESK, new Command.Instruct(DESK.client(), REFERENCE, order, null, 0, new Tag(1))));
+    net.pass(afterMillis);
+    assertThat(net.hops).anyMatch(hop -> hop.toString().equals("beta>bank2 Lock"));
+    assertThat(net.balance("beta", SHARE)).isZero();
+
+    net.apply("beta", cancels ? new Command.Cancel(TestNetwork.CLIENT, first) : new Control.Hold(TestNetwork.CLIENT, first, false));
+    net.restoreTwin("beta");
+    net.pass(2_000);
+
+    assertThat(net.ledgers.get("beta").lookUp(DESK.client(), REFERENCE).status() == Status.SETTLED).isEqualTo(cancels);
+    net.assertEverythingEnds();
+    assertThat(List.of(net.balance("beta", SHARE), net.balance("beta", EURO))).containsExactly(2L, 30L);
+  }
+
+  private static Locks locks(TestNetwork net) {
+    Locks.Query query = new Locks.Query(DESK.subtree(), DESK.subtree(), null, null, 10);
+    return net.ledgers.get("beta").locks(query, Set.of(Tree.CASH)).finish();
+  }
+
   private static List<List<?>> watch(Function<TestNetwork, Handle> issuer, boolean used) {
     TestNetwork net = TestNetwork.standard();
     net.apply("beta", new Access.Issue(DESK));
@@ -72,12 +106,12 @@ class SharedTicketTest {
       net.instruct("beta", order.deferred(0, true));
     }
     net.run();
-    Command.Instruct request = new Command.Instruct(DESK.client(), REFERENCE, order, null);
+    Command.Instruct request = new Command.Instruct(DESK.client(), REFERENCE, order, null, 0, order.mayBid() ? new Tag(1) : Tag.NONE);
     Instruction seen =
         ((Result.Accepted) net.apply("beta", new Access.Signed(DESK, request))).instruction();
     List<List<?>> views = new ArrayList<>();
     while (seen.standing() != null) {
-      views.add(List.of(seen.status(), seen.standing(), seen.timeline(), net.locked("beta", EURO)));
+      views.add(List.of(seen.status(), seen.standing(), seen.timeline(), net.locked("beta", EURO), locks(net)));
       net.pass(250);
       seen = net.ledgers.get("beta").lookUp(DESK.client(), REFERENCE);
     }

@@ -48,6 +48,7 @@ public final class Seals {
   private static final int MARK = 3;
 
   private static final byte OF_A_REPLY_KEY = 4;
+private static final byte OF_A_DECOY = 5;
 
   /** What a memo says. */
   public record Match(Leg leg, int payer, int receiver) {}
@@ -137,6 +138,14 @@ public final class Seals {
     HashLock stem = hasher.hash(Mark.stem(own));
     Mark issuer = hide(Mark.of(stem, digest(client, reference, hasher)), stem);
     return Mark.settling(own, issuer, Mark.in(own, stem, false));
+  }
+
+  /** A hash that no secret opens, and that nobody outside can tie to the ticket. */
+  public HashLock decoy(HashLock ticket, long party, Hasher hasher) {
+    ByteWriter over = new ByteWriter(40).writeLong(party);
+    ticket.write(over);
+    Secret mac = hasher.mac(key == null ? new Secret(0, 0, 0, 0) : key, OF_A_DECOY, over.toArray());
+    return new HashLock(mac.word0(), mac.word1(), mac.word2(), mac.word3());
   }
 
   /** So that two uses of one reference look unrelated. Doing it again undoes it. */

@@ -140,7 +140,8 @@ public final class LockLister {
       return 1;
     }
     boolean hidden = owner != null && !query.viewer().covers(owner.order(Abridgement.BRIEF));
-    Attempt attempt = record.attempt();
+    // A decoy is listed under its ticket's hash, or it would show that the ticket is taken.
+    Attempt attempt = owner != null && owner.isDecoy() ? new Attempt(owner.hash(), record.attempt().cutoff()) : record.attempt();
     Lock lock =
         new Lock(
             stake.asset(),

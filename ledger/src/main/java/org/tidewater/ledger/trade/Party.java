@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.protocol.value.HashLock;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -61,7 +62,8 @@ final class Party implements Holder.Owner {
 
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
   Phase begin() {
-    parties.lostWork().begins(row);
+    row.setDecoy(row.isShadowed());
+parties.lostWork().begins(row);
     readiness().begins(row);
     if (!row.has(IN)) {
       // Near the deadline every retry would get the same T, and a root takes each T once.
@@ -76,7 +78,7 @@ final class Party implements Holder.Owner {
     row.setAnswered(false);
     gate().asks(row);
     parties.dateDoors().asks(row);
-    send(new Message.Expect(row.hash(), row.terms(IN), tag));
+    send(new Message.Expect(hash(), row.terms(IN), tag));
     if (tag.isPresent()) {
       row.noteBid();
       lock(context.ladder().bidCutoff(context.nowMillis(), row.deadline()), tag);
@@ -84,6 +86,11 @@ final class Party implements Holder.Owner {
     }
     allocator().asks(row);
     return Phase.ASKING;
+  }
+
+  /** The first use of a ticket shows its secret, with which a hop could claim a second lock. */
+  private HashLock hash() {
+    return row.isDecoy() ? context.seals().decoy(row.hash(), row.number(), context.hasher()) : row.hash();
   }
 
   private boolean mayBid() {
@@ -209,7 +216,7 @@ final class Party implements Holder.Owner {
       // Rule 8: only now that its own lock is back may the party let the other leg go.
       Cutoff receiving = row.lockOf(IN);
       if (receiving != null) {
-        send(new Message.Decline(row.tree(IN), new Attempt(row.hash(), receiving)));
+        send(new Message.Decline(row.tree(IN), new Attempt(hash(), receiving)));
       }
     }
     backOff();
@@ -260,7 +267,7 @@ final class Party implements Holder.Owner {
     row.lock(OUT, cutoff);
     noteAttempt(cutoff);
     allocator().locked(row);
-    Attempt attempt = new Attempt(row.hash(), cutoff);
+    Attempt attempt = new Attempt(hash(), cutoff);
     send(new Message.Lock(attempt, row.terms(OUT), tag, parties.naming().prove(row, attempt)));
   }
 
@@ -271,7 +278,7 @@ final class Party implements Holder.Owner {
 
   void withdraw() {
     if (row.getting() == Getting.EXPECTING) {
-      send(new Message.Withdraw(row.tree(IN), row.hash()));
+      send(new Message.Withdraw(row.tree(IN), hash()));
     }
   }
 

@@ -56,7 +56,8 @@ final class PartyRow extends NamedRow {
   private static final Field HELD = LAYOUT.flag();
   private static final Field WAS_HELD = LAYOUT.flag();
   private static final Field SHADOWED = LAYOUT.flag();
-  private static final Field COUNTED = LAYOUT.flag();
+  private static final Field DECOY = LAYOUT.flag();
+private static final Field COUNTED = LAYOUT.flag();
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
   private static final Field ANSWERED = LAYOUT.flag();
   private static final Field ASKS_LATE = LAYOUT.flag();
@@ -180,7 +181,7 @@ final class PartyRow extends NamedRow {
 
   /**
    * Its ticket was taken by a client that its own may not know of. It waits as it would at any
-   * other ledger, but sends nothing unless that use is cancelled.
+   * other ledger, but its attempts are {@linkplain #isDecoy decoys} unless that use is cancelled.
    */
   boolean isShadowed() {
     return is(SHADOWED);
@@ -188,6 +189,15 @@ final class PartyRow extends NamedRow {
 
   void setShadowed(boolean shadowed) {
     set(SHADOWED, shadowed);
+  }
+
+  /** Whether its latest attempt is under a hash that no secret opens. */
+  boolean isDecoy() {
+    return is(DECOY);
+  }
+
+  void setDecoy(boolean decoy) {
+    set(DECOY, decoy);
   }
 
   /** Whether its legs are in the {@link Dues}, which may differ between replicas. */

@@ -15,7 +15,7 @@ enum Phase {
   STALLED,
   /** Its parent has no room for its EXPECT. */
   NO_ROOM,
-  /** Another instruction here has its ticket. */
+  /** Only in books of version 4 or less, where a ticket's second user made no attempts. */
   SHADOWED,
   /** It backs off after a failure, or makes way for a moment. */
   RESTING,

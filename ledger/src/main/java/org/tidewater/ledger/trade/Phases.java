@@ -13,7 +13,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
     parties.lostWork().takeLegs(row);
-    parties.allocator().runTimer(row, row.phase() == Phase.ASKING || row.phase() == Phase.SHADOWED);
+    parties.allocator().runTimer(row, row.phase() == Phase.ASKING );
     if (row.awaitsRescaling() && row.isOpen() && !row.hasLock()) {
       parties.rescaling().advance(row);
     }
@@ -76,9 +76,9 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
       case SHORT -> waitWhile(row.claim() == Claim.WAITING);
       case PAUSED -> waitWhile(row.claim() == Claim.PAUSED);
       case STALLED, NO_ROOM, IN_CROWD, IN_LINE -> waitWhile(true);
-      case SHADOWED -> waitWhile(row.isShadowed());
+      case SHADOWED -> Phase.DUE;
       case RESTING -> resting();
-      case ASKING -> waitWhile(row.getting() == Getting.EXPECTING && !isWithoutFunds());
+      case ASKING -> asking();
       case LOCKED -> row.hasLock() ? locked() : Phase.DUE;
       case ENDING -> ending();
       case CHANGING_DAY -> changeDay();
@@ -105,9 +105,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     if (barred != null) {
       parties.allocator().setAside(row);
       return waitAtGate(barred);
-    } else if (row.isShadowed()) {
-      parties.readiness().begins(row);
-      return Phase.SHADOWED;
+    
     } else if (context.nowMillis() < row.restsUntilMillis() || makesWay(isAbsent)) {
       // Waiting never shortens a back-off: only that stops two parties failing in turn for ever.
       return Phase.RESTING;
@@ -202,6 +200,13 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     }
     parties.setTimer(row, Math.min(reviewClaim(), lastMillis()));
     return row.phase();
+  }
+
+  private Phase asking() {
+    if (row.isDecoy() && !row.isShadowed()) {
+      party.withdraw();
+    }
+    return waitWhile(row.getting() == Getting.EXPECTING && !isWithoutFunds());
   }
 
   private Phase resting() {

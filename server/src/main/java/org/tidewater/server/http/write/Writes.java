@@ -16,7 +16,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Subtree;
+
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.LedgerKey;
@@ -81,7 +81,7 @@ public final class Writes {
               instruct(
                   own,
                   caller.client(),
-                  caller.subtree(),
+                  
                   Orders.reference(references.apply(document)),
                   orders.apply(document, caller),
                   afterRefusal);
@@ -91,14 +91,13 @@ public final class Writes {
   Command.Instruct instruct(
       Secrets own,
       ClientId client,
-      Subtree subtree,
+      
       Reference reference,
       Order order,
       long afterRefusal) {
-    // A desk sends nothing for a ticket that another has used, so a bid would tell it that none
-    // has.
+    
     boolean needsTag =
-        order instanceof Order.Settle purchase && purchase.mayBid() && subtree.isWhole();
+        order instanceof Order.Settle purchase && purchase.mayBid() ;
     return new Command.Instruct(
         client,
         reference,

@@ -33,7 +33,7 @@ class WritesTest {
     assertThat(
             Stream.generate(() -> new Writes(_ -> KEY))
                 .limit(3)
-                .map(writes -> instruct(writes, Subtree.WHOLE, order)))
+                .map(writes -> instruct(writes, order)))
         .extracting(command -> command.entropy())
         .doesNotHaveDuplicates();
   }
@@ -44,19 +44,14 @@ class WritesTest {
     Order order = purchase();
     Writes writes = new Writes(_ -> KEY);
     assertThat(
-            Stream.generate(() -> instruct(writes, Subtree.WHOLE, order))
+            Stream.generate(() -> instruct(writes, order))
                 .limit(1_000)
                 .flatMap(command -> Stream.of(command.tag().bits(), command.entropy())))
         .doesNotContain(0L)
         .doesNotHaveDuplicates();
   }
 
-  @Test
-  void aDesksPurchaseHasNoTagAndSoMakesNoBid() {
-    Subtree desk = new Subtree(new AccountPath("main"));
-
-    assertThat(instruct(new Writes(_ -> KEY), desk, purchase()).tag()).isEqualTo(Tag.NONE);
-  }
+  
 
   private static Order purchase() {
     Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
@@ -64,8 +59,8 @@ class WritesTest {
     return new Order.Settle(Side.RECEIVE, shares, cash, new Deadline(1), Scope.NETWORK, 0, null);
   }
 
-  private static Command.Instruct instruct(Writes writes, Subtree subtree, Order order) {
+  private static Command.Instruct instruct(Writes writes,  Order order) {
     return writes.instruct(
-        new Secrets(KEY), new ClientId("desk"), subtree, new Reference("r"), order, 0);
+        new Secrets(KEY), new ClientId("desk"), new Reference("r"), order, 0);
   }
 }
