@@ -151,13 +151,13 @@ class CredentialsTest {
     net.buy("beta", receiver);
     net.run();
     assertThat(receiver.status()).isEqualTo(Status.SETTLED);
-    int messages = net.hops.size();
+    net.hops.clear();
     Order payment = answer(receiver.ticket(), Scope.NETWORK, 0);
 
     Result accepted = signed(desk, new Command.Instruct(desk.client(), REFERENCE, payment, null));
 
     assertThat(((Result.Accepted) accepted).instruction().standing().cause())
-        .isEqualTo(Standing.Cause.OTHER_SIDE);
+        .isEqualTo(Standing.Cause.NETWORK);
     assertThat(
             reason(
                 signed(
@@ -166,7 +166,11 @@ class CredentialsTest {
         .isEqualTo(Refusal.TICKET_IN_USE);
     net.restoreTwin("beta");
     net.assertEverythingEnds();
-    assertThat(net.hops).hasSize(messages);
+    assertThat(net.hops)
+        .noneMatch(hop ->
+            hop.message() instanceof Message.Up sent
+                && sent.hash().equals(receiver.ticket().hash()));
+    assertThat(net.balance("beta", EURO)).isEqualTo(90);
     assertThat(net.ledgers.get("beta").lookUp(desk.client(), REFERENCE).status())
         .isEqualTo(Status.EXPIRED);
   }

@@ -48,7 +48,7 @@ public final class Seals {
   private static final int MARK = 3;
 
   private static final byte OF_A_REPLY_KEY = 4;
-private static final byte OF_A_DECOY = 5;
+  private static final byte OF_A_DECOY = 5;
 
   /** What a memo says. */
   public record Match(Leg leg, int payer, int receiver) {}

@@ -141,7 +141,10 @@ public final class LockLister {
     }
     boolean hidden = owner != null && !query.viewer().covers(owner.order(Abridgement.BRIEF));
     // A decoy is listed under its ticket's hash, or it would show that the ticket is taken.
-    Attempt attempt = owner != null && owner.isDecoy() ? new Attempt(owner.hash(), record.attempt().cutoff()) : record.attempt();
+    Attempt attempt =
+        owner != null && owner.isDecoy()
+            ? new Attempt(owner.hash(), record.attempt().cutoff())
+            : record.attempt();
     Lock lock =
         new Lock(
             stake.asset(),

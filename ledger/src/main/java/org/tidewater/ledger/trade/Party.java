@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.protocol.value.HashLock;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -25,6 +24,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Tag;
 
@@ -63,7 +63,7 @@ final class Party implements Holder.Owner {
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
   Phase begin() {
     row.setDecoy(row.isShadowed());
-parties.lostWork().begins(row);
+    parties.lostWork().begins(row);
     readiness().begins(row);
     if (!row.has(IN)) {
       // Near the deadline every retry would get the same T, and a root takes each T once.
@@ -90,7 +90,9 @@ parties.lostWork().begins(row);
 
   /** The first use of a ticket shows its secret, with which a hop could claim a second lock. */
   private HashLock hash() {
-    return row.isDecoy() ? context.seals().decoy(row.hash(), row.number(), context.hasher()) : row.hash();
+    return row.isDecoy()
+        ? context.seals().decoy(row.hash(), row.number(), context.hasher())
+        : row.hash();
   }
 
   private boolean mayBid() {
@@ -292,7 +294,10 @@ parties.lostWork().begins(row);
 
   /** Counts a failed attempt when its last record ends. */
   private void backOff() {
-    if (row.getting() != Getting.EXPECTING && !row.hasLock()) {
+    if (row.isDecoy() && !row.isShadowed()) {
+      // The ticket has passed to it, and it has yet to try that.
+      row.setBackoff(0, 0);
+    } else if (row.getting() != Getting.EXPECTING && !row.hasLock()) {
       Backoff.failed(row, context);
     }
   }

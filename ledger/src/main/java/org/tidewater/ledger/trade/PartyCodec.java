@@ -32,7 +32,7 @@ final class PartyCodec {
 
   private static final int DECOY = 0x40;
 
-private PartyCodec() {}
+  private PartyCodec() {}
 
   @SuppressWarnings("EnumOrdinal")
   static void write(PartyRow row, Ladder ladder, ByteWriter out) {
@@ -54,7 +54,10 @@ private PartyCodec() {}
     out.writeByte(row.failures()).writeLong(row.restsUntilMillis()).writeLong(row.timerMillis());
     row.hold().write(out);
     // Version 4 had only the lowest bit.
-    out.writeByte((row.isDecoy() ? DECOY : 0) | (row.quarantine().ordinal() << 1) | (row.isShadowed() ? 1 : 0));
+    out.writeByte(
+        (row.isDecoy() ? DECOY : 0)
+            | (row.quarantine().ordinal() << 1)
+            | (row.isShadowed() ? 1 : 0));
     row.timeline(ladder.expiryMillis(row.deadline())).write(out.writeByte(row.priority()));
     row.priorityRevision().write(out);
     out.writeEnum(row.phase()).writeBoolean(row.isAnswered()).writeByte(row.refunds());
@@ -97,7 +100,7 @@ private PartyCodec() {}
     int stops = in.readByte();
     row.setShadowed((stops & 1) == 1);
     row.setDecoy((stops & DECOY) != 0);
-row.become(Quarantine.values()[(stops & ~DECOY) >> 1]);
+    row.become(Quarantine.values()[(stops & ~DECOY) >> 1]);
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));

@@ -57,7 +57,7 @@ final class PartyRow extends NamedRow {
   private static final Field WAS_HELD = LAYOUT.flag();
   private static final Field SHADOWED = LAYOUT.flag();
   private static final Field DECOY = LAYOUT.flag();
-private static final Field COUNTED = LAYOUT.flag();
+  private static final Field COUNTED = LAYOUT.flag();
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
   private static final Field ANSWERED = LAYOUT.flag();
   private static final Field ASKS_LATE = LAYOUT.flag();

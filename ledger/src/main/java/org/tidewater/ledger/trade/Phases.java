@@ -13,7 +13,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
     parties.lostWork().takeLegs(row);
-    parties.allocator().runTimer(row, row.phase() == Phase.ASKING );
+    parties.allocator().runTimer(row, row.phase() == Phase.ASKING);
     if (row.awaitsRescaling() && row.isOpen() && !row.hasLock()) {
       parties.rescaling().advance(row);
     }
@@ -105,7 +105,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     if (barred != null) {
       parties.allocator().setAside(row);
       return waitAtGate(barred);
-    
+
     } else if (context.nowMillis() < row.restsUntilMillis() || makesWay(isAbsent)) {
       // Waiting never shortens a back-off: only that stops two parties failing in turn for ever.
       return Phase.RESTING;

@@ -200,7 +200,7 @@ final class Readiness {
   }
 
   private static boolean isWatched(PartyRow row) {
-    return row.priority() > 0 && row.has(OUT)  && row.scope().stepsUp() != 0;
+    return row.priority() > 0 && row.has(OUT) && row.scope().stepsUp() != 0;
   }
 
   /** News of a stall comes one level down for each PING, from just below the root. */

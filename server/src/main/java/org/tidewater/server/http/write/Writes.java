@@ -16,7 +16,6 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
-
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.LedgerKey;
@@ -81,7 +80,6 @@ public final class Writes {
               instruct(
                   own,
                   caller.client(),
-                  
                   Orders.reference(references.apply(document)),
                   orders.apply(document, caller),
                   afterRefusal);
@@ -89,15 +87,9 @@ public final class Writes {
   }
 
   Command.Instruct instruct(
-      Secrets own,
-      ClientId client,
-      
-      Reference reference,
-      Order order,
-      long afterRefusal) {
-    
-    boolean needsTag =
-        order instanceof Order.Settle purchase && purchase.mayBid() ;
+      Secrets own, ClientId client, Reference reference, Order order, long afterRefusal) {
+
+    boolean needsTag = order instanceof Order.Settle purchase && purchase.mayBid();
     return new Command.Instruct(
         client,
         reference,

@@ -13,12 +13,10 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.replica.seal.Secrets;
 
@@ -51,16 +49,13 @@ class WritesTest {
         .doesNotHaveDuplicates();
   }
 
-  
-
   private static Order purchase() {
     Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
     Split shares = Split.of(Asset.of("US0378331005"), new Amount(1), new AccountPath("main"));
     return new Order.Settle(Side.RECEIVE, shares, cash, new Deadline(1), Scope.NETWORK, 0, null);
   }
 
-  private static Command.Instruct instruct(Writes writes,  Order order) {
-    return writes.instruct(
-        new Secrets(KEY), new ClientId("desk"), new Reference("r"), order, 0);
+  private static Command.Instruct instruct(Writes writes, Order order) {
+    return writes.instruct(new Secrets(KEY), new ClientId("desk"), new Reference("r"), order, 0);
   }
 }
