@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -14,18 +16,19 @@ class AuctionTest {
   private static final int USUAL_RATE = CAPACITY / 5;
   private static final long CLOSE_MILLIS = 4_000;
 
-  private final LoadModel model =
-      new LoadModel(20, Bottleneck.ALL_PROCESSORS, CAPACITY, 15).byName(true);
-
-  @BeforeEach
-  void close() {
+  private static LoadModel close(boolean hasIds) {
+    LoadModel model = new LoadModel(20, Bottleneck.ALL_PROCESSORS, CAPACITY, 15).byName(hasIds);
     model.offer(USUAL_RATE, CLOSE_MILLIS);
     model.auction(30 * CAPACITY);
+    return model;
   }
 
-  @Test
-  void everyFillSettlesAtThreeQuartersOfCapacity() {
-    model.offer(0, 38_000);
+  /** With no id a trade is 75 inputs against 32. */
+  @ParameterizedTest
+  @CsvSource({"true, 38000", "false, 105000"})
+  void everyFillSettlesAtTwoThirdsOfCapacityOrMore(boolean hasIds, long withinMillis) {
+    LoadModel model = close(hasIds);
+    model.offer(0, withinMillis);
 
     assertThat(model.trades).allMatch(Trade::isSettled);
   }
@@ -33,6 +36,8 @@ class AuctionTest {
   @Test
   @ExpectedToFail(value = "auction-by-name-collapses", withExceptions = AssertionError.class)
   void settlingDoesNotSlowWhileTheFillsComeIn() {
+    LoadModel model = close(true);
+
     assertThat(model.settledASecond(CLOSE_MILLIS, model.now())).isGreaterThanOrEqualTo(USUAL_RATE);
   }
 }

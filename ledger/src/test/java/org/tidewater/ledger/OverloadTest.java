@@ -287,12 +287,14 @@ class OverloadTest {
 
   /**
    * Those that wait in line settle by READY, which costs an eighth more, and a quarter at the root.
+   * With no id a trade is 75 inputs against 32, and a seller refuses many that a slow buyer takes.
    */
   @ParameterizedTest
-  @CsvSource({"CASH_ROOT, 60", "ALL_PROCESSORS, 75", "LONG_TURNS, 75", "BUYERS_BANK, 90"})
+  @CsvSource({"CASH_ROOT, true, 60", "ALL_PROCESSORS, true, 75", "LONG_TURNS, true, 75", "BUYERS_BANK, true, 90",
+ "CASH_ROOT, false, 60", "ALL_PROCESSORS, false, 32", "LONG_TURNS, false, 32", "BUYERS_BANK, false, 50"})
   void threeTimesTheCapacityByNameLosesNoTradeThatBothSidesHadEntered(
-      Bottleneck bottleneck, int percent) {
-    LoadModel model = floodedByName(bottleneck);
+      Bottleneck bottleneck, boolean hasIds, int percent) {
+    LoadModel model = floodedByName(bottleneck, hasIds);
     model.offer(0, 21_000);
 
     assertThat(model.settledASecond(4_000, 20_000)).isGreaterThan(5L * percent);
@@ -304,12 +306,12 @@ class OverloadTest {
   @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
   void andSettlesAtCapacity() {
     for (Bottleneck bottleneck : SHARED) {
-      assertThat(floodedByName(bottleneck).settledASecond(4_000, 20_000)).isGreaterThan(5L * 90);
+      assertThat(floodedByName(bottleneck, true).settledASecond(4_000, 20_000)).isGreaterThan(5L * 90);
     }
   }
 
-  private static LoadModel floodedByName(Bottleneck bottleneck) {
-    LoadModel model = new LoadModel(6, bottleneck, 500, 15).byName(true);
+  private static LoadModel floodedByName(Bottleneck bottleneck, boolean hasIds) {
+    LoadModel model = new LoadModel(6, bottleneck, 500, 15).byName(hasIds);
     model.restsTogether = true;
     model.offer(1_500, 20_000);
     return model;
@@ -318,7 +320,7 @@ class OverloadTest {
   /** Guesses that had waited gave way to notes, just before their counterparties' turns came. */
   @Test
   void aLongSpellAtAFifthAmongManyLedgersLosesNoTradeByName() {
-    assertThat(count(afterALongSpellAtAFifth(false), OverloadTest::wasLost)).isZero();
+    assertThat(count(afterALongSpellAtAFifth(false, true), OverloadTest::wasLost)).isZero();
   }
 
   /** A sale's guess is in vain if its buyer has given no id, and notes are slow here. */
@@ -328,7 +330,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "near-miss-expires-in-lag", withExceptions = AssertionError.class)
   void evenWithDeadlinesFifteenSecondsAway() {
     assertThat(unsettledAfterStalls(15_000)).isZero();
   }
@@ -353,11 +354,19 @@ class OverloadTest {
   /** Their syncs are slow too, but more open trades would only make them slower. */
   @Test
   void norDoesOneOfDisksThatAreShortOfBandwidth() {
-    assertThat(count(afterALongSpellAtAFifth(true), OverloadTest::wasLost)).isZero();
+    assertThat(count(afterALongSpellAtAFifth(true, true), OverloadTest::wasLost)).isZero();
   }
 
-  private static LoadModel afterALongSpellAtAFifth(boolean ofTheDisks) {
-    LoadModel model = new LoadModel(24, Bottleneck.LONG_TURNS, 1_000, 30).byName(true);
+  /** With no ids the same load is an overload even before the spell. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void norDoesEitherWithNoIds(boolean ofTheDisks) {
+    assertThat(count(afterALongSpellAtAFifth(ofTheDisks, false), OverloadTest::wasLost)).isZero();
+  }
+
+  private static LoadModel afterALongSpellAtAFifth(boolean ofTheDisks, boolean hasIds) {
+    LoadModel model = new LoadModel(24, Bottleneck.LONG_TURNS, 1_000, 30).byName(hasIds);
     model.restsTogether = true;
     model.waitsForDisks = ofTheDisks;
     model.termMillis = 25_000;
@@ -380,10 +389,23 @@ class OverloadTest {
     assertThat(count(model, OverloadTest::wasToldLate)).isZero();
   }
 
+  /** No link lags here: the pair's channel is what cannot carry them. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void norDoesASlowSpellByName(int parts) {
-    LoadModel model = new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15).byName(true);
+  @ValueSource(ints = {15, 30})
+  void norDoesOneBetweenTwoDesks(int commitMillis) {
+    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);
+    model.restsTogether = true;
+    model.offerTo("i1", 3_300, 12_000);
+    model.offer(0, 21_000);
+
+    assertThat(count(model, OverloadTest::wasLost)).isZero();
+    assertThat(model.settledASecond(2_000, 12_000)).isGreaterThan(12_000 / commitMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, true", "2, false", "3, false"})
+  void norDoesASlowSpellByName(int parts, boolean hasIds) {
+    LoadModel model = new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15).byName(hasIds);
 
     assertThat(count(afterASlowSpell(model, parts), OverloadTest::wasLost)).isZero();
   }
@@ -417,6 +439,26 @@ class OverloadTest {
     afterSlowCommits(model, 50);
 
     assertThat(count(model, OverloadTest::wasLost)).isZero();
+  }
+
+  /** Slow commits narrow a pair's channel, so here some are refused. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowCommitsLoseNoTradeWithNoId(boolean ofTheDisks) {
+    assertThat(lostWithNoIds(ofTheDisks, 20)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void norDoSlowerOnesWithNoId() {
+    assertThat(lostWithNoIds(true, 50)).isZero();
+  }
+
+  private static long lostWithNoIds(boolean ofTheDisks, int times) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 15).byName(false);
+    model.waitsForDisks = ofTheDisks;
+    afterSlowCommits(model, times);
+    return count(model, OverloadTest::wasLost);
   }
 
   private static void afterSlowCommits(LoadModel model, int times) {

@@ -75,7 +75,7 @@ record Choices(Context context, Listings listings, Fit fit) {
   }
 
   /** It comes out of the time that an attempt does not need. */
-  private long patienceMillis(Deadline deadline, long fromMillis) {
+  long patienceMillis(Deadline deadline, long fromMillis) {
     Ladder ladder = context.ladder();
     long spareMillis = ladder.expiryMillis(deadline) - fromMillis - ladder.longestAttemptMillis();
     return Math.clamp(spareMillis / 2, 0, MARGINS_OF_PATIENCE * ladder.hopMillis());

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.pair.Counterparty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
@@ -51,7 +52,7 @@ public final class Matching {
     this.counterparties = counterparties;
     this.principals = principals;
     listings = new Listings(context);
-    outgoing = new Outgoing(counterparties, listings);
+    outgoing = new Outgoing(context, counterparties, listings);
     fit = new Fit(context.ladder(), context::rulebook);
     choices = new Choices(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
@@ -120,7 +121,9 @@ public final class Matching {
     } else if (reserved != null && choices.mayTake(own, reserved)) {
       take(own, reserved);
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
-      listings.setSecondLook(own, secondLookMillis() + counterparties.backlogMillis());
+      boolean mayWait = choices.patienceMillis(own.deadline(), own.listedMillis()) > 0;
+      listings.setSecondLook(
+          own, mayWait ? secondLookMillis() + counterparties.backlogMillis() : context.nowMillis());
     }
   }
 
@@ -341,13 +344,24 @@ public final class Matching {
     return listings.heapBytes();
   }
 
-  public Section section() {
+  /** How long a new instruction's first note would wait for those before it. */
+  public long waitMillis(Counterparty to, Deadline deadline, long nowMillis) {
+    return outgoing.waitMillis(to, deadline, nowMillis);
+  }
+
+  /** {@code restored} runs once the stored listings are back. */
+  public List<Section> sections(Runnable restored) {
+    return List.of(section(restored), outgoing.section());
+  }
+
+  private Section section(Runnable restored) {
     return new Section(
         "matching",
         () -> Frozen.inOrder(Frozen.copyOf(pace::write), listings.freeze()),
         in -> {
           pace.restore(in);
           listings.restore(in, outgoing::restored);
+ restored.run();
         });
   }
 }

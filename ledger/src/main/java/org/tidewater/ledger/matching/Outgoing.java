@@ -1,5 +1,11 @@
 package org.tidewater.ledger.matching;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.matching.NoteQueue.Lane;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.context.Context;
 import static java.util.Objects.requireNonNull;
 
 import java.util.NavigableMap;
@@ -13,22 +19,18 @@ import org.tidewater.ledger.pair.Counterparties;
  * bit of its row, so a counterparty that reads nothing makes no queue grow.
  */
 final class Outgoing {
-  /** A new offer goes after all other notes, so that the limit on offers holds up no answer. */
-  private record Place(int pair, boolean isNewOffer, long number) implements Comparable<Place> {
-    @Override
-    public int compareTo(Place other) {
-      int order = Integer.compare(pair, other.pair);
-      order = order != 0 ? order : Boolean.compare(isNewOffer, other.isNewOffer);
-      return order != 0 ? order : Long.compare(number, other.number);
-    }
-  }
+  /** Advice passes a ticket only if it is so much more pressing. */
+  private static final long ADVICE_LEAD_MILLIS = 60_000;
 
   private final Counterparties counterparties;
   private final Listings listings;
   private final Counts offered = new Counts();
-  private final NavigableMap<Place, Integer> owing = new TreeMap<>();
+  private final NoteQueue owing;
+  private final NoteRates rates;
 
-  Outgoing(Counterparties counterparties, Listings listings) {
+  Outgoing(Context context, Counterparties counterparties, Listings listings) {
+    this.owing = new NoteQueue(listings);
+    this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
     this.listings = listings;
   }
@@ -56,16 +58,7 @@ final class Outgoing {
 
   private void set(Listing listing, Owed note, boolean owes) {
     listing.setOwes(note, owes);
-    file(listing);
-  }
-
-  private void file(Listing listing) {
-    Place place = new Place(listing.pair(), listing.state() == State.OPEN, listing.number());
-    if (listing.firstOwed() == null) {
-      owing.remove(place);
-    } else {
-      owing.put(place, listing.slot());
-    }
+    owing.file(listing);
   }
 
   void setOffered(Listing listing, boolean isOffered) {
@@ -75,22 +68,41 @@ final class Outgoing {
 
   /** A listing that is closed goes with its last note. */
   void send(int pair) {
-
-    Place start = new Place(pair, false, 0);
-    for (var next = owing.ceilingEntry(start);
-        next != null && next.getKey().pair() == pair;
-        next = owing.ceilingEntry(start)) {
-      Listing listing = listings.at(next.getValue());
+    Counterparty to = counterparties.get(pair);
+    for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());
-      boolean isNewOffer = next.getKey().isNewOffer();
-      if ((isNewOffer && offered.of(pair) >= Matching.MOST_ALLEGEMENTS)
-          || !counterparties.get(pair).send(listing.note(note).toBytes())) {
-        return;
+      if (!to.send(listing.note(note).toBytes())) {
+        break;
       }
       drop(listing, note);
       setOffered(listing, note == Owed.OFFER && listing.state() != State.MATCHED);
       removeIfDone(listing);
     }
+    rates.measure(to);
+  }
+
+  private @Nullable Listing next(int pair) {
+    Listing answer = owing.first(pair, Lane.ANSWERS);
+    if (answer != null || offered.of(pair) >= Matching.MOST_ALLEGEMENTS) {
+      return answer;
+    }
+    Listing ticket = owing.first(pair, Lane.TICKETS);
+    Listing advice = owing.first(pair, Lane.ADVICE);
+    if (ticket == null || advice == null) {
+      return ticket != null ? ticket : advice;
+    }
+    long leadMillis = ticket.deadline().epochMillis() - advice.deadline().epochMillis();
+    return leadMillis > ADVICE_LEAD_MILLIS ? advice : ticket;
+  }
+
+  /** How long a new instruction's first note would wait. Each that is before it will send two. */
+  long waitMillis(Counterparty to, Deadline deadline, long nowMillis) {
+    long notes = to.queued() + 2 * owing.countBefore(to.number(), deadline);
+    return rates.millisFor(to.number(), notes, nowMillis);
+  }
+
+  Section section() {
+    return rates.section();
   }
 
   private void removeIfDone(Listing listing) {
@@ -101,6 +113,6 @@ final class Outgoing {
 
   void restored(Listing listing) {
     offered.add(listing.pair(), listing.isOffered() ? 1 : 0);
-    file(listing);
+    owing.file(listing);
   }
 }

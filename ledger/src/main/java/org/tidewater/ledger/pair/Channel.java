@@ -101,6 +101,10 @@ final class Channel {
     return sent.size() + unsent.size();
   }
 
+  int acknowledged() {
+    return acknowledged;
+  }
+
   Directory.State state() {
     if (wantsCall()) {
       return Directory.State.CALLING;

@@ -99,6 +99,18 @@ public final class Counterparty extends Row {
     return isLive() && post.channel(number()).send(body);
   }
 
+  /** How many bodies it has yet to acknowledge. */
+  public int queued() {
+    Channel channel = post.channels.get(slot());
+    return channel == null ? 0 : channel.queued();
+  }
+
+  /** How many it has acknowledged in this epoch. The count wraps around. */
+  public int acknowledged() {
+    Channel channel = post.channels.get(slot());
+    return channel == null ? 0 : channel.acknowledged();
+  }
+
   /** For this ledger's lock that pays it. It must be live, as for {@link #guess}. */
   public Proof prove(Attempt attempt) {
     return post.ciphers.proof(outwardKey(), attempt);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.util.stream.Stream;
@@ -55,6 +56,12 @@ public final class Naming implements Principals {
     this.guesses = new Guesses(context, lag, parties.pacer());
     this.counterparties = counterparties;
     this.matching = new Matching(context, counterparties, this);
+    parties.pacer().consult(this::noteWaitMillis);
+  }
+
+  private long noteWaitMillis(Order.Settle order, long nowMillis) {
+    Counterparty other = counterpartyOf(order);
+    return other == null ? 0 : matching.waitMillis(other, order.latestDeadline(), nowMillis);
   }
 
   Guesses guesses() {
@@ -300,10 +307,8 @@ public final class Naming implements Principals {
     parties.holdAll(row -> row.pair() == counterparty.number(), HoldState::heldBy);
   }
 
-  Section section() {
-    Section listings = matching.section();
-    return new Section(
-        listings.tag(), listings.freezer(), listings.restorer().andThen(_ -> enterTheRest()));
+  List<Section> sections() {
+    return matching.sections(this::enterTheRest);
   }
 
   /** Version 4 stored no listing for an instruction that had sent no note. */

@@ -38,6 +38,11 @@ public final class Pacer {
     public static final Ahead NOTHING = new Ahead(0, 0);
   }
 
+  /** How long an order's first note would wait for its pair's channel. */
+  interface NoteWaits {
+    long millis(Order.Settle order, long nowMillis);
+  }
+
   private record Lane(Route route, Window window, StartLine line, RecentTime settling) {}
 
   /** Parties start in runs, so that a line does not cost a commit for each. */
@@ -55,6 +60,12 @@ public final class Pacer {
 
   private static final long MOST_LAGS_A_TRADE = 20;
 
+  /** Three notes cross the tree, and then an attempt goes by READY. */
+  private static final long LAGS_BY_NOTES = 24;
+
+  /** A wait counts so many times over, since a slower network slows notes and attempts alike. */
+  private static final long CAUTION_WITH_NOTES = 4;
+
   private static final long LONG_AGO_MILLIS = 1;
 
   private final Context context;
@@ -63,6 +74,7 @@ public final class Pacer {
   private final Places places;
   private final List<Lane> lanes;
   private final Ranks ranks = new Ranks();
+  private NoteWaits noteWaits = (_, _) -> 0;
   private long advancedMillis;
 
   /** The party whose turn has just come, within one command. */
@@ -78,6 +90,11 @@ public final class Pacer {
             .map(route ->
                 new Lane(route, new Window(context.ladder()), new StartLine(), new RecentTime()))
             .toList();
+  }
+
+  /** Matching is made after this. */
+  void consult(NoteWaits ofMatching) {
+    noteWaits = ofMatching;
   }
 
   /** Whether this is one side of an outside trade that would start at once. */
@@ -114,10 +131,7 @@ public final class Pacer {
   boolean admits(Order.Settle order, Ahead ahead, long nowMillis) {
     Lane lane = lane(routeOf(order));
     ByName byName = order.byName();
-    boolean needsNotes =
-        byName != null
-            && byName.commonId() == null
-            && lane.window().calmMillis() < context.ladder().longestAttemptMillis();
+    boolean needsNotes = byName != null && byName.commonId() == null;
     if (!(needsNotes || isOn(lane, ahead, nowMillis))
         || !mayRefuse(order, context.rulebook().calendar(), nowMillis)) {
       return true;
@@ -126,8 +140,7 @@ public final class Pacer {
     if (leftMillis <= 0) {
       // The ledger will say that it is too late, which a client that is in doubt needs to hear.
       return true;
-    } else if (needsNotes && leftMillis < context.ladder().shortestAttemptMillis()) {
-      // It was probably put off until now, and would expire before it was matched.
+    } else if (needsNotes && leftMillis < millisByNotes(lane, order, nowMillis)) {
       return false;
     } else if (lane.window().isAfterOverload(nowMillis)
         && leftMillis
@@ -136,7 +149,7 @@ public final class Pacer {
       return false;
     } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
       return false;
-    } else if (!isQueueing(lane, ahead, nowMillis)) {
+    } else if (!isQueueing(lane, ahead, nowMillis) && !(needsNotes && isFillingUp(lane))) {
       return true;
     } else if (order.ticket() == null && leftMillis < millisOnTheWay(lane, nowMillis)) {
       return false;
@@ -146,7 +159,19 @@ public final class Pacer {
     boolean isFirst =
         before == 0 && (order.byName() == null || !lane.window().isAfterOverload(nowMillis));
     long takesMillis = isFirst ? 0 : lane.window().millisBehind(before);
-    return takesMillis * 1_000 < leftMillis * shareOf(order);
+    return (needsNotes ? CAUTION_WITH_NOTES : 1) * takesMillis * 1_000 < leftMillis * shareOf(order);
+  }
+
+  /** With less time than this, an instruction would probably expire before it had settled. */
+  private long millisByNotes(Lane lane, Order.Settle order, long nowMillis) {
+    return context.ladder().shortestAttemptMillis()
+        + CAUTION_WITH_NOTES * noteWaits.millis(order, nowMillis)
+        + Math.min(LAGS_BY_NOTES * lag.millis(lane.route()), 2 * context.ladder().longestAttemptMillis());
+  }
+
+  /** The first sign of a queue. By the time that it is plain, too many may be on their way. */
+  private boolean isFillingUp(Lane lane) {
+    return 2 * lag.queueMillis(lane.route()) >= context.ladder().hopMillis();
   }
 
   /** Half as long again as others have lately taken, so far as the lag bears that out. */

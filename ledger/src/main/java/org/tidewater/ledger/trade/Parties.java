@@ -488,7 +488,7 @@ public final class Parties {
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
-    sections.add(naming.section());
+    sections.addAll(naming.sections());
     sections.add(naming.guesses().section());
     sections.add(dateDoors.section());
     sections.add(dateNotes.section());
