@@ -78,7 +78,8 @@ class CheatingCounterpartyTest extends NamedDesks {
     for (int sent = 0; sent <= 2 * Matching.MOST_ALLEGEMENTS; sent++) {
       ByteWriter offer = new ByteWriter();
       new HashLock(1, 0, 0, sent).write(offer);
-      terms.write(offer.writeByte(1).writeVarint(0));
+      // One that claims to answer an offer is never returned.
+      terms.write(offer.writeByte(1).writeVarint(1));
       send(offer.toArray());
       if (sent % 500 == 0) {
         net.pass(500);
@@ -121,7 +122,7 @@ class CheatingCounterpartyTest extends NamedDesks {
   private byte[] note() {
     ByteWriter out = new ByteWriter();
     (random.nextInt(3) == 0 ? recent(withTheCheat).now().hash() : recent(hashes)).write(out);
-    int type = 1 + random.nextInt(7);
+    int type = 1 + random.nextInt(9);
     out.writeByte(type);
     switch (type) {
       case 1 ->

@@ -534,7 +534,7 @@ class MatchingTest extends NamedDesks {
   void offersPastTheLimitWaitAtTheirSenderAndHoldUpNobodyElse() {
     List<Handle> sales =
         IntStream.rangeClosed(0, Matching.MOST_ALLEGEMENTS)
-            .mapToObj(n -> sale().shares(n + 11L).send())
+            .mapToObj(n -> sale().shares(n + 11L).held().send())
             .toList();
     Handle other = sale().with(draft -> draft.counterparty = "gamma").send();
     new Draft("gamma", Side.RECEIVE, "alpha").send();

@@ -59,6 +59,12 @@ record Choices(Context context, Listings listings, Fit fit) {
         : index.hasNamesake(listing.pair(), terms);
   }
 
+  /** Whether any of these fits those terms, or has their common id. */
+  boolean concerns(TermsIndex index, int pair, MatchTerms terms) {
+    return (terms.commonId() != CommonId.NONE && index.hasNamesake(pair, terms))
+        || index.best(pair, terms, fits(terms)) != null;
+  }
+
   Predicate<Listing> fits(MatchTerms terms) {
     return one -> fit.matches(one.terms(), terms, context.nowMillis());
   }

@@ -15,9 +15,6 @@ import org.tidewater.protocol.wire.MalformedException;
 
 /** What a counterparty's notes do. It may cheat, so a note that is out of place changes nothing. */
 final class Incoming implements Counterparties.Listener {
-  /** An honest ledger's offers, with as many answers that wait to be sent. */
-  private static final int MOST_OF_THEIRS = 2 * Matching.MOST_ALLEGEMENTS;
-
   private final Context context;
   private final Matching matching;
   private final Listings listings;
@@ -38,6 +35,11 @@ final class Incoming implements Counterparties.Listener {
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
       onStrayConfirm(from.number(), known, confirm);
+    } else if (note instanceof Note.Invite invite) {
+      outgoing.offerReturned(from.number(), Math.min(invite.offers(), Room.MOST_INVITED));
+    } else if (note instanceof Note.Return) {
+      int pair = from.number();
+      onReturned(pair, known != null ? known : listings.findOpenTaker(pair, note.hash().word0()));
     } else if (known == null) {
       onUnknown(from, note);
     } else {
@@ -78,33 +80,35 @@ final class Incoming implements Counterparties.Listener {
         listings.reserve(known, confirm.taker());
       }
     }
-    answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
+    outgoing.answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
   }
 
   /** A taker waits for an answer, and the first may have been lost in a restart. */
   private void onUnknown(Counterparty from, Note note) {
 
     if (note instanceof Note.Offer offer) {
-      if (hasRoomFor(from.number())) {
-        allege(from, offer);
-      } else {
+      if (!Room.isWithinReason(listings, from.number())) {
         context.raise(Alarm.ALLEGEMENT_FLOOD);
+      } else if (matching.room.isFullFor(from) && !isOfUse(from.number(), offer)) {
+        matching.room.giveBack(from.number(), offer.hash());
+      } else {
+        allege(from, offer);
       }
     } else if (note instanceof Note.Take) {
-      answerStray(from.number(), note.hash(), Owed.WITHDRAW, 0);
+      outgoing.answerStray(from.number(), note.hash(), Owed.WITHDRAW, 0);
     }
   }
 
-  private boolean hasRoomFor(int pair) {
-    return listings.countOfTheirs(pair) < MOST_OF_THEIRS;
+  private boolean isOfUse(int pair, Note.Offer offer) {
+    MatchTerms terms = matching.asListed(offer.terms());
+    return offer.answers() != 0
+        || listings.unmatched().stream().anyMatch(own -> matching.choices.concerns(own, pair, terms));
   }
 
-  private void answerStray(int pair, HashLock hash, Owed note, long taker) {
-    if (hasRoomFor(pair)) {
-      Listing answer = listings.blank(pair, hash);
-      answer.setTaker(taker);
-      listings.add(answer, State.CLOSED);
-      outgoing.owe(answer, note);
+  /** Its other side may have been alleged since it left, and then it has a use there now. */
+  private void onReturned(int pair, @Nullable Listing own) {
+    if (own != null && own.state() == State.OPEN && own.isOffered()) {
+      outgoing.offer(own, !matching.choices.concerns(listings.alleged(), pair, own.terms()));
     }
   }
 
@@ -120,6 +124,10 @@ final class Incoming implements Counterparties.Listener {
       // It may be matched already, and then its confirmation is close behind.
       matching.lookLater(theirs);
     } else if (!(theirs.isIssuer() && matching.seek(theirs, true))) {
+      MatchTerms terms = theirs.terms();
+      if (listings.returnedTickets().best(pair, terms, matching.choices.fits(terms)) instanceof Listing needed) {
+        outgoing.offer(needed, false);
+      }
       matching.choices.guessesEndedBy(theirs).stream()
           .map(Listing::party)
           .toList()
@@ -146,7 +154,7 @@ final class Incoming implements Counterparties.Listener {
       outgoing.drop(issuer, Owed.OFFER);
       outgoing.setOffered(issuer, false);
       if (!matching.fit.leavesTime(agreed, context.nowMillis()) || isForAnother(issuer, take)) {
-        answerStray(issuer.pair(), issuer.hash(), Owed.WITHDRAW, 0);
+        outgoing.answerStray(issuer.pair(), issuer.hash(), Owed.WITHDRAW, 0);
         outgoing.owe(issuer, Owed.OFFER);
         return;
       }
@@ -255,7 +263,7 @@ final class Incoming implements Counterparties.Listener {
       outgoing.setOffered(listing, false);
       switch (listing.state()) {
         case ALLEGED -> listings.remove(listing);
-        case OPEN -> outgoing.owe(listing, Owed.OFFER);
+        case OPEN -> outgoing.offer(listing, false);
         case TAKING -> outgoing.owe(listing, Owed.TAKE);
         case CONFIRMING -> outgoing.owe(listing, Owed.CONFIRM);
         case MATCHED -> matching.remind(listing);

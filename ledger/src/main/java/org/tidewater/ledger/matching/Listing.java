@@ -52,7 +52,9 @@ final class Listing extends Row {
     AGREE,
     RETRACT,
     CANCEL,
-    WITHDRAW;
+    WITHDRAW,
+ RETURN,
+ INVITE;
 
     @SuppressWarnings("EnumOrdinal")
     private long bit() {
@@ -91,7 +93,8 @@ final class Listing extends Row {
   private static final Field PAIR = LAYOUT.bits(16);
   private static final Field SIDE = LAYOUT.flag();
   private static final Field STATE = LAYOUT.bits(3);
-  private static final Field OWED = LAYOUT.bits(8);
+  private static final Field OWED = LAYOUT.bits(9);
+  private static final Field RETURNED = LAYOUT.flag();
   private static final Field OFFERED = LAYOUT.flag();
   private static final Field OFFERED_AGAIN = LAYOUT.flag();
   private static final Field PASSED_OVER = LAYOUT.flag();
@@ -99,6 +102,9 @@ final class Listing extends Row {
   private static final Field CANCELS = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
   private static final Field SECOND_LOOK = LAYOUT.moment();
+
+  /** Where {@link #RETURNED} is stored, above the notes that it owes. */
+  private static final int RETURNED_BIT = 16;
 
   static final int WIDTH = LAYOUT.words();
 
@@ -238,7 +244,7 @@ final class Listing extends Row {
     set(ANSWERS, party);
   }
 
-  /** As {@link Note.Confirm#taker}. */
+  /** As {@link Note.Confirm#taker}. One that only sends an invitation has its count here. */
   long taker() {
     return get(TAKER);
   }
@@ -305,7 +311,17 @@ final class Listing extends Row {
     set(OFFERED, offered);
   }
 
-  /** The same of a matched ticket, which is offered again in case its taker has forgotten it. */
+  /** Whether its offer has come back, and waits to be invited or needed. */
+  boolean isReturned() {
+    return is(RETURNED);
+  }
+
+  /** Only {@link Listings} calls it. */
+  void setReturned(boolean isReturned) {
+    set(RETURNED, isReturned);
+  }
+
+  /** Whether it is a matched ticket, which is offered again in case its taker has forgotten it. */
   boolean isOfferedAgain() {
     return is(OFFERED_AGAIN);
   }
@@ -371,6 +387,8 @@ final class Listing extends Row {
       case AGREE, RETRACT -> new Note.Answer(hash(), taker(), owed == Owed.AGREE);
       case CANCEL -> new Note.Cancel(hash());
       case WITHDRAW -> new Note.Withdraw(offer());
+ case RETURN -> new Note.Return(hash());
+ case INVITE -> new Note.Invite(hash(), taker());
     };
   }
 
@@ -382,7 +400,7 @@ final class Listing extends Row {
     agreed().write(0, out);
     mark().write(out);
     settling().write(out);
-    out.writeVarint(get(ANSWERS)).writeVarint(get(OWED)).writeVarint(secondLookMillis());
+    out.writeVarint(get(ANSWERS)).writeVarint(get(OWED) | (get(RETURNED) << RETURNED_BIT)).writeVarint(secondLookMillis());
     out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(isOfferedAgain());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }
@@ -399,7 +417,9 @@ final class Listing extends Row {
     setMark(Mark.read(in));
     setSettling(HashLock.read(in));
     set(ANSWERS, in.readVarint());
-    set(OWED, in.readVarint());
+    long owed = in.readVarint();
+    set(OWED, owed % (1L << RETURNED_BIT));
+    set(RETURNED, owed >> RETURNED_BIT);
     setSecondLook(in.readVarint());
     setTaker(in.readVarint());
     setPassedOver(in.readBoolean());

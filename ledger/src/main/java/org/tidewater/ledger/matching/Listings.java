@@ -28,7 +28,7 @@ import org.tidewater.protocol.wire.ByteReader;
 /** The listings' rows. Every index follows from them, and is built again on a restore. */
 final class Listings {
   /** A row, and its place in each index. */
-  private static final int LISTING_BYTES = 820;
+  static final int LISTING_BYTES = 820;
 
   private final Context context;
   private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
@@ -38,7 +38,8 @@ final class Listings {
   private final TermsIndex guessing = new TermsIndex(rows);
   private final TermsIndex waiting = new TermsIndex(rows);
   private final TermsIndex open = new TermsIndex(rows);
-  private final List<TermsIndex> unmatched = List.of(open, waiting, guessing);
+  private final TermsIndex returnedTickets = new TermsIndex(rows);
+  private final List<TermsIndex> unmatched = List.of(open, returnedTickets, waiting, guessing);
   private final TermsIndex alleged = new TermsIndex(rows);
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
   private final Timers timers = new Timers();
@@ -76,6 +77,7 @@ final class Listings {
     listing.setState(state, hash);
     listing.setSecondLook(0);
     listing.setPassedOver(false);
+ listing.setReturned(false);
     fileByState(listing);
   }
 
@@ -92,6 +94,12 @@ final class Listings {
       fileByState(listing);
     }
     return !changed.isEmpty();
+  }
+
+  void setReturned(Listing own, boolean isReturned) {
+    unfileByState(own);
+    own.setReturned(isReturned);
+    fileByState(own);
   }
 
   /** From now on no search by terms finds this allegement. */
@@ -149,7 +157,7 @@ final class Listings {
     return switch (listing.state()) {
       case GUESSING -> guessing;
       case WAITING -> waiting;
-      case OPEN -> open;
+      case OPEN -> listing.isReturned() && listing.isIssuer() ? returnedTickets : open;
       case ALLEGED -> listing.isReserved() ? null : alleged;
       case TAKING, CONFIRMING, MATCHED, CLOSED -> null;
     };
@@ -268,6 +276,10 @@ final class Listings {
     return open;
   }
 
+  TermsIndex returnedTickets() {
+ return returnedTickets;
+ }
+
   TermsIndex guessing() {
     return guessing;
   }
@@ -293,6 +305,10 @@ final class Listings {
             last -> allegedByNumber.higherEntry(last.getKey()))
         .map(entry -> at(entry.getValue()));
   }
+
+  int countOfAllegements() {
+ return allegedByNumber.size();
+ }
 
   int countOfTheirs(int pair) {
     return theirs.of(pair);

@@ -34,12 +34,11 @@ public final class Matching {
   /** A wrong ISIN puts a trade's two halves far apart in the index. */
   private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
 
-  private static final HashLock NO_HASH = new HashLock(0, 0, 0, 0);
-
   final Listings listings;
   final Outgoing outgoing;
   final Fit fit;
   final Choices choices;
+  final Room room;
 
   private final Context context;
   private final Counterparties counterparties;
@@ -54,7 +53,8 @@ public final class Matching {
     listings = new Listings(context);
     outgoing = new Outgoing(context, counterparties, listings);
     fit = new Fit(context.ladder(), context::rulebook);
-    choices = new Choices(context, listings, fit);
+    room = new Room(context, counterparties, listings, outgoing);
+ choices = new Choices(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -64,7 +64,7 @@ public final class Matching {
    * Takes note of an instruction at once, so that nothing which is meant for it goes to another.
    */
   public void enter(long party, int pair, MatchTerms terms, boolean isGuessing) {
-    Listing own = listings.blank(pair, NO_HASH);
+    Listing own = listings.blank(pair, Note.NO_HASH);
     own.setParty(party);
     own.setTerms(asListed(terms));
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
@@ -85,7 +85,7 @@ public final class Matching {
   }
 
   public void endGuess(long party) {
-    listings.change(listings.ofParty(party), State.WAITING, NO_HASH);
+    listings.change(listings.ofParty(party), State.WAITING, Note.NO_HASH);
   }
 
   /**
@@ -326,6 +326,7 @@ public final class Matching {
 
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
+ room.runTimers();
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
       if (due.secondLookMillis() == 0) {
@@ -337,7 +338,7 @@ public final class Matching {
   }
 
   public long nextTimerMillis() {
-    return pace.nextMillis(listings.timers().nextMillis(), context.nowMillis());
+    return Math.min(room.nextTimerMillis(), pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
   }
 
   public long heapBytes() {
@@ -351,7 +352,7 @@ public final class Matching {
 
   /** {@code restored} runs once the stored listings are back. */
   public List<Section> sections(Runnable restored) {
-    return List.of(section(restored), outgoing.section());
+    return List.of(section(restored), outgoing.section(), room.section());
   }
 
   private Section section(Runnable restored) {

@@ -16,6 +16,9 @@ import org.tidewater.protocol.wire.MalformedException;
  * is a ticket, and the other is the taker. Hearing a note again changes nothing.
  */
 sealed interface Note {
+  /** In what is about no one offer. */
+  HashLock NO_HASH = new HashLock(0, 0, 0, 0);
+
   /** An offer's own hash, and from {@link Take} on the ticket's. */
   HashLock hash();
 
@@ -46,6 +49,12 @@ sealed interface Note {
   /** Its sender wants the matched trade ended, and cannot take that back. */
   record Cancel(HashLock hash) implements Note {}
 
+  /** Its sender has no room for that offer, and will say when it has. From level 2. */
+  record Return(HashLock hash) implements Note {}
+
+  /** Its sender has room for so many of the offers that it returned. From level 2. */
+  record Invite(HashLock hash, long offers) implements Note {}
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter(Counterparty.BODY_BYTES);
     hash().write(out);
@@ -60,6 +69,8 @@ sealed interface Note {
       }
       case Confirm confirm -> confirm.settling().write(out.writeByte(4).writeLong(confirm.taker()));
       case Cancel _ -> out.writeByte(5);
+ case Return _ -> out.writeByte(7);
+ case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
       case Answer answer ->
           out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees());
     }
@@ -88,7 +99,9 @@ sealed interface Note {
       case 4 -> new Confirm(hash, in.readLong(), HashLock.read(in));
       case 5 -> new Cancel(hash);
       case 6 -> new Answer(hash, in.readLong(), in.readBoolean());
-      default -> throw new MalformedException("no such note");
+      case 7 -> new Return(hash);
+ case 8 -> new Invite(hash, in.readVarint());
+ default -> throw new MalformedException("no such note");
     };
   }
 }

@@ -15,8 +15,17 @@ final class NoteQueue {
     ANSWERS,
     TICKETS,
     /** Takers' offers, which match nothing. */
-    ADVICE
-  }
+    ADVICE,
+ /** Offers that the counterparty has no room for. */
+ RETURNED;
+
+ static Lane ofOffer(Listing own) {
+ if (own.isReturned()) {
+ return RETURNED;
+ }
+ return own.isIssuer() ? TICKETS : ADVICE;
+ }
+ }
 
   /** Tickets are counted by their deadlines, in spans of this length. */
   private static final long SPAN_MILLIS = 4_000;
@@ -34,7 +43,7 @@ final class NoteQueue {
       return listing.state() == State.OPEN
           ? new Place(
               listing.pair(),
-              listing.isIssuer() ? Lane.TICKETS : Lane.ADVICE,
+              Lane.ofOffer(listing),
               listing.deadline().epochMillis(),
               listing.number())
           : new Place(listing.pair(), Lane.ANSWERS, 0, listing.number());

@@ -12,7 +12,7 @@ import org.tidewater.ledger.context.Context;
  * the narrowest part of a route on which no link lags.
  */
 final class NoteRates {
-  private static final long NOTES_A_ROUND_TRIP = 255;
+  private static final long NOTES_A_ROUND_TRIP = Counterparty.BODIES_A_ROUND_TRIP;
 
   /** With fewer on their way, a channel's rate says nothing of what it could carry. */
   private static final int BUSY_NOTES = 64;

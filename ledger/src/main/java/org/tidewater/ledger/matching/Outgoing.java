@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.protocol.value.HashLock;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.matching.NoteQueue.Lane;
 import org.tidewater.ledger.pair.Counterparty;
@@ -19,9 +20,13 @@ import org.tidewater.ledger.pair.Counterparties;
  * bit of its row, so a counterparty that reads nothing makes no queue grow.
  */
 final class Outgoing {
+  /** More than a counterparty keeps, so that it always sees the offers that it has a use for. */
+  private static final int MOST_OFFERS = 3 * Matching.MOST_ALLEGEMENTS / 2;
+
   /** Advice passes a ticket only if it is so much more pressing. */
   private static final long ADVICE_LEAD_MILLIS = 60_000;
 
+  private final Context context;
   private final Counterparties counterparties;
   private final Listings listings;
   private final Counts offered = new Counts();
@@ -29,7 +34,8 @@ final class Outgoing {
   private final NoteRates rates;
 
   Outgoing(Context context, Counterparties counterparties, Listings listings) {
-    this.owing = new NoteQueue(listings);
+    this.context = context;
+ this.owing = new NoteQueue(listings);
     this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
     this.listings = listings;
@@ -66,6 +72,30 @@ final class Outgoing {
     listing.setOffered(isOffered);
   }
 
+  /** A note about something that this ledger has no listing for. */
+  void answerStray(int pair, HashLock hash, Owed note, long taker) {
+    if (Room.isWithinReason(listings, pair)) {
+      Listing answer = listings.blank(pair, hash);
+      answer.setTaker(taker);
+      listings.add(answer, State.CLOSED);
+      owe(answer, note);
+    }
+  }
+
+  /** An open listing owes its offer: at once, or when the counterparty has room. */
+  void offer(Listing own, boolean isReturned) {
+    drop(own, Owed.OFFER);
+    setOffered(own, false);
+    listings.setReturned(own, isReturned);
+    owe(own, Owed.OFFER);
+  }
+
+  void offerReturned(int pair, long most) {
+    for (long left = most; left > 0 && owing.first(pair, Lane.RETURNED) instanceof Listing own; left--) {
+      offer(own, false);
+    }
+  }
+
   /** A listing that is closed goes with its last note. */
   void send(int pair) {
     Counterparty to = counterparties.get(pair);
@@ -83,16 +113,26 @@ final class Outgoing {
 
   private @Nullable Listing next(int pair) {
     Listing answer = owing.first(pair, Lane.ANSWERS);
-    if (answer != null || offered.of(pair) >= Matching.MOST_ALLEGEMENTS) {
+    if (answer != null || offered.of(pair) >= MOST_OFFERS) {
       return answer;
     }
     Listing ticket = owing.first(pair, Lane.TICKETS);
-    Listing advice = owing.first(pair, Lane.ADVICE);
+    Listing advice = mayAdvise(counterparties.get(pair)) ? owing.first(pair, Lane.ADVICE) : null;
     if (ticket == null || advice == null) {
       return ticket != null ? ticket : advice;
     }
     long leadMillis = ticket.deadline().epochMillis() - advice.deadline().epochMillis();
     return leadMillis > ADVICE_LEAD_MILLIS ? advice : ticket;
+  }
+
+  /**
+   * Advice never fills the channel, where answers would wait behind it. Nor does it fill a
+   * counterparty that returns nothing, which must have room left for tickets.
+   */
+  private boolean mayAdvise(Counterparty to) {
+    return to.queued() < Counterparty.BODIES_A_ROUND_TRIP
+        && (offered.of(to.number()) < Matching.MOST_ALLEGEMENTS
+            || Math.min(context.levels().route(), to.level()) >= Room.LEVEL);
   }
 
   /** How long a new instruction's first note would wait. Each that is before it will send two. */

@@ -210,7 +210,7 @@ final class Channel {
     if (more <= 0 || more > queued()) {
       return;
     }
-    boolean wasFull = queued() >= MOST_QUEUED;
+    boolean wasBusy = queued() >= Counterparty.BODIES_A_ROUND_TRIP;
     for (int left = more; left > 0; left--) {
       (sent.isEmpty() ? unsent : sent).remove();
     }
@@ -218,7 +218,7 @@ final class Channel {
     post.queuedBodies -= more;
     failures = 0;
     retryMillis = Timers.NEVER;
-    if (wasFull) {
+    if (wasBusy) {
       post.tell(listener -> listener.hasRoom(counterparty));
     }
   }

@@ -47,7 +47,7 @@ public final class Counterparties {
      */
     void received(Counterparty from, ByteReader body);
 
-    /** A body that was turned away may be sent now. */
+    /** A long queue has shortened, so a body that was turned away may be sent now. */
     void hasRoom(Counterparty to);
 
     /** Bodies either way may be lost or forgotten, so both sides must say again what is open. */
@@ -122,6 +122,10 @@ public final class Counterparties {
   public Counterparty get(int number) {
     return new Counterparty(post, number);
   }
+
+  public int count() {
+ return all.size();
+ }
 
   private @Nullable Contact contactOf(PartyName name) {
     int number = names.numberOf(name);

@@ -20,6 +20,7 @@ import org.tidewater.protocol.wire.ByteReader;
  */
 public final class Counterparty extends Row {
   public static final int BODY_BYTES = Letter.MOST_BODY_BYTES;
+  public static final int BODIES_A_ROUND_TRIP = Letter.MOST_BACKLOG;
 
   private static final RowLayout LAYOUT = new RowLayout();
   private static final RowLayout.Wide OUTWARD = LAYOUT.wide();

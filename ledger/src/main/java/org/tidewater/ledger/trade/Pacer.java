@@ -164,9 +164,14 @@ public final class Pacer {
 
   /** With less time than this, an instruction would probably expire before it had settled. */
   private long millisByNotes(Lane lane, Order.Settle order, long nowMillis) {
-    return context.ladder().shortestAttemptMillis()
-        + CAUTION_WITH_NOTES * noteWaits.millis(order, nowMillis)
-        + Math.min(LAGS_BY_NOTES * lag.millis(lane.route()), 2 * context.ladder().longestAttemptMillis());
+    Ladder ladder = context.ladder();
+    long waitMillis = noteWaits.millis(order, nowMillis);
+    if (waitMillis == 0 && lane.window().calmMillis() >= ladder.longestAttemptMillis()) {
+      return 0;
+    }
+    return ladder.shortestAttemptMillis()
+        + CAUTION_WITH_NOTES * waitMillis
+        + Math.min(LAGS_BY_NOTES * lag.millis(lane.route()), 2 * ladder.longestAttemptMillis());
   }
 
   /** The first sign of a queue. By the time that it is plain, too many may be on their way. */
