@@ -12,10 +12,11 @@ Under one id accepting was refused, but not in the five seconds for which the de
 ## Fix
 
 Accepting is refused while an unmatched instruction here has the allegement's id or nearly its terms, whether it is listed or guessing. A desk that knows them to be two trades instructs the terms itself.
-Guesses have no index, so the open rows are searched when an allegement is read or accepted. Among listed ones the search goes 1,000 each way, which a wrong ISIN needs.
+The search goes 1,000 each way, which a wrong ISIN needs.
 
-Instructions with no id that differ in three terms, or in the ISIN and one more, count as two trades. No rule can do without such a line: a desk may well miss one trade while its counterparty misses another.
+At first, instructions with no id that differed in three terms counted as two trades. Now they count as one if they agree in two of the ISIN, the quantity and the amount, whatever else differs. Those that agree in less count as two.
+To refuse while any opposite instruction is unmatched would have stopped every acceptance in `TwoDesksTest`'s first batch. No rule can do without such a line: a desk may well miss one trade while its counterparty misses another.
 
 ## Test
 
-`MatchingTest.desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice`, and the two that follow it.
+`MatchingTest.desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice`, the two that follow it, and `NamesakeTest.desksThatBothAcceptAMismatchOfThreeTermsDoNotTradeTwice`.

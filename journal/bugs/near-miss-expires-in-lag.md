@@ -16,8 +16,11 @@ If both sides have the id and differ within the tolerance, only the clock ends t
 
 ## Fix
 
-It is open. A guess that stayed open while its first note went would serve both cases, and is untried.
+The largest wait was the buyer's. It held its offer back for a second and eight lags, in case a ticket was on its way, while its seller went on guessing. A buyer with under ten seconds in hand now offers at once, and an offer with no id ends the guess that it fits.
+With only the second change, 4 of the 324 expired. With both, none does.
+
+Two sides that have one id and differ within the tolerance still both guess until the clock ends it. That part is open.
 
 ## Test
 
-`OverloadTest.evenWithDeadlinesFifteenSecondsAway` is expected to fail.
+`OverloadTest.evenWithDeadlinesFifteenSecondsAway`. `orWithAmountsThatDifferUnderOneId` is expected to fail.

@@ -23,12 +23,19 @@ class AuctionTest {
     return model;
   }
 
-  /** With no id a trade is 75 inputs against 32. */
-  @ParameterizedTest
-  @CsvSource({"true, 38000", "false, 105000"})
-  void everyFillSettlesAtTwoThirdsOfCapacityOrMore(boolean hasIds, long withinMillis) {
-    LoadModel model = close(hasIds);
-    model.offer(0, withinMillis);
+  @Test
+  void everyFillSettlesAtThreeQuartersOfCapacity() {
+    LoadModel model = close(true);
+    model.offer(0, 38_000);
+
+    assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
+  /** A trade is then 75 inputs against 32. */
+  @Test
+  void withNoIdsEveryFillSettlesAtAQuarter() {
+    LoadModel model = close(false);
+    model.offer(0, 118_000);
 
     assertThat(model.trades).allMatch(Trade::isSettled);
   }

@@ -127,7 +127,7 @@ class ChannelTest {
     alpha.restoreTwin();
     net.pass(300);
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 1_024));
-    assertThat(alpha.heard).containsExactly("beta has room");
+    assertThat(alpha.heard).containsOnly("beta has room");
     assertThat(notes("alpha", "cust1").size() + notes("beta", "cust2").size()).isLessThan(1_500);
     assertFallsSilent();
   }

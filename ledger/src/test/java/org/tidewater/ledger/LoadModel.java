@@ -150,6 +150,9 @@ final class LoadModel {
   /** Of every hundred sales with a common id, so many have a buyer who gives none. */
   int buyersWithNoId;
 
+  /** Of every hundred purchases by name, so many are for a cent more than their sales. */
+  int buyersWhoRoundUp;
+
   private int offered;
   private boolean byName;
   private boolean hasCommonIds;
@@ -339,7 +342,7 @@ final class LoadModel {
           new Order.Settle(
                   Side.RECEIVE,
                   sale.securities(),
-                  sale.cash(),
+ buyersWhoRoundUp > 0 && random.nextInt(100) < buyersWhoRoundUp ? split(EURO, 2) : sale.cash(),
                   sale.deadline(),
                   Scope.NETWORK,
                   0,

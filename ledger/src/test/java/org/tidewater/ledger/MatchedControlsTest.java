@@ -1,5 +1,8 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Order;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -299,5 +302,37 @@ class MatchedControlsTest extends NamedDesks {
 
     assertAll(agrees ? Status.EXPIRED : Status.SETTLED, sale, purchase);
     assertThat(List.of(sale, purchase)).allMatch(NamedDesks::isMatched);
+  }
+
+  @Test
+  void aSaleKeepsNothingOfADatedBuyerThatCancelled() {
+    Deadline far = net.in(9 * 86_400_000L);
+    Handle sale = sale().with(draft -> draft.until = far).send();
+    talk();
+    int day = (int) (net.nowMillis / 86_400_000 + 5);
+    Order.Settle purchase = purchase().with(draft -> draft.until = far).order();
+    net.instruct("beta", purchase.deferred(SettlementDate.ofDay(day), false)).cancel();
+    talk();
+    hold(sale, false);
+
+    assertAll(Status.PENDING, sale);
+    sale.cancel();
+  }
+
+  /** Only the ledger is read, and its twin must answer alike. */
+  @Test
+  void aReadOfAllegementsChangesNoLaterAnswer() {
+    sale().send();
+    purchase().shares(500).cents(900_000).send();
+    talk();
+    assertThat(allegements("alpha")).hasSize(1);
+    net.hold(hop -> hop.from().equals("bank1") && hop.to().equals("alpha"));
+    purchase().cents(10_500).amend(purchase().send(), 1);
+    net.pass(NOTES_MILLIS);
+
+    Draft accepting = sale().cents(10_500);
+    accepting.allegement = allegements("alpha").getLast().id();
+    assertThat(net.submit("alpha", accepting.order()))
+        .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
@@ -334,10 +335,20 @@ class OverloadTest {
     assertThat(unsettledAfterStalls(15_000)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(value = "near-miss-expires-in-lag", withExceptions = AssertionError.class)
+  void orWithAmountsThatDifferUnderOneId() {
+    assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 30)).isZero();
+  }
+
   private static long unsettledAfterStalls(long termMillis) {
+    return unsettledAfterStalls(termMillis, model -> model.buyersWithNoId = 30);
+  }
+
+  private static long unsettledAfterStalls(long termMillis, Consumer<LoadModel> flaw) {
     LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 80).byName(true);
-    model.buyersWithNoId = 30;
-    model.termMillis = 30_000;
+    flaw.accept(model);
+ model.termMillis = 30_000;
     model.offer(10, 3_000);
     model.stall("cust0", 10, 12_000);
     model.offer(10, 5_000);
@@ -358,11 +369,12 @@ class OverloadTest {
   }
 
   /** With no ids the same load is an overload even before the spell. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
-  void norDoesEitherWithNoIds(boolean ofTheDisks) {
-    assertThat(count(afterALongSpellAtAFifth(ofTheDisks, false), OverloadTest::wasLost)).isZero();
+  void norDoesEitherWithNoIds() {
+    for (boolean ofTheDisks : List.of(false, true)) {
+      assertThat(count(afterALongSpellAtAFifth(ofTheDisks, false), OverloadTest::wasLost)).isZero();
+    }
   }
 
   private static LoadModel afterALongSpellAtAFifth(boolean ofTheDisks, boolean hasIds) {

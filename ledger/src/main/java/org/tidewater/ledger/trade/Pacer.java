@@ -167,7 +167,7 @@ public final class Pacer {
     Ladder ladder = context.ladder();
     long waitMillis = noteWaits.millis(order, nowMillis);
     if (waitMillis == 0 && lane.window().calmMillis() >= ladder.longestAttemptMillis()) {
-      return 0;
+ return ladder.shortestAttemptMillis() / 2;
     }
     return ladder.shortestAttemptMillis()
         + CAUTION_WITH_NOTES * waitMillis

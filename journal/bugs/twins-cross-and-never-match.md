@@ -1,0 +1,21 @@
+# Equal trades cross, and the two sides that are left can never match
+
+## Found by
+
+A tester of matching by name.
+
+## How it showed
+
+Of three equal trades, two had ids. The purchase T-2 took the sale with no id, and the purchase with no id took the sale T-1. The other two expired.
+
+## Cause
+
+As in [the stranger's match](common-id-loses-to-stranger.md). Besides, an instruction with no id did not prefer another with none.
+
+## Fix
+
+See [one matcher](../one-matcher.md). Twins can still cross if the desks take turns more than five seconds apart, since a ledger cannot know that a namesake is yet to come. Only refusing every pair with one id would exclude that.
+
+## Test
+
+`TwinsTest` runs all 720 orders of arrival against a naive matcher, also with holds, amendments and cancels. All 16 cases failed before.
