@@ -12,7 +12,7 @@ These were argued, and not measured.
 
 | Option | Why not |
 |---|---|
-| Separate limits for tickets and advice | With both full of instructions that never match, no new trade of that pair can. It is kept for routes at level 1, where advice stops at 20,000 offers and tickets at 30,000 |
+| Separate limits for tickets and advice | With both full of instructions that never match, no new trade of that pair can. It is kept for counterparties at level 1, where advice stops at 20,000 offers and tickets at 30,000 |
 | The receiver states a limit, or pauses the sender | Two full ledgers then pause each other, and neither hears of the other's side |
 | Drop offers, and start a new epoch when there is room | Every open offer would be sent again for each few that fit |
 | **Return each offer** | Chosen. Every offer is tried once, so whichever side instructs second reaches a ledger that has a use for it |

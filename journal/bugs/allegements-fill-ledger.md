@@ -15,7 +15,7 @@ It took every offer, whatever its memory.
 ## Fix
 
 Allegements have a share of the memory, and the rest go back to their senders. See [room for allegements](../room-for-allegements.md).
-A sender whose route still has a ledger of 0.4.0 cannot be told, so its offers are kept as before.
+A sender that still runs 0.4.0 cannot be told, so its offers are kept as before.
 
 ## Test
 

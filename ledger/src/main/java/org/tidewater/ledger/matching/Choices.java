@@ -1,5 +1,7 @@
 package org.tidewater.ledger.matching;
 
+import java.util.Arrays;
+import org.tidewater.protocol.wire.ByteWriter;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -113,5 +115,19 @@ record Choices(Context context, Listings listings, Fit fit) {
       return guessing.namesakes(pair, terms);
     }
     return best.isStrangerTo(theirs) && hasKinHere(theirs) ? List.of() : List.of(best);
+  }
+
+  /** The namesakes of a counterparty's guess, unless one of them has the same terms. */
+  List<Listing> guessesThatMiss(int pair, MatchTerms theirs) {
+    List<Listing> namesakes = listings.guessing().namesakes(pair, theirs);
+    return namesakes.stream().anyMatch(one -> Arrays.equals(shared(one.terms()), shared(theirs)))
+        ? List.of()
+        : namesakes;
+  }
+
+  private static byte[] shared(MatchTerms terms) {
+    ByteWriter out = new ByteWriter();
+    terms.writeShared(out);
+    return out.toArray();
   }
 }

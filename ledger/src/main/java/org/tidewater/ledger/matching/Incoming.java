@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
@@ -35,6 +36,8 @@ final class Incoming implements Counterparties.Listener {
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
       onStrayConfirm(from.number(), known, confirm);
+    } else if (note instanceof Note.Hint hint) {
+      endGuesses(matching.choices.guessesThatMiss(from.number(), matching.asListed(hint.terms())));
     } else if (note instanceof Note.Invite invite) {
       outgoing.offerReturned(from.number(), Math.min(invite.offers(), Room.MOST_INVITED));
     } else if (note instanceof Note.Return) {
@@ -128,11 +131,13 @@ final class Incoming implements Counterparties.Listener {
       if (listings.returnedTickets().best(pair, terms, matching.choices.fits(terms)) instanceof Listing needed) {
         outgoing.offer(needed, false);
       }
-      matching.choices.guessesEndedBy(theirs).stream()
-          .map(Listing::party)
-          .toList()
-          .forEach(principals::endGuess);
+      endGuesses(matching.choices.guessesEndedBy(theirs));
     }
+  }
+
+  /** Ending one may remove another's listing. */
+  private void endGuesses(List<Listing> guesses) {
+    guesses.stream().map(Listing::party).toList().forEach(principals::endGuess);
   }
 
   /** Only an issuer that thinks itself matched cancels, and this ledger has no such trade now. */

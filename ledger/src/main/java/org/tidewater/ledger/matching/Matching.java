@@ -84,6 +84,21 @@ public final class Matching {
     return choices.isInVain(own.pair(), own.terms(), false);
   }
 
+  /**
+   * Two guesses whose terms differ would otherwise end only by the clock, which is too late for one
+   * with little time. No state follows from a hint, so it may be lost.
+   */
+  public void hintIfPressed(long party) {
+    Listing own = listings.ofParty(party);
+    Counterparty to = counterparties.get(own.pair());
+    if (!own.isIssuer()
+        && choices.patienceMillis(own.deadline(), own.listedMillis()) == 0
+        && Note.areAllKnownTo(to)
+        && to.queued() < Counterparty.BODIES_A_ROUND_TRIP) {
+      var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes());
+    }
+  }
+
   public void endGuess(long party) {
     listings.change(listings.ofParty(party), State.WAITING, Note.NO_HASH);
   }

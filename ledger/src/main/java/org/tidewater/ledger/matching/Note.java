@@ -55,6 +55,13 @@ sealed interface Note {
   /** Its sender has room for so many of the offers that it returned. From level 2. */
   record Invite(HashLock hash, long offers) implements Note {}
 
+  /** Its sender is guessing with these terms, and goes on. From level 2. */
+  record Hint(HashLock hash, MatchTerms terms) implements Note {}
+
+  static boolean areAllKnownTo(Counterparty counterparty) {
+    return counterparty.level() >= 2;
+  }
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter(Counterparty.BODY_BYTES);
     hash().write(out);
@@ -69,6 +76,7 @@ sealed interface Note {
       }
       case Confirm confirm -> confirm.settling().write(out.writeByte(4).writeLong(confirm.taker()));
       case Cancel _ -> out.writeByte(5);
+ case Hint hint -> hint.terms().write(out.writeByte(9));
  case Return _ -> out.writeByte(7);
  case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
       case Answer answer ->
@@ -101,6 +109,7 @@ sealed interface Note {
       case 6 -> new Answer(hash, in.readLong(), in.readBoolean());
       case 7 -> new Return(hash);
  case 8 -> new Invite(hash, in.readVarint());
+ case 9 -> new Hint(hash, MatchTerms.read(in));
  default -> throw new MalformedException("no such note");
     };
   }

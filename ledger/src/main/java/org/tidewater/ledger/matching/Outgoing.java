@@ -26,7 +26,6 @@ final class Outgoing {
   /** Advice passes a ticket only if it is so much more pressing. */
   private static final long ADVICE_LEAD_MILLIS = 60_000;
 
-  private final Context context;
   private final Counterparties counterparties;
   private final Listings listings;
   private final Counts offered = new Counts();
@@ -34,8 +33,7 @@ final class Outgoing {
   private final NoteRates rates;
 
   Outgoing(Context context, Counterparties counterparties, Listings listings) {
-    this.context = context;
- this.owing = new NoteQueue(listings);
+    this.owing = new NoteQueue(listings);
     this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
     this.listings = listings;
@@ -132,7 +130,7 @@ final class Outgoing {
   private boolean mayAdvise(Counterparty to) {
     return to.queued() < Counterparty.BODIES_A_ROUND_TRIP
         && (offered.of(to.number()) < Matching.MOST_ALLEGEMENTS
-            || Math.min(context.levels().route(), to.level()) >= Room.LEVEL);
+            || Note.areAllKnownTo(to));
   }
 
   /** How long a new instruction's first note would wait. Each that is before it will send two. */

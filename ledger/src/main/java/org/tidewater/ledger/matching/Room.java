@@ -15,9 +15,6 @@ import org.tidewater.ledger.context.Context;
  * again when they are invited to. So no counterparty can fill it.
  */
 final class Room {
-  /** A counterparty whose route is below this level takes no offer back. */
-  static final int LEVEL = 2;
-
   static final int MOST_INVITED = 1_000;
 
   private static final int PARTS_OF_MEMORY = 4;
@@ -52,7 +49,7 @@ final class Room {
   }
 
   boolean isFullFor(Counterparty from) {
-    return from.level() >= LEVEL && roomFor(from.number()) <= 0;
+    return Note.areAllKnownTo(from) && roomFor(from.number()) <= 0;
   }
 
   private long roomFor(int pair) {

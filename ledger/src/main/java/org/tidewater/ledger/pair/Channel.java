@@ -289,22 +289,29 @@ final class Channel {
         next = next()) {
       dispatch(next);
     }
-    if (isWaiting && retryMillis == Timers.NEVER) {
-      int first = wantsCall() ? FIRST_CALL_MILLIS : FIRST_RETRY_MILLIS;
-
-      int millis =
-          (int)
-              Math.min(
-                  LONGEST_RETRY_MILLIS, post.backlogMillis() + (first << Math.min(failures, 4)));
-      retryMillis = millis + post.within(millis / 4);
-    }
+    long lookMillis = isWaiting ? planRetry() : Timers.NEVER;
     // An answer that is overdue waits for a box, which a note or a refill brings.
-    long dueMillis = Math.min(retryMillis, answerMillis > nowMillis ? answerMillis : Timers.NEVER);
+    long dueMillis = Math.min(lookMillis, answerMillis > nowMillis ? answerMillis : Timers.NEVER);
     if (next != Next.NOTHING) {
       long boxesMillis = post.loans.await(counterparty.number(), boxesFor(next));
       dueMillis = Math.min(dueMillis, Math.max(nowMillis + 1, boxesMillis));
     }
     wakeAt(dueMillis);
+  }
+
+  /** Returns when to look again. A lag that has put the retry off may end at any moment. */
+  private long planRetry() {
+    long nowMillis = post.context.nowMillis();
+    int first = wantsCall() ? FIRST_CALL_MILLIS : FIRST_RETRY_MILLIS;
+    int calmMillis = Math.min(LONGEST_RETRY_MILLIS, first << Math.min(failures, 4));
+    int millis = (int) Math.min(LONGEST_RETRY_MILLIS, post.backlogMillis() + calmMillis);
+    retryMillis =
+        retryMillis == Timers.NEVER
+            ? millis + post.within(millis / 4)
+            : Math.min(retryMillis, nowMillis + millis + millis / 4);
+    return retryMillis > nowMillis + calmMillis + calmMillis / 4
+        ? nowMillis + FIRST_CALL_MILLIS
+        : retryMillis;
   }
 
   /** For when every channel has work, which is too much for one entry. */

@@ -177,6 +177,9 @@ public final class Naming implements Principals {
     if (context.nowMillis() >= row.guessEndMillis()) {
       boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.number());
       row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
+      if (context.nowMillis() < row.guessEndMillis() && !parties.pacer().isOverloaded()) {
+        matching.hintIfPressed(row.number());
+      }
     }
     if (context.nowMillis() >= row.guessEndMillis() || mayHaveSettledByNotes(row)) {
       stopGuessing(row);
