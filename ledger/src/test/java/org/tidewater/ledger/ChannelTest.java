@@ -102,6 +102,24 @@ class ChannelTest {
   }
 
   @Test
+  void aNoteThatIsLostInAStallIsRepeatedSoonAfterIt() {
+    introduce();
+    alpha.send("beta", 0);
+    net.pass(3_000);
+    net.hold(hop -> hop.from().equals("alpha"));
+    IntStream.range(0, 64).forEach(_ -> net.expect("alpha", TestNetwork.SHARE, 1));
+    net.pass(2_000);
+    alpha.send("beta", 1);
+    net.tamper = hop -> hop.message() instanceof Message.Note ? NOTHING : hop.message();
+    net.release();
+    net.tamper = Hop::message;
+
+    net.pass(7_000);
+
+    assertThat(beta.heard).isEqualTo(range("alpha", 0, 2));
+  }
+
+  @Test
   void aRebuiltLedgerThatBelievesAnOldFirstCallIsMadeToForgetIt() {
     introduce();
     alpha.send("beta", 0);

@@ -1,21 +1,22 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
-import org.tidewater.ledger.matching.Matching;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Rules;
-import org.tidewater.protocol.value.Dialect;
+import org.tidewater.ledger.matching.Matching;
 import org.tidewater.protocol.value.Deadline;
-import java.util.stream.LongStream;
-import java.util.List;
+import org.tidewater.protocol.value.Dialect;
 
 /** However many instructions are unmatched, those that agree still match. */
 class FullTablesTest extends NamedDesks {
@@ -34,18 +35,20 @@ class FullTablesTest extends NamedDesks {
   }
 
   private void assertANewTradeSettles(boolean sellerFirst) {
-    Handle first = (sellerFirst ? sale() : purchase()).with(draft -> draft.until = net.in(60_000)).send();
+    Handle first =
+        (sellerFirst ? sale() : purchase()).with(draft -> draft.until = net.in(60_000)).send();
     net.pass(3_000);
-    Handle second = (sellerFirst ? purchase() : sale()).with(draft -> draft.until = net.in(60_000)).send();
+    Handle second =
+        (sellerFirst ? purchase() : sale()).with(draft -> draft.until = net.in(60_000)).send();
     net.pass(3_000);
     assertAll(Status.SETTLED, first, second);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void purchasesThatComeFirstLeaveRoomForSales(boolean routeIsOld) {
-    if (routeIsOld) {
-      net.upgrade(new Rules(1, new Dialect(1, 1, 1, 1)), "M");
+  void purchasesThatComeFirstLeaveRoomForSales(boolean buyerIsOld) {
+    if (buyerIsOld) {
+      net.upgrade(new Rules(1, new Dialect(1, 1, 1, 1)), "beta");
     }
     held("alpha", Side.RECEIVE, 11, Matching.MOST_ALLEGEMENTS);
     net.pass(10_000);
@@ -55,7 +58,8 @@ class FullTablesTest extends NamedDesks {
 
   @Test
   void allegementsFillNoSmallLedgerAndAllComeInAsItDrains() {
-    assertThat(net.apply("beta", new Command.RaiseLimit(Limit.MEMORY_MIB, 16))).isEqualTo(Result.DONE);
+    assertThat(net.apply("beta", new Command.RaiseLimit(Limit.MEMORY_MIB, 16)))
+        .isEqualTo(Result.DONE);
     List<Handle> sales = held("alpha", Side.DELIVER, 11, Matching.MOST_ALLEGEMENTS);
     net.pass(10_000);
     talk();

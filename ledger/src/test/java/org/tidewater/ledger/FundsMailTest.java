@@ -84,6 +84,7 @@ class FundsMailTest {
     fund.sendRange("beta", 0, 1_000);
     net.pass(1_000);
 
+    List.of(fund, beta).forEach(one -> one.heard.removeIf(line -> line.endsWith("has room")));
     assertThat(fund.heard).isEqualTo(range("beta", 0, 1_000));
     assertThat(beta.heard).isEqualTo(range(name, 0, 1_000));
     net.pass(3_000);

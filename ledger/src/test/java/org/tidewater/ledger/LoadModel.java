@@ -342,7 +342,9 @@ final class LoadModel {
           new Order.Settle(
                   Side.RECEIVE,
                   sale.securities(),
- buyersWhoRoundUp > 0 && random.nextInt(100) < buyersWhoRoundUp ? split(EURO, 2) : sale.cash(),
+                  buyersWhoRoundUp > 0 && random.nextInt(100) < buyersWhoRoundUp
+                      ? split(EURO, 2)
+                      : sale.cash(),
                   sale.deadline(),
                   Scope.NETWORK,
                   0,

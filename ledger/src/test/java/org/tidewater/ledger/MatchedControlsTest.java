@@ -1,8 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Order;
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.protocol.value.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -19,11 +16,14 @@ import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.SettlementDate;
 
 class MatchedControlsTest extends NamedDesks {
   @AfterEach

@@ -1,10 +1,10 @@
 package org.tidewater.ledger;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -291,8 +291,16 @@ class OverloadTest {
    * With no id a trade is 75 inputs against 32, and a seller refuses many that a slow buyer takes.
    */
   @ParameterizedTest
-  @CsvSource({"CASH_ROOT, true, 60", "ALL_PROCESSORS, true, 75", "LONG_TURNS, true, 75", "BUYERS_BANK, true, 90",
- "CASH_ROOT, false, 60", "ALL_PROCESSORS, false, 32", "LONG_TURNS, false, 32", "BUYERS_BANK, false, 50"})
+  @CsvSource({
+    "CASH_ROOT, true, 60",
+    "ALL_PROCESSORS, true, 75",
+    "LONG_TURNS, true, 75",
+    "BUYERS_BANK, true, 90",
+    "CASH_ROOT, false, 60",
+    "ALL_PROCESSORS, false, 32",
+    "LONG_TURNS, false, 32",
+    "BUYERS_BANK, false, 50"
+  })
   void threeTimesTheCapacityByNameLosesNoTradeThatBothSidesHadEntered(
       Bottleneck bottleneck, boolean hasIds, int percent) {
     LoadModel model = floodedByName(bottleneck, hasIds);
@@ -307,7 +315,8 @@ class OverloadTest {
   @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
   void andSettlesAtCapacity() {
     for (Bottleneck bottleneck : SHARED) {
-      assertThat(floodedByName(bottleneck, true).settledASecond(4_000, 20_000)).isGreaterThan(5L * 90);
+      assertThat(floodedByName(bottleneck, true).settledASecond(4_000, 20_000))
+          .isGreaterThan(5L * 90);
     }
   }
 
@@ -336,9 +345,14 @@ class OverloadTest {
   }
 
   @Test
+  void soDoesOneWhoseAmountsDifferUnderOneId() {
+    assertThat(unsettledAfterStalls(17_000, model -> model.buyersWhoRoundUp = 30)).isZero();
+  }
+
+  @Test
   @ExpectedToFail(value = "near-miss-expires-in-lag", withExceptions = AssertionError.class)
-  void orWithAmountsThatDifferUnderOneId() {
-    assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 30)).isZero();
+  void evenIfAllDoWithDeadlinesFifteenSecondsAway() {
+    assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 100)).isZero();
   }
 
   private static long unsettledAfterStalls(long termMillis) {
@@ -348,7 +362,7 @@ class OverloadTest {
   private static long unsettledAfterStalls(long termMillis, Consumer<LoadModel> flaw) {
     LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 80).byName(true);
     flaw.accept(model);
- model.termMillis = 30_000;
+    model.termMillis = 30_000;
     model.offer(10, 3_000);
     model.stall("cust0", 10, 12_000);
     model.offer(10, 5_000);
@@ -405,7 +419,8 @@ class OverloadTest {
   @ParameterizedTest
   @ValueSource(ints = {15, 30})
   void norDoesOneBetweenTwoDesks(int commitMillis) {
-    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);
+    LoadModel model =
+        new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);
     model.restsTogether = true;
     model.offerTo("i1", 3_300, 12_000);
     model.offer(0, 21_000);

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.matching;
 
 import java.util.Arrays;
-import org.tidewater.protocol.wire.ByteWriter;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -11,6 +10,7 @@ import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Which ticket goes with which taker, and when. It changes nothing.

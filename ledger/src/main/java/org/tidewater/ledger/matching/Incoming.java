@@ -105,7 +105,8 @@ final class Incoming implements Counterparties.Listener {
   private boolean isOfUse(int pair, Note.Offer offer) {
     MatchTerms terms = matching.asListed(offer.terms());
     return offer.answers() != 0
-        || listings.unmatched().stream().anyMatch(own -> matching.choices.concerns(own, pair, terms));
+        || listings.unmatched().stream()
+            .anyMatch(own -> matching.choices.concerns(own, pair, terms));
   }
 
   /** Its other side may have been alleged since it left, and then it has a use there now. */
@@ -128,7 +129,8 @@ final class Incoming implements Counterparties.Listener {
       matching.lookLater(theirs);
     } else if (!(theirs.isIssuer() && matching.seek(theirs, true))) {
       MatchTerms terms = theirs.terms();
-      if (listings.returnedTickets().best(pair, terms, matching.choices.fits(terms)) instanceof Listing needed) {
+      Listing needed = listings.returnedTickets().best(pair, terms, matching.choices.fits(terms));
+      if (needed != null) {
         outgoing.offer(needed, false);
       }
       endGuesses(matching.choices.guessesEndedBy(theirs));

@@ -53,8 +53,8 @@ final class Listing extends Row {
     RETRACT,
     CANCEL,
     WITHDRAW,
- RETURN,
- INVITE;
+    RETURN,
+    INVITE;
 
     @SuppressWarnings("EnumOrdinal")
     private long bit() {
@@ -387,8 +387,8 @@ final class Listing extends Row {
       case AGREE, RETRACT -> new Note.Answer(hash(), taker(), owed == Owed.AGREE);
       case CANCEL -> new Note.Cancel(hash());
       case WITHDRAW -> new Note.Withdraw(offer());
- case RETURN -> new Note.Return(hash());
- case INVITE -> new Note.Invite(hash(), taker());
+      case RETURN -> new Note.Return(hash());
+      case INVITE -> new Note.Invite(hash(), taker());
     };
   }
 
@@ -400,7 +400,9 @@ final class Listing extends Row {
     agreed().write(0, out);
     mark().write(out);
     settling().write(out);
-    out.writeVarint(get(ANSWERS)).writeVarint(get(OWED) | (get(RETURNED) << RETURNED_BIT)).writeVarint(secondLookMillis());
+    out.writeVarint(get(ANSWERS))
+        .writeVarint(get(OWED) | (get(RETURNED) << RETURNED_BIT))
+        .writeVarint(secondLookMillis());
     out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(isOfferedAgain());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }

@@ -77,7 +77,7 @@ final class Listings {
     listing.setState(state, hash);
     listing.setSecondLook(0);
     listing.setPassedOver(false);
- listing.setReturned(false);
+    listing.setReturned(false);
     fileByState(listing);
   }
 
@@ -277,8 +277,8 @@ final class Listings {
   }
 
   TermsIndex returnedTickets() {
- return returnedTickets;
- }
+    return returnedTickets;
+  }
 
   TermsIndex guessing() {
     return guessing;
@@ -307,8 +307,8 @@ final class Listings {
   }
 
   int countOfAllegements() {
- return allegedByNumber.size();
- }
+    return allegedByNumber.size();
+  }
 
   int countOfTheirs(int pair) {
     return theirs.of(pair);

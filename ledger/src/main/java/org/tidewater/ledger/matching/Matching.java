@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.pair.Counterparty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
@@ -11,6 +10,7 @@ import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Directory;
@@ -54,7 +54,7 @@ public final class Matching {
     outgoing = new Outgoing(context, counterparties, listings);
     fit = new Fit(context.ladder(), context::rulebook);
     room = new Room(context, counterparties, listings, outgoing);
- choices = new Choices(context, listings, fit);
+    choices = new Choices(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -91,8 +91,10 @@ public final class Matching {
   public void hintIfPressed(long party) {
     Listing own = listings.ofParty(party);
     Counterparty to = counterparties.get(own.pair());
+    long notesMillis =
+        counterparties.backlogMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
     if (!own.isIssuer()
-        && choices.patienceMillis(own.deadline(), own.listedMillis()) == 0
+        && choices.patienceMillis(own.deadline(), own.listedMillis()) <= notesMillis
         && Note.areAllKnownTo(to)
         && to.queued() < Counterparty.BODIES_A_ROUND_TRIP) {
       var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes());
@@ -341,7 +343,7 @@ public final class Matching {
 
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
- room.runTimers();
+    room.runTimers();
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
       if (due.secondLookMillis() == 0) {
@@ -353,7 +355,9 @@ public final class Matching {
   }
 
   public long nextTimerMillis() {
-    return Math.min(room.nextTimerMillis(), pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
+    return Math.min(
+        room.nextTimerMillis(),
+        pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
   }
 
   public long heapBytes() {
@@ -377,7 +381,7 @@ public final class Matching {
         in -> {
           pace.restore(in);
           listings.restore(in, outgoing::restored);
- restored.run();
+          restored.run();
         });
   }
 }

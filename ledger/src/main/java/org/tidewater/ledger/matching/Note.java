@@ -76,9 +76,9 @@ sealed interface Note {
       }
       case Confirm confirm -> confirm.settling().write(out.writeByte(4).writeLong(confirm.taker()));
       case Cancel _ -> out.writeByte(5);
- case Hint hint -> hint.terms().write(out.writeByte(9));
- case Return _ -> out.writeByte(7);
- case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
+      case Hint hint -> hint.terms().write(out.writeByte(9));
+      case Return _ -> out.writeByte(7);
+      case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
       case Answer answer ->
           out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees());
     }
@@ -108,9 +108,9 @@ sealed interface Note {
       case 5 -> new Cancel(hash);
       case 6 -> new Answer(hash, in.readLong(), in.readBoolean());
       case 7 -> new Return(hash);
- case 8 -> new Invite(hash, in.readVarint());
- case 9 -> new Hint(hash, MatchTerms.read(in));
- default -> throw new MalformedException("no such note");
+      case 8 -> new Invite(hash, in.readVarint());
+      case 9 -> new Hint(hash, MatchTerms.read(in));
+      default -> throw new MalformedException("no such note");
     };
   }
 }

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.matching;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.protocol.value.Deadline;
 
@@ -16,16 +16,16 @@ final class NoteQueue {
     TICKETS,
     /** Takers' offers, which match nothing. */
     ADVICE,
- /** Offers that the counterparty has no room for. */
- RETURNED;
+    /** Offers that the counterparty has no room for. */
+    RETURNED;
 
- static Lane ofOffer(Listing own) {
- if (own.isReturned()) {
- return RETURNED;
- }
- return own.isIssuer() ? TICKETS : ADVICE;
- }
- }
+    static Lane ofOffer(Listing own) {
+      if (own.isReturned()) {
+        return RETURNED;
+      }
+      return own.isIssuer() ? TICKETS : ADVICE;
+    }
+  }
 
   /** Tickets are counted by their deadlines, in spans of this length. */
   private static final long SPAN_MILLIS = 4_000;
@@ -68,7 +68,8 @@ final class NoteQueue {
     boolean owes = listing.firstOwed() != null;
     boolean owed = (owes ? slots.put(place, listing.slot()) : slots.remove(place)) != null;
     if (owes != owed) {
-      counts.merge(place.span(), owes ? 1 : -1, (one, other) -> one + other == 0 ? null : one + other);
+      counts.merge(
+          place.span(), owes ? 1 : -1, (one, other) -> one + other == 0 ? null : one + other);
     }
   }
 

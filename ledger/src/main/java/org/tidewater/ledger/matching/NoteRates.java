@@ -1,11 +1,11 @@
 package org.tidewater.ledger.matching;
 
-import java.util.TreeMap;
 import java.util.Map;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.pair.Counterparty;
-import org.tidewater.ledger.pair.Counterparties;
+import java.util.TreeMap;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.section.Section;
 
 /**
  * How fast each busy channel carries notes. One takes only so many in a round trip, so it can be
@@ -40,23 +40,30 @@ final class NoteRates {
       samples.remove(to.number());
     } else if (last == null) {
       long tripMillis = context.ladder().hopMillis();
-      samples.put(to.number(), new Sample(nowMillis - tripMillis, NOTES_A_ROUND_TRIP, to.acknowledged()));
+      samples.put(
+          to.number(), new Sample(nowMillis - tripMillis, NOTES_A_ROUND_TRIP, to.acknowledged()));
     } else {
       long notes = last.notes() + Math.max(0, to.acknowledged() - last.acknowledged());
       long millis = nowMillis - last.sinceMillis();
       int fading = millis > SAMPLE_MILLIS ? 2 : 1;
-      samples.put(to.number(), new Sample(nowMillis - millis / fading, notes / fading, to.acknowledged()));
+      samples.put(
+          to.number(), new Sample(nowMillis - millis / fading, notes / fading, to.acknowledged()));
     }
   }
 
-  /** How long so many would take. A silent channel counts as slow, since it may wake at any time. */
+  /**
+   * How long so many would take. A silent channel counts as slow, since it may wake at any time.
+   */
   long millisFor(int pair, long notes, long nowMillis) {
     Sample sample = samples.get(pair);
     long tripMillis =
         sample == null
-            ? context.ladder().hopMillis() : NOTES_A_ROUND_TRIP * (nowMillis - sample.sinceMillis()) / Math.max(1, sample.notes());
+            ? context.ladder().hopMillis()
+            : NOTES_A_ROUND_TRIP * (nowMillis - sample.sinceMillis()) / Math.max(1, sample.notes());
     tripMillis = Math.max(tripMillis, counterparties.backlogMillis());
-    return notes * Math.min(tripMillis, context.ladder().longestAttemptMillis()) / NOTES_A_ROUND_TRIP;
+    return notes
+        * Math.min(tripMillis, context.ladder().longestAttemptMillis())
+        / NOTES_A_ROUND_TRIP;
   }
 
   Section section() {

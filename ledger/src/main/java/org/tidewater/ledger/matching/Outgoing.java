@@ -1,19 +1,17 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.protocol.value.HashLock;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.matching.NoteQueue.Lane;
-import org.tidewater.ledger.pair.Counterparty;
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.context.Context;
 import static java.util.Objects.requireNonNull;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.matching.NoteQueue.Lane;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
 
 /**
  * Sends the notes that listings owe, as each pair's channel has room. A note that waits is only a
@@ -89,7 +87,11 @@ final class Outgoing {
   }
 
   void offerReturned(int pair, long most) {
-    for (long left = most; left > 0 && owing.first(pair, Lane.RETURNED) instanceof Listing own; left--) {
+    for (long left = most; left > 0; left--) {
+      Listing own = owing.first(pair, Lane.RETURNED);
+      if (own == null) {
+        return;
+      }
       offer(own, false);
     }
   }
@@ -129,8 +131,7 @@ final class Outgoing {
    */
   private boolean mayAdvise(Counterparty to) {
     return to.queued() < Counterparty.BODIES_A_ROUND_TRIP
-        && (offered.of(to.number()) < Matching.MOST_ALLEGEMENTS
-            || Note.areAllKnownTo(to));
+        && (offered.of(to.number()) < Matching.MOST_ALLEGEMENTS || Note.areAllKnownTo(to));
   }
 
   /** How long a new instruction's first note would wait. Each that is before it will send two. */

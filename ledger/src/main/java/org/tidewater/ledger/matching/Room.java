@@ -1,14 +1,14 @@
 package org.tidewater.ledger.matching;
 
-import java.util.TreeMap;
 import java.util.Map;
-import org.tidewater.ledger.matching.Listing.Owed;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.ledger.table.Timers;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.pair.Counterparty;
-import org.tidewater.ledger.pair.Counterparties;
+import java.util.TreeMap;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.matching.Listing.Owed;
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.HashLock;
 
 /**
  * How many allegements this ledger keeps. It returns the rest to their senders, which offer them

@@ -124,8 +124,8 @@ public final class Counterparties {
   }
 
   public int count() {
- return all.size();
- }
+    return all.size();
+  }
 
   private @Nullable Contact contactOf(PartyName name) {
     int number = names.numberOf(name);

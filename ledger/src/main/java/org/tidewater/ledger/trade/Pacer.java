@@ -159,7 +159,8 @@ public final class Pacer {
     boolean isFirst =
         before == 0 && (order.byName() == null || !lane.window().isAfterOverload(nowMillis));
     long takesMillis = isFirst ? 0 : lane.window().millisBehind(before);
-    return (needsNotes ? CAUTION_WITH_NOTES : 1) * takesMillis * 1_000 < leftMillis * shareOf(order);
+    return (needsNotes ? CAUTION_WITH_NOTES : 1) * takesMillis * 1_000
+        < leftMillis * shareOf(order);
   }
 
   /** With less time than this, an instruction would probably expire before it had settled. */
@@ -167,7 +168,7 @@ public final class Pacer {
     Ladder ladder = context.ladder();
     long waitMillis = noteWaits.millis(order, nowMillis);
     if (waitMillis == 0 && lane.window().calmMillis() >= ladder.longestAttemptMillis()) {
- return ladder.shortestAttemptMillis() / 2;
+      return ladder.shortestAttemptMillis() / 2;
     }
     return ladder.shortestAttemptMillis()
         + CAUTION_WITH_NOTES * waitMillis
