@@ -126,7 +126,9 @@ final class StoredAnswers {
   private static void assertKeepsFields(String place, JsonNode stored, JsonNode today) {
     if (stored.isObject()) {
       stored.forEachEntry((field, value) -> {
-        if (!PASSING.contains(field)) {
+        if (field.equals("deadline") && standsForNone(place, value, stored)) {
+          assertThat(today.has(field)).as("%s.%s", place, field).isFalse();
+        } else if (!PASSING.contains(field)) {
           assertKeepsFields(place + "." + field, value, today.path(field));
         }
       });
@@ -138,5 +140,11 @@ final class StoredAnswers {
     } else {
       assertThat(today.toString()).as(place).isEqualTo(stored.toString());
     }
+  }
+
+  /** So 0.4.0 showed, and a new request still gives, no deadline. Earlier books had a real one. */
+  private static boolean standsForNone(String place, JsonNode deadline, JsonNode request) {
+    return (place.startsWith(Samples.FOURTH_RELEASE) || place.equals("request"))
+        && deadline.asString().equals(request.path("settlement_date").asString("") + "T23:59:59Z");
   }
 }

@@ -85,6 +85,7 @@ public final class NodeMain {
 
   /** Throws if this release could not take over from the one that is serving in this process. */
   public static void rehearse(Path configFile) throws IOException {
+    OtherRelease.keepLoaded(NodeMain.class.getClassLoader()); // 0.4.0 does not.
     Errors.escalateWhatNettyLogs();
     Rehearsal.run(configFile);
     hasRehearsed = true;

@@ -1,6 +1,7 @@
 package org.tidewater.server.node;
 
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.lang.reflect.InvocationTargetException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -28,6 +29,7 @@ final class OtherRelease {
     loader =
         new URLClassLoader(
             rules, new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+    keepLoaded(loader);
   }
 
   String rules() {
@@ -63,5 +65,13 @@ final class OtherRelease {
     } catch (ReflectiveOperationException | LinkageError e) {
       throw new IOException("the release " + rules + " cannot run in this process: " + e, e);
     }
+  }
+
+  /**
+   * When a loader is collected, Netty's native library unbinds its methods by their classes' names,
+   * and so from the release that is serving.
+   */
+  static void keepLoaded(ClassLoader ofARelease) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> Reference.reachabilityFence(ofARelease)));
   }
 }
