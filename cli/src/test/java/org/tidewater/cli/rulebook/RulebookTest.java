@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.BusinessDay;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
@@ -151,6 +152,16 @@ class RulebookTest {
     live.succeed("audit export --ledger birch " + export);
     live.succeed("statement @birch --json --ledger meridian --out " + statement);
     live.succeed("audit verify " + export + " --parent " + statement);
+  }
+
+  @Test
+  @ExpectedToFail(value = "fraction-refused-by-one-replica", withExceptions = AssertionError.class)
+  void noCopyOfARefusedIssueIsBookedOnceItsIsinIsListed() {
+    String issue =
+        "issue --ledger meridian --reference early --account issuer/new --asset IE00B4L5Y983 --amount 1.5";
+    var _ = live.run(issue);
+    live.succeed("instruments --ledger meridian IE00B4L5Y983 --kind units --decimals 1");
+    assertThat(live.run(issue).exitCode()).isNotZero();
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.tidewater.server.node;
 
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.lang.reflect.InvocationTargetException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -72,6 +71,8 @@ final class OtherRelease {
    * and so from the release that is serving.
    */
   static void keepLoaded(ClassLoader ofARelease) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> Reference.reachabilityFence(ofARelease)));
+    Thread anchor = new Thread();
+    anchor.setContextClassLoader(ofARelease);
+    Runtime.getRuntime().addShutdownHook(anchor);
   }
 }
