@@ -24,6 +24,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
@@ -349,7 +350,7 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
     Instruction found = parts.reception.lookUp(client, reference, Abridgement.NONE);
-    return found == null ? null : explain(client, found);
+    return found == null ? null : explain(client, found, credentials().subtreeOf(client));
   }
 
   @Override
@@ -358,22 +359,22 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
-  public @Nullable Instruction inFull(ClientId client, Instruction brief) {
+  public @Nullable Instruction inFull(ClientId client, Instruction brief, Subtree viewer) {
     if (brief.order().weight() == 1) {
-      return explain(client, brief);
+      return explain(client, brief, viewer);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
     if (whole != null && Objects.equals(whole.hash(), brief.hash())) {
-      return explain(client, brief.withOrder(whole.order()));
+      return explain(client, brief.withOrder(whole.order()), viewer);
     }
     // One by name changes its hash as it is matched or amended.
     return whole != null && brief.match() != null && !brief.status().isFinal()
-        ? explain(client, whole)
+        ? explain(client, whole, viewer)
         : null;
   }
 
-  private Instruction explain(ClientId client, Instruction whole) {
-    return shortfalls().explain(parts.reception.withNearMiss(client, whole));
+  private Instruction explain(ClientId client, Instruction whole, Subtree viewer) {
+    return shortfalls().explain(parts.reception.withNearMiss(client, whole, viewer));
   }
 
   private Shortfalls shortfalls() {

@@ -19,6 +19,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
@@ -185,10 +186,10 @@ public interface LedgerReader {
   @Nullable Instruction lookUpBriefly(ClientId client, Reference reference);
 
   /**
-   * A brief view with its whole order and any shortfall, or null if the ledger has forgotten it
-   * since.
+   * A brief view with its whole order, any shortfall and any near miss that the viewer may see, or
+   * null if the ledger has forgotten it since.
    */
-  @Nullable Instruction inFull(ClientId client, Instruction brief);
+  @Nullable Instruction inFull(ClientId client, Instruction brief, Subtree viewer);
 
   /**
    * What each instruction would be told if it alone were logged now, and there were room for it.

@@ -55,8 +55,8 @@ class AbridgementTest {
         ((Result.Accepted) net.apply("C", new Command.Cancel(CLIENT, reference))).instruction();
 
     assertThat(brief.order().weight()).isEqualTo(2);
-    assertThat(root.inFull(CLIENT, brief)).isEqualTo(root.lookUp(CLIENT, reference));
-    assertThat(root.inFull(CLIENT, brief).order()).isEqualTo(block);
+    assertThat(root.inFull(CLIENT, brief, Subtree.WHOLE)).isEqualTo(root.lookUp(CLIENT, reference));
+    assertThat(root.inFull(CLIENT, brief, Subtree.WHOLE).order()).isEqualTo(block);
   }
 
   @ParameterizedTest

@@ -19,8 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.config.Limits;
@@ -202,8 +204,8 @@ class FundsMailTest {
   }
 
   private void assertAreRefused(String one, String other) {
-    assertThat(new Correspondent(net, one).counterparty(other).isInside()).isTrue();
-    assertThat(new Correspondent(net, other).counterparty(one).isInside()).isTrue();
+    assertThat(List.of(net.submit(one, saleTo(other)), net.submit(other, saleTo(one))))
+        .containsOnly(new Result.Refused(Refusal.INTERNAL_BY_NAME, Field.COUNTERPARTY));
   }
 
   private Order saleTo(String buyer) {

@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ledger whose card this one has added.
+ * A ledger whose card this one has added. A credential that has only a sub-tree sees each as idle
+ * or revoked, with nothing unacknowledged.
  *
  * @param card its newest, absent once all are revoked
  * @param unacknowledged how many notes to it have had no answer yet

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Why an unmatched instruction does not match the counterparty's nearest one.
  *
- * @param allegement that one's id
+ * @param allegement that one's id, or 0 for a credential that has only a sub-tree
  */
 public record NearMiss(String allegement, List<Difference> differences) {
   /** One term. Their value is absent for a common id, which does not travel. */

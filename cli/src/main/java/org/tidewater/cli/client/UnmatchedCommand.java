@@ -67,6 +67,8 @@ public final class UnmatchedCommand extends LedgerCommand {
         state.reference(),
         requireNonNull(terms.counterparty()),
         DocumentText.legs(terms),
-        state.nearMiss() == null ? "nothing alleged comes near it" : state.nearMiss().text());
+        state.nearMiss() == null
+            ? "nothing that you may see comes near it"
+            : state.nearMiss().text());
   }
 }

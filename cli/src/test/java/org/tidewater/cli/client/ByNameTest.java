@@ -56,6 +56,39 @@ class ByNameTest {
   }
 
   @Test
+  void aDesksPurchaseBidsAsAnyOtherDoes() {
+    Path desk = folder.resolve("bidder.json");
+    live.succeed(
+        "credential issue bidder --role trader --account background --ledger birch --out " + desk);
+    live.succeed(sell("unready", 1, "78.00").replace(" --by-name", "") + " --hold");
+    String ticket = live.client(ALDER).lookUp("unready").join().ticket();
+
+    live.succeed(
+        "instruct --side buy --reference bid --account %s --ticket %s --profile %s"
+                .formatted(ACCOUNT, ticket, desk)
+            + " --isin "
+            + LiveNetwork.SHARES
+            + " --quantity 1 --currency USD --amount 78.00");
+
+    assertThat(live.client(BIRCH).desk().of("bidder").lookUp("bid").join().timeline().attempts())
+        .isPositive();
+  }
+
+  @Test
+  void aDeskIsNotToldWithWhomOthersTrade() {
+    Path desk = folder.resolve("onlooker.json");
+    live.succeed(
+        "credential issue onlooker --role reader --account other --ledger alder --out " + desk);
+    live.succeed(buy("watched", 1, "77.00"));
+    live.succeed(sell("watched", 1, "77.00") + " --wait");
+
+    assertThat(live.succeed("counterparty list --ledger alder")).contains("open");
+    assertThat(live.succeed("counterparty list --profile " + desk))
+        .contains("birch")
+        .doesNotContain("open");
+  }
+
+  @Test
   void theBuyerGoesFirstAndPaysTheSellersAmount() throws InterruptedException {
     assertThat(live.succeed(buy("close", 2, "200.01"))).contains("unmatched");
     assertThat(live.succeed(sell("close", 2, "200.00") + " --wait")).doesNotContain("ticket");
@@ -277,6 +310,7 @@ class ByNameTest {
 
     live.succeed("counterparty rotate --ledger birch");
     live.client(BIRCH).counterparties().rotate(1).join();
+    assertThat(live.fail("counterparty rotate --ledger birch")).contains("retire it");
     assertThat(live.client(BIRCH).counterparties().card().join().generation()).isEqualTo(2);
     Files.writeString(card, live.succeed("counterparty card --ledger birch"));
     live.succeed("counterparty add --ledger alder " + card);

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -52,7 +53,7 @@ public final class AccessCheck {
     return switch (signed.request()) {
       case Command.Open open -> check(grant.subtree(), open.account(), Field.ACCOUNT);
       case Command.Instruct instruct ->
-          instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
+          instruct.client().equals(grant.client()) ? check(grant, instruct) : FORBIDDEN;
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
       case Approving.Decide _ -> null;
@@ -65,6 +66,24 @@ public final class AccessCheck {
     return target != null && subtree.covers(target.order())
         ? null
         : new Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
+  }
+
+  private @Nullable Refused check(Grant grant, Command.Instruct request) {
+    Refused outside = check(grant, request.order());
+    long allegement = allegementOf(request.order());
+    if (outside != null || allegement == 0 || grant.subtree().isWhole()) {
+      return outside;
+    }
+    // An allegement may be any desk's, and each answer about one would test a guess at its terms.
+    Instruction accepted = lookUp.apply(request.client(), request.reference());
+    return accepted != null && allegementOf(accepted.order()) == allegement
+        ? null
+        : new Refused(Refusal.ALLEGEMENT_FORBIDDEN, Field.ALLEGEMENT);
+  }
+
+  private static long allegementOf(Order order) {
+    ByName byName = order instanceof Order.Settle settle ? settle.byName() : null;
+    return byName == null ? 0 : byName.allegement();
   }
 
   private static @Nullable Refused check(Grant grant, Order order) {

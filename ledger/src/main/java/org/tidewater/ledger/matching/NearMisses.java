@@ -18,6 +18,9 @@ public final class NearMisses {
   /** A wrong quantity or currency usually brings a wrong amount. */
   private static final int MOST_DIFFERENCES = 2;
 
+  /** Ids count every desk's instructions. */
+  private static final long HIDDEN_ID = 0;
+
   private final Fit fit;
   private final Supplier<TermsIndex> source;
   private final IntFunction<PartyName> names;
@@ -39,7 +42,10 @@ public final class NearMisses {
     }
     return candidates.stream()
         .sorted(TermsIndex.closestTo(own))
-        .map(one -> new Match.NearMiss(allegementOf(one, true), fit.differences(own, one.terms())))
+        .map(one ->
+            new Match.NearMiss(
+                allegementOf(one, viewer.isWhole() ? one.number() : HIDDEN_ID, true),
+                fit.differences(own, one.terms())))
         .filter(miss -> !miss.differences().isEmpty())
         .min(Comparator.comparingInt(miss -> miss.differences().size()))
         .orElse(null);
@@ -93,11 +99,11 @@ public final class NearMisses {
   }
 
   Allegement allegementOf(Listing listing, boolean resemblesOwn) {
+    return allegementOf(listing, listing.number(), resemblesOwn);
+  }
+
+  private Allegement allegementOf(Listing listing, long id, boolean resemblesOwn) {
     return new Allegement(
-        listing.number(),
-        names.apply(listing.pair()),
-        listing.terms(),
-        listing.listedMillis(),
-        resemblesOwn);
+        id, names.apply(listing.pair()), listing.terms(), listing.listedMillis(), resemblesOwn);
   }
 }

@@ -264,11 +264,9 @@ public final class Reception implements Clerk {
         : archive.find(client, reference, abridgement);
   }
 
-  public Instruction withNearMiss(ClientId client, Instruction view) {
+  public Instruction withNearMiss(ClientId client, Instruction view, Subtree viewer) {
     PartyRow row = view.isUnmatched() ? parties.table().find(client, view.reference()) : null;
-    return row == null
-        ? view
-        : parties.views().withNearMiss(view, row, credentials.subtreeOf(client));
+    return row == null ? view : parties.views().withNearMiss(view, row, viewer);
   }
 
   @Override

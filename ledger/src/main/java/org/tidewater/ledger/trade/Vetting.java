@@ -250,6 +250,8 @@ final class Vetting {
       return refuse(
           isInThisInstitution(name) ? Refusal.INTERNAL_BY_NAME : Refusal.NO_CARD,
           Field.COUNTERPARTY);
+    } else if (other.isInside()) {
+      return refuse(Refusal.INTERNAL_BY_NAME, Field.COUNTERPARTY);
     }
     Refusal reason =
         other.isLive()

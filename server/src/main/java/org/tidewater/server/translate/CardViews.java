@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Counterparty;
 import org.tidewater.api.json.CounterpartyCard;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
@@ -64,19 +65,21 @@ public final class CardViews {
         card.key().toString());
   }
 
-  public static Counterparty.Listing view(Directory directory) {
+  public static Counterparty.Listing view(Directory directory, Subtree viewer) {
     return new Counterparty.Listing(
         directory.entries().stream()
-            .map(CardViews::view)
+            .map(entry -> view(entry, viewer))
             .sorted(Comparator.comparing(Counterparty::name))
             .toList());
   }
 
-  private static Counterparty view(Directory.Entry entry) {
+  /** A channel carries every desk's notes, so no desk is told how it stands. */
+  private static Counterparty view(Directory.Entry entry, Subtree viewer) {
+    boolean isShown = viewer.isWhole() || entry.state() == Directory.State.REVOKED;
     return new Counterparty(
         entry.name().value(),
         entry.cards().isEmpty() ? null : view(entry.cards().getLast()),
-        Counterparty.State.valueOf(entry.state().name()),
-        entry.unacknowledged());
+        isShown ? Counterparty.State.valueOf(entry.state().name()) : Counterparty.State.IDLE,
+        viewer.isWhole() ? entry.unacknowledged() : 0);
   }
 }

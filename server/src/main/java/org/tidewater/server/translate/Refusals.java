@@ -132,7 +132,7 @@ public final class Refusals {
           ErrorCode.NOT_APPROVED;
       case UNKNOWN_PROPOSAL -> ErrorCode.UNKNOWN_APPROVAL;
       case DECIDED_OTHERWISE -> ErrorCode.ALREADY_DECIDED;
-      case OWN_PROPOSAL -> ErrorCode.FORBIDDEN;
+      case OWN_PROPOSAL, ALLEGEMENT_FORBIDDEN -> ErrorCode.FORBIDDEN;
       case TOO_MANY_PROPOSALS -> ErrorCode.OVERLOADED;
       case ALREADY_MATCHED -> ErrorCode.ALREADY_MATCHED;
       case ATTEMPT_UNDER_WAY, JUST_LISTED -> ErrorCode.OVERLOADED;

@@ -58,7 +58,7 @@ public final class CounterpartyEndpoints {
   /** The body is lent for this call only. */
   public void serve(Request request, ByteBuf body) {
     switch (request.endpoint()) {
-      case COUNTERPARTIES -> answer(CardViews::view);
+      case COUNTERPARTIES -> answer(directory -> CardViews.view(directory, caller.subtree()));
       case OWN_CARD -> answer(directory -> ownCard(request, directory));
       case ADD_CARD -> {
         CounterpartyCard card = Documents.read(CounterpartyCard.class, body);
@@ -141,6 +141,13 @@ public final class CounterpartyEndpoints {
           "generation", "this ledger's card is of generation " + directory.generation());
     }
     if (seen == directory.generation()) {
+      if (directory.oldestGeneration() < seen) {
+        throw Fields.invalid(
+            "generation",
+            "nothing changed: a third card would end that of generation "
+                + directory.oldestGeneration()
+                + ", which counterparties may still use; retire it once they have added the newer one");
+      }
       submit(keys.rotate(directory, RANDOM)).getLast().orThrow();
     }
     return DONE.orThrow();

@@ -126,7 +126,7 @@ public final class LookUps {
     }
     ReadSteps.read(
         caller,
-        ledger -> Optional.ofNullable(ledger.inFull(client, brief)),
+        ledger -> Optional.ofNullable(ledger.inFull(client, brief, caller.subtree())),
         reply,
         whole -> whole.map(this::state).ifPresentOrElse(next, () -> reply.fail(UNKNOWN)));
   }

@@ -109,7 +109,9 @@ public final class Write<T> {
   private static void answerInFull(
       Caller caller, Control control, Result.Accepted brief, Reply reply) {
     if (caller.read(
-                books -> Optional.ofNullable(books.inFull(control.client(), brief.instruction())))
+                books ->
+                    Optional.ofNullable(
+                        books.inFull(control.client(), brief.instruction(), caller.subtree())))
             instanceof Answer.Ok<Optional<Instruction>>(var whole)
         && whole.isPresent()) {
       answer(caller, control, new Result.Accepted(whole.get(), false), reply);

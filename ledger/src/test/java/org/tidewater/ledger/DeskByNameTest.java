@@ -1,0 +1,74 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Subtree;
+
+/**
+ * Beta has alleged a trade with another of alpha's desks, of which this desk must learn nothing.
+ */
+class DeskByNameTest extends NamedDesks {
+  private static final Reference REFERENCE = new Reference("ours");
+
+  private final Grant desk = CredentialsTest.grant("desk", "desk", Rights.TRADER, "fund");
+
+  @BeforeEach
+  void allegeAnothersTrade() {
+    net.apply("alpha", new Access.Issue(desk));
+    purchase().id("X").held().send();
+    net.pass(8_000);
+  }
+
+  @Test
+  void aDryRunAnswersARightGuessAsItDoesAWrongOne() {
+    long id = allegements("alpha").getFirst().id();
+    List<Access.Signed> guesses =
+        Stream.of(10, 11)
+            .map(shares -> signed(sale().shares(shares).with(one -> one.allegement = id)))
+            .toList();
+
+    assertThat(net.ledgers.get("alpha").rehearse(guesses, net.nowMillis))
+        .containsOnly(new Result.Refused(Refusal.ALLEGEMENT_FORBIDDEN, Field.ALLEGEMENT));
+  }
+
+  @Test
+  void itsOwnNearMissHasNoIdThatCountsTheOthers() {
+    net.apply("alpha", signed(sale().id("X").cents(20_000)));
+    net.pass(8_000);
+
+    assertThat(nearMiss(desk.client(), REFERENCE, desk.subtree()).allegement().id()).isZero();
+  }
+
+  @Test
+  void aLookUpGoesByWhoIsLookingAndNotByWhoSentIt() {
+    Reference wider = sale().shares(11).send().first.reference();
+    talk();
+
+    assertThat(nearMiss(TestNetwork.CLIENT, wider, Subtree.WHOLE)).isNotNull();
+    assertThat(nearMiss(TestNetwork.CLIENT, wider, desk.subtree())).isNull();
+  }
+
+  private Match.NearMiss nearMiss(ClientId client, Reference reference, Subtree viewer) {
+    Ledger books = net.ledgers.get("alpha");
+    return books.inFull(client, books.lookUpBriefly(client, reference), viewer).match().nearest();
+  }
+
+  private Access.Signed signed(Draft draft) {
+    return new Access.Signed(
+        desk, new Command.Instruct(desk.client(), REFERENCE, draft.order(), net.drawSecret()));
+  }
+}
