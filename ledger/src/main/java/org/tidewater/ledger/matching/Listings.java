@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
@@ -43,6 +44,7 @@ final class Listings {
   private final TermsIndex alleged = new TermsIndex(rows);
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
   private final Timers timers = new Timers();
+  private final Sweep sweep = new Sweep(slot -> at(slot).number());
 
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
@@ -129,6 +131,7 @@ final class Listings {
       pairs = Arrays.copyOf(pairs, 2 * listing.slot() + 1);
     }
     pairs[listing.slot()] = (short) listing.pair();
+    sweep.add(listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), 1);
     } else {
@@ -186,6 +189,7 @@ final class Listings {
       byParty.remove(digestOfParty(listing.party()), listing.slot());
     }
     pairs[listing.slot()] = 0;
+    sweep.remove(listing.slot());
     unfileByState(listing);
   }
 
@@ -206,12 +210,12 @@ final class Listings {
   }
 
   /** No note names an open taker, except by the first word of its hash. */
-  private static boolean isOpenTaker(Listing listing) {
+  static boolean isOpenTaker(Listing listing) {
     return listing.state() == State.OPEN && !listing.isIssuer();
   }
 
-  Stream<Listing> openTakers() {
-    return rows.slots().mapToObj(this::at).filter(Listings::isOpenTaker);
+  Sweep sweep() {
+    return sweep;
   }
 
   private long digestOf(Listing listing) {

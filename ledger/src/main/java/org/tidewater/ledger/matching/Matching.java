@@ -156,7 +156,20 @@ public final class Matching {
 
   /** A wider tolerance may let an open taker have a ticket that it had to leave. */
   private void lookAgainSoon() {
-    listings.openTakers().forEach(taker -> lookAt(taker, secondLookMillis()));
+    listings.sweep().start();
+    sweep();
+  }
+
+  private void sweep() {
+    listings
+        .sweep()
+        .run(
+            context.nowMillis(),
+            slot -> {
+              if (Listings.isOpenTaker(listings.at(slot))) {
+                lookAt(listings.at(slot), secondLookMillis());
+              }
+            });
   }
 
   /** The counterparty may not have heard of a listing yet. */
@@ -344,6 +357,7 @@ public final class Matching {
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
     room.runTimers();
+    sweep();
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
       if (due.secondLookMillis() == 0) {
@@ -356,7 +370,7 @@ public final class Matching {
 
   public long nextTimerMillis() {
     return Math.min(
-        room.nextTimerMillis(),
+        Math.min(room.nextTimerMillis(), listings.sweep().nextMillis()),
         pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
   }
 
@@ -371,7 +385,11 @@ public final class Matching {
 
   /** {@code restored} runs once the stored listings are back. */
   public List<Section> sections(Runnable restored) {
-    return List.of(section(restored), outgoing.section(), room.section());
+    return List.of(
+        section(restored),
+        outgoing.section(),
+        room.section(),
+        listings.sweep().section("sweep-of-takers"));
   }
 
   private Section section(Runnable restored) {

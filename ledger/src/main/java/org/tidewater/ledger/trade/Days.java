@@ -54,7 +54,6 @@ final class Days {
     this.context = context;
     this.parties = parties;
     this.journal = journal;
-    context.whenTheCalendarChanges(this::wakeAll);
   }
 
   /** What an earlier release took keeps the times that it had there. */
@@ -306,15 +305,5 @@ final class Days {
             row.isByName() ? lastDay(row.day(), row.isMatched()) : row.day(),
             row.failedDay(),
             row.failedDay() == 0 ? null : row.failCause());
-  }
-
-  private void wakeAll() {
-    PartyTable table = parties.table();
-    table
-        .rows()
-        .slots()
-        .mapToObj(table::at)
-        .filter(row -> row.day() != 0 && row.isOpen())
-        .forEach(row -> parties.setTimer(row, context.nowMillis()));
   }
 }

@@ -30,8 +30,6 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.Allocator;
-import org.tidewater.ledger.liquidity.Claimant;
-import org.tidewater.ledger.liquidity.Claimants;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.Holder;
@@ -39,7 +37,6 @@ import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
-import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -73,6 +70,7 @@ public final class Parties {
   private final Rescaling rescaling;
 
   private final PartyTimers timers;
+  private final Wakeups wakeups;
 
   /** Those that have had a party here since this replica started, so that all share one name. */
   private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
@@ -99,6 +97,7 @@ public final class Parties {
     this.relays = relays;
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
+    this.wakeups = new Wakeups(context, table, timers);
     this.days = new Days(context, this, journal);
     this.dateDoors = new DateDoors(context, table, counterparties.replies());
     this.dateNotes =
@@ -110,7 +109,8 @@ public final class Parties {
             () -> relay(Tree.SECURITIES).isParentCongested());
     this.rescaling = new Rescaling(context, this);
     this.dues = new Dues(table, book);
-    this.allocator = new Allocator(context, book, new AsClaimants(), hasDesks);
+    this.allocator =
+        new Allocator(context, book, new PartyClaimants(context, table, this::party), hasDesks);
     this.readiness = new Readiness(context, lag, allocator);
     this.gate =
         new StartGate(
@@ -171,6 +171,7 @@ public final class Parties {
 
   private void add(PartyRow row, Reference reference) {
     table.index(row, reference);
+    wakeups.add(row);
     rescaling.review(row);
     weight += row.weight();
     heapBytes += row.heapBytes() + row.claimBytes(row.priority());
@@ -231,6 +232,7 @@ public final class Parties {
   void forget(PartyRow row) {
     weight -= row.weight();
     heapBytes -= row.heapBytes() + row.claimBytes(row.priority());
+    wakeups.remove(row);
     table.remove(row);
   }
 
@@ -375,20 +377,8 @@ public final class Parties {
     return book;
   }
 
-  /** Those that sleep until an expiry that has now come forward are to wake for the new one. */
   public void widen(Command.Widen widen) {
-    boolean grows = widen.extraMillis() > context.headroom().extraMillis();
-    context.headroom().widenBy(widen.extraMillis(), widen.leadMillis());
-    if (grows) {
-      table.rows().slots().mapToObj(table::at).forEach(this::wakeByExpiry);
-    }
-  }
-
-  private void wakeByExpiry(PartyRow row) {
-    long expiryMillis = context.headroom().expiryMillis(row.scope(), row.deadline());
-    if (row.timerMillis() != Timers.NEVER && row.timerMillis() > expiryMillis) {
-      timers.set(row, Math.max(expiryMillis, context.nowMillis()));
-    }
+    wakeups.widen(widen);
   }
 
   public Naming naming() {
@@ -460,6 +450,7 @@ public final class Parties {
   }
 
   public void runTimers() {
+    wakeups.runTimers();
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();
@@ -474,7 +465,7 @@ public final class Parties {
     return Math.min(
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
-            gate.nextTimerMillis()),
+            Math.min(gate.nextTimerMillis(), wakeups.nextTimerMillis())),
         Math.min(
             Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()),
             Math.min(dateDoors.nextTimerMillis(), dateNotes.nextTimerMillis())));
@@ -485,6 +476,7 @@ public final class Parties {
     sections.add(new Section("instructions", this::freeze, this::restore));
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
+    sections.addAll(wakeups.sections());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
@@ -524,39 +516,6 @@ public final class Parties {
       table.enrol(row);
       timers.file(row);
       allocator.restored(row);
-    }
-  }
-
-  /** The parties as the allocator sees them. */
-  private final class AsClaimants implements Claimants {
-    @Override
-    public Claimant at(int slot) {
-      return table.at(slot);
-    }
-
-    @Override
-    public int workOf(int slot) {
-      return table.workOf(table.at(slot));
-    }
-
-    @Override
-    public void wake(int slot) {
-      later(slot, Party::advance);
-    }
-
-    @Override
-    public void interrupt(int slot) {
-      later(slot, Party::resume);
-    }
-
-    private void later(int slot, Consumer<Party> action) {
-      long number = table.at(slot).number();
-      context.later(() -> {
-        PartyRow row = table.rows().has(slot) ? table.at(slot) : null;
-        if (row != null && row.number() == number) {
-          action.accept(party(row));
-        }
-      });
     }
   }
 }

@@ -1,0 +1,76 @@
+package org.tidewater.ledger.trade;
+
+import java.util.List;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Timers;
+
+/** Wakes the parties whose times have changed under them, a few in each entry. */
+final class Wakeups {
+  private final Context context;
+  private final PartyTable table;
+  private final PartyTimers timers;
+  private final Sweep byExpiry;
+  private final Sweep byCalendar;
+
+  Wakeups(Context context, PartyTable table, PartyTimers timers) {
+    this.context = context;
+    this.table = table;
+    this.timers = timers;
+    byExpiry = new Sweep(slot -> table.at(slot).number());
+    byCalendar = new Sweep(slot -> table.at(slot).number());
+    context.whenTheCalendarChanges(() -> start(byCalendar));
+  }
+
+  void add(PartyRow row) {
+    byExpiry.add(row.slot());
+    byCalendar.add(row.slot());
+  }
+
+  void remove(PartyRow row) {
+    byExpiry.remove(row.slot());
+    byCalendar.remove(row.slot());
+  }
+
+  /** Those that sleep until an expiry that has now come forward are to wake for the new one. */
+  void widen(Command.Widen widen) {
+    boolean grows = widen.extraMillis() > context.headroom().extraMillis();
+    context.headroom().widenBy(widen.extraMillis(), widen.leadMillis());
+    if (grows) {
+      start(byExpiry);
+    }
+  }
+
+  private void start(Sweep sweep) {
+    sweep.start();
+    runTimers();
+  }
+
+  void runTimers() {
+    byExpiry.run(context.nowMillis(), slot -> wakeByExpiry(table.at(slot)));
+    byCalendar.run(context.nowMillis(), slot -> wakeIfDated(table.at(slot)));
+  }
+
+  private void wakeByExpiry(PartyRow row) {
+    long expiryMillis = context.headroom().expiryMillis(row.scope(), row.deadline());
+    if (row.timerMillis() != Timers.NEVER && row.timerMillis() > expiryMillis) {
+      timers.set(row, Math.max(expiryMillis, context.nowMillis()));
+    }
+  }
+
+  private void wakeIfDated(PartyRow row) {
+    if (row.day() != 0 && row.isOpen()) {
+      timers.set(row, context.nowMillis());
+    }
+  }
+
+  long nextTimerMillis() {
+    return Math.min(byExpiry.nextMillis(), byCalendar.nextMillis());
+  }
+
+  List<Section> sections() {
+    return List.of(byExpiry.section("sweep-by-expiry"), byCalendar.section("sweep-by-calendar"));
+  }
+}
