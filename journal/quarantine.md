@@ -36,4 +36,4 @@ A mark for every taker would need no operator. But the issuer fixes the secret b
 - A purchase or payment by ticket, and a guessed trade, keep their debits in suspense until `clear-alarms`. The ledger's own balances of those assets cannot be read meanwhile.
 - Two live instructions with one common id and equal terms are rivals too. The one that did not settle must be cancelled and instructed anew.
 - Beginning and ending the quarantine each walk the open instructions in one entry.
-- A restore that needs no rebuild has no quarantine. No neighbour saw anything of its lost span, but an internal trade or an unfunded payment that is sent again can settle ahead of its cancel.
+- Moves are booked as they come. One that [had been refused](bugs/refused-move-is-booked-after-rebuild.md) must not be sent again.

@@ -14,8 +14,8 @@ The rebuild booked the sale first, and a move's first answer stands for ever.
 
 ## Fix
 
-Until the alarms are cleared, that refusal does not bind the reference, and its text says so. It is still recorded, so that a batch which follows the move goes on. The cost is that a delayed copy of a move that was refused in that time can be booked.
+Such a refusal that is given before the alarms are cleared does not bind the reference, and its text says so. It is still recorded, so that a batch which follows the move goes on. The cost is that a delayed copy of a move that was refused in that time can be booked.
 
 ## Test
 
-`QuarantineTest.aMoveThatASettlementHasOvertakenIsBookedUntilTheAlarmsAreCleared`.
+`QuarantineTest.aMoveThatASettlementHasOvertakenCanBeSentOnceMore`.

@@ -245,7 +245,8 @@ public final class Ledger implements StateMachine {
 
   @Override
   public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
-    return parts.trees.syncTarget(tree, asker);
+    LedgerName target = parts.trees.syncTarget(tree, asker);
+    return target != null ? target : parts.rebuild.doubtedParent(tree, asker);
   }
 
   @Override

@@ -142,7 +142,8 @@ final class Parts {
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
             journal.sections(),
-            List.of(suspense.section(), rebuild.section()))
+            List.of(suspense.section()),
+            rebuild.sections())
         .flatMap(List::stream)
         .toList();
   }

@@ -2,8 +2,11 @@ package org.tidewater.ledger;
 
 import java.util.Collection;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.match.SecuritiesVenue;
 import org.tidewater.ledger.match.Venue;
 import org.tidewater.ledger.rebuild.Workings;
 import org.tidewater.ledger.relay.OpenRecord;
@@ -12,6 +15,8 @@ import org.tidewater.ledger.relay.Relay;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 
 /** Joins a rebuild to the ledger's other parts. */
 record PartsInRebuild(Parts parts) implements Workings {
@@ -23,6 +28,13 @@ record PartsInRebuild(Parts parts) implements Workings {
   @Override
   public boolean awaitsDecision() {
     return parts.trees.venues().stream().anyMatch(Venue::awaitsDecision);
+  }
+
+  @Override
+  public boolean holdsMatchOf(@Nullable LedgerName child) {
+    return parts.context.config().role() == Role.DEPOSITORY
+        && parts.trees.venue(Tree.SECURITIES) instanceof SecuritiesVenue root
+        && root.holdsMatchOf(child);
   }
 
   @Override
@@ -43,7 +55,6 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public void startAfresh(long timeMillis) {
-    parts.reception.lostWork().quarantines().impose();
     parts.precautions.take();
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();

@@ -33,8 +33,10 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
@@ -93,6 +95,28 @@ class QuarantineTest extends RebuildFixture {
 
     assertThat(lookUp(purchase).match().isMatched()).isEqualTo(!wasCancelled);
     assertThat(statusOf(purchase)).isEqualTo(wasCancelled ? Status.CANCELLED : Status.HELD);
+  }
+
+  @Test
+  void aRestoreThatNeedsNoRebuildStopsWhatIsSentAgainToo() {
+    net.apply("beta", new Command.Restored());
+    List.of("cust2", "bank2")
+        .forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
+
+    Handle payment = pay("beta", "gamma");
+    payment.cancel();
+
+    assertThat(payment.status()).isEqualTo(Status.CANCELLED);
+  }
+
+  @Test
+  void aRestoreIsNotTakenForTheRebuildBeforeIt() {
+    rebuild("beta");
+    net.apply("beta", new Command.Restored());
+    List.of("cust2", "bank2")
+        .forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
+
+    assertThat(net.health("beta").alarms()).containsOnlyKeys(Alarm.RESTORED);
   }
 
   @Test
@@ -220,7 +244,7 @@ class QuarantineTest extends RebuildFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aMoveThatASettlementHasOvertakenIsBookedUntilTheAlarmsAreCleared(boolean areCleared) {
+  void aMoveThatASettlementHasOvertakenCanBeSentOnceMore(boolean areCleared) {
     net.fund("beta", SHARE, 40);
     Reference sale = instruct("sale", order(Side.DELIVER, MAIN, deadline));
     backUp();
@@ -238,7 +262,7 @@ class QuarantineTest extends RebuildFixture {
     }
     send(move);
 
-    assertThat(sharesOfOther()).isEqualTo(areCleared ? 0 : 40);
+    assertThat(sharesOfOther()).isEqualTo(40);
   }
 
   @Test

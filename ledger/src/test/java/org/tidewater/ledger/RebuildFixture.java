@@ -5,10 +5,12 @@ import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
@@ -17,6 +19,9 @@ import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Deposition;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
@@ -37,6 +42,9 @@ abstract class RebuildFixture {
 
   /** What each neighbour makes of its own testimony. */
   final Map<String, UnaryOperator<List<Testimony.Item>>> lies = new HashMap<>();
+
+  /** Otherwise a parent that lies leaves out the totals that would give it away. */
+  boolean statesTotalsWithLies;
 
   RebuildFixture() {
     this(TestNetwork.standard());
@@ -78,6 +86,15 @@ abstract class RebuildFixture {
     Handle purchase = net.buy(buyer, sale);
     net.run();
     return purchase;
+  }
+
+  /** Returns the payer's side of a payment of 50. */
+  Handle pay(String payer, String receiver) {
+    Handle receipt = net.expect(receiver, EURO, 50);
+    net.run();
+    Handle payment = net.buy(payer, receipt);
+    net.run();
+    return payment;
   }
 
   Result sendAgain(Handle purchase) {
@@ -166,8 +183,15 @@ abstract class RebuildFixture {
   private Testimony saidBy(String witness, Deposition deposition) {
     deposition.read();
     Testimony truth = deposition.nextPage();
-    return new Testimony(
-        lies.getOrDefault(witness, UnaryOperator.identity()).apply(truth.items()), truth.end());
+    if (!lies.containsKey(witness)) {
+      return truth;
+    }
+    var isTotal =
+        truth.items().stream()
+            .collect(Collectors.partitioningBy(Testimony.Total.class::isInstance));
+    List<Testimony.Item> said = new ArrayList<>(lies.get(witness).apply(isTotal.get(false)));
+    said.addAll(statesTotalsWithLies ? isTotal.get(true) : List.of());
+    return new Testimony(said, truth.end());
   }
 
   /** Postings with no via or seal, as an earlier rebuild can leave them. */
@@ -185,10 +209,19 @@ abstract class RebuildFixture {
     net.pass(6_000);
   }
 
+  /** From the journal, since a read is refused while the omnibus is in doubt. */
   long omnibus(String ledger, String child, Asset asset) {
-    return net.holding(ledger, AccountPath.omnibusOf(new LedgerName(child)), asset)
-        .balance()
-        .units();
+    Postings postings = net.ledgers.get(ledger).postings();
+    long balance = 0;
+    for (var lines = new JournalLines(postings.tape(), postings.checkpoints().getFirst());
+        lines.hasNext(); ) {
+      if (lines.next() instanceof JournalLine.Posting one
+          && one.account().equals(AccountPath.omnibusOf(new LedgerName(child)))
+          && one.asset().equals(asset)) {
+        balance = one.balance();
+      }
+    }
+    return balance;
   }
 
   Balances read(String ledger, AccountPath account, Asset asset) {

@@ -39,4 +39,21 @@ class RebuildPaidFundTest extends RebuildFixture {
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(net.balance("fund1", SHARE)).isEqualTo(40);
   }
+
+  @Test
+  void aTradeThatOnlyAnExcusedBankRemembersMovesBothLegs() {
+    net.hold(hop -> hop.to().equals("cust2") && hop.message() instanceof Message.Locked);
+    Handle purchase = trade("beta", 40, 400);
+
+    rebuildAsFarAsPossible(List.of("alpha", "cust1", "bank1", "M", "C"), "bank2");
+    net.release();
+    hear("C", "bank2");
+    net.run();
+    net.apply("M", new Clearing.Decide(purchase.first.hash(), true));
+    net.run();
+
+    assertThat(List.of(omnibus("C", "bank2", EURO), omnibus("M", "cust2", SHARE)))
+        .containsExactly(600L, 40L);
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
 }

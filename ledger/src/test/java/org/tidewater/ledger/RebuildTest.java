@@ -13,10 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
@@ -268,5 +271,19 @@ class RebuildTest extends RebuildFixture {
 
     assertThat(net.ledgers.get("beta").rebuild().whyNot()).isEqualTo(Refusal.NOT_BEHIND);
     assertThat(net.ledgers.get("beta").recovery().isServing()).isTrue();
+  }
+
+  @Test
+  void aChildThatIsAheadOfHaltedBooksIsNotTakenForAnOldDispute() {
+    Command ahead = new Command.Compared(new LedgerName("cust1"), 2, 2);
+    net.apply("M", ahead);
+    net.apply("M", new Protecting.Halted(Protecting.Cause.OUTDATED));
+
+    net.apply("M", new Command.Restored());
+    List.of("cust2", "C")
+        .forEach(one -> net.apply("M", new Command.Compared(new LedgerName(one), 0, 0)));
+    net.apply("M", ahead);
+
+    assertThat(net.ledgers.get("M").recovery().stage()).isEqualTo(Recovery.Stage.BEHIND);
   }
 }

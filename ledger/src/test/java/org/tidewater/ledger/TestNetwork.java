@@ -123,11 +123,16 @@ final class TestNetwork {
               Ladder.DEFAULT,
               limits,
               rules);
-      ledgers.put(name, new Ledger(config));
-      twins.put(name, new Ledger(config));
-      apply(name, new Command.Open(MAIN));
+      add(config);
     }
     pass(1);
+  }
+
+  void add(LedgerConfig config) {
+    String name = config.name().value();
+    ledgers.put(name, new Ledger(config));
+    twins.put(name, new Ledger(config));
+    apply(name, new Command.Open(MAIN));
   }
 
   /** Small tables, with these bounds on the work in flight. */

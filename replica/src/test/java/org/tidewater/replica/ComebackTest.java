@@ -187,6 +187,7 @@ class ComebackTest extends KeptNetwork {
     acceptLoss(SELLER);
     assertHas(SELLER, "kept");
     resume(SELLER);
+    rig.submit(rig.leader(SELLER), new Command.ClearAlarms(Revision.ANY));
     assertTrades("after");
   }
 

@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Recovery.Stage;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus;
@@ -77,6 +78,7 @@ class RestoredTogetherTest {
     sim.runUntil(
         "the fund is resumed",
         () -> !sim.cluster().books(sim.ledger("alice")).closures().isSuspended(FUND));
+    clearAlarms("alice", "fund");
     subscribe();
     assertThat(sim.balance("fund", SHARES)).isEqualTo(20);
   }
@@ -111,6 +113,7 @@ class RestoredTogetherTest {
     restore(backUp(ring), List.of());
 
     await(Stage.SERVING, ring);
+    clearAlarms(ring);
     Deal deal = sim.trade("alice", "bob", 1, 100);
     sim.runUntil("they trade again", deal::isSettled);
   }
@@ -156,6 +159,7 @@ class RestoredTogetherTest {
     restore(current, List.of(), sim.faults().cutPower(FUND));
 
     await(Stage.SERVING, "alice", "fund");
+    clearAlarms("alice");
     subscribe();
   }
 
@@ -206,6 +210,15 @@ class RestoredTogetherTest {
   private void start(Layout layout, int seed) {
     sim = Simulation.start(layout, seed);
     sim.fund("alice", SHARES, 100);
+  }
+
+  private void clearAlarms(String... ledgers) {
+    for (String ledger : ledgers) {
+      sim.clients()
+          .submit(sim.ledger(ledger), List.of(new Command.ClearAlarms(Revision.ANY)), _ -> {});
+      sim.runUntil(
+          "its quarantine ends", () -> !sim.health(ledger).alarms().containsKey(Alarm.RESTORED));
+    }
   }
 
   /** A transfer that moves no link but the fund's. */

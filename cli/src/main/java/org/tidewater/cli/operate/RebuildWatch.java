@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.OperatorClient;
@@ -28,6 +29,11 @@ public final class RebuildWatch {
   public Optional<String> step(OperatorClient operator, Condition now) throws IOException {
     if (now.stage() == Condition.Stage.REBUILDING) {
       return Optional.of(awaited(now));
+    }
+    if (now.alarms().keySet().containsAll(Set.of("rebuilt", "omnibus_mismatch"))) {
+      throw new IOException(
+          now.ledger()
+              + " is rebuilt, but frozen: its totals differ from its omnibus at a parent. See omnibus_mismatch in docs/operate/alarms.md");
     }
     boolean unconfirmed = now.alarms().containsKey("unconfirmed");
     unconfirmedSince =

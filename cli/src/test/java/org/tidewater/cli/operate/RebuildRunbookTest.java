@@ -85,6 +85,7 @@ class RebuildRunbookTest {
     } finally {
       live.adoptProcesses();
     }
+    live.succeed("clear-alarms --ledger birch");
     trade(live);
   }
 

@@ -174,7 +174,9 @@ public enum Refusal {
   HALF_FOUND(
       "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
   SHORT_AFTER_REBUILD(
-      "the account's unlocked balance is too small, perhaps because the rebuild booked a later settlement first; send this again after the other lost requests, and before the alarms are cleared");
+      "the account's unlocked balance is too small, perhaps because the rebuild books settlements in another order; send this again once the operator has cleared the alarms"),
+  MAY_LACK_A_SETTLEMENT(
+      "a settlement of this asset is in suspense or held, and may be this account's; send its instruction again, or have an operator allocate or decide it");
 
   private final String explanation;
 

@@ -102,6 +102,12 @@ public record Testimony(List<Item> items, @Nullable End end) {
    */
   public record Undecided(Attempt attempt) implements Item {}
 
+  /** From a parent: the asker's balances in a tree, each weighted by its asset. */
+  public record Total(Tree tree, long weightedSum) implements Item {
+    /** The first level of the links that has it. */
+    public static final int LEVEL = 2;
+  }
+
   /** From the depository: a child says that it has booked this attempt, and has no seal to show. */
   public record Hearsay(Cutoff cutoff, Secret secret) implements Item {
     public Attempt attempt() {
@@ -197,6 +203,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
       }
       case Awaited leg ->
           leg.hash().write(out.writeByte(5).writeEnum(leg.tree()).writeEnum(leg.direction()));
+      case Total(Tree tree, long sum) -> out.writeByte(7).writeEnum(tree).writeLong(sum);
       case Undecided(Attempt attempt) -> attempt.write(out.writeByte(4));
     }
   }
@@ -224,6 +231,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
         yield new Awaited(HashLock.read(in), tree, direction);
       }
       case 6 -> new Hearsay(Cutoff.read(in), Secret.read(in));
+      case 7 -> new Total(Tree.read(in), in.readLong());
       case 4 -> new Undecided(Attempt.read(in));
       default -> throw new MalformedException("no such item of testimony");
     };

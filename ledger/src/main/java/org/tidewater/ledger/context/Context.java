@@ -213,6 +213,18 @@ public final class Context {
     }
   }
 
+  /** Only the latest loss's alarm stays, so that nobody takes an earlier one's span for it. */
+  public void noteLoss(boolean isRebuilt) {
+    alarms.remove(Alarm.REBUILT);
+    alarms.remove(Alarm.RESTORED);
+    raise(isRebuilt ? Alarm.REBUILT : Alarm.RESTORED);
+  }
+
+  /** Whether work was lost, and no operator has said since that it has all been sent again. */
+  public boolean isInQuarantine() {
+    return isRaised(Alarm.REBUILT) || isRaised(Alarm.RESTORED);
+  }
+
   public boolean isRaised(Alarm alarm) {
     return alarms.containsKey(alarm);
   }

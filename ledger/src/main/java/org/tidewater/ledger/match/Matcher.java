@@ -2,8 +2,10 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
@@ -190,6 +192,13 @@ final class Matcher {
     if (match(attempt) != null) {
       held.add(attempt);
     }
+  }
+
+  /** Both sides of each match that is held. */
+  Stream<OpenRecord> heldRecords() {
+    return held.stream()
+        .map(attempt -> Objects.requireNonNull(match(attempt)))
+        .flatMap(match -> Stream.of(match, records.paymentOf(match)));
   }
 
   Section holds() {

@@ -19,6 +19,7 @@ import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
@@ -171,6 +172,13 @@ public final class SecuritiesVenue implements Venue {
   @Override
   public boolean awaitsDecision() {
     return matcher.openAttempts() > 0;
+  }
+
+  /** Whether a rebuilt cash root cannot yet say how a trade of this child, or of any, ended. */
+  public boolean holdsMatchOf(@Nullable LedgerName child) {
+    return matcher
+        .heldRecords()
+        .anyMatch(record -> child == null || relay.senderOf(record).equals(child));
   }
 
   @Override

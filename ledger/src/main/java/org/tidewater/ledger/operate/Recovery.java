@@ -267,6 +267,10 @@ public final class Recovery {
     switch (command) {
       case Command.Restored(List<Newcomer> admitted) -> {
         if (isServing() || stage == Stage.HALTED) {
+          if (stage == Stage.HALTED) {
+            // These books are known to lack work, so a child that is ahead of them is right.
+            compared.clear();
+          }
           stage = Stage.CONFIRMING;
           protection.forget();
           unwitnessed.clear();
@@ -352,7 +356,7 @@ public final class Recovery {
       excused.clear();
       unwitnessed.clear();
       disputed.clear();
-      context.raise(Alarm.RESTORED);
+      context.noteLoss(/* isRebuilt= */ false);
       onConfirmed.run();
     }
   }
@@ -384,7 +388,7 @@ public final class Recovery {
   public void endRebuild() {
     stage = Stage.SERVING;
     excused.clear();
-    context.raise(Alarm.REBUILT);
+    context.noteLoss(/* isRebuilt= */ true);
   }
 
   /** A parent that is being rebuilt has more than these books, or can no longer confirm them. */

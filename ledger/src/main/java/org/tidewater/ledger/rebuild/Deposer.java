@@ -67,8 +67,13 @@ final class Deposer {
   }
 
   Deposition whileServing(
-      Postings postings, Collection<Relay> relays, Set<Attempt> held, boolean sure) {
-    List<Testimony.Item> open = new ArrayList<>();
+      Postings postings,
+      Collection<Relay> relays,
+      Set<Attempt> held,
+      List<Testimony.Item> totals,
+      boolean sure,
+      boolean lacksSome) {
+    List<Testimony.Item> open = new ArrayList<>(totals);
     if (toOtherRoot) {
       held.forEach(attempt -> open.add(new Testimony.Undecided(attempt)));
     }
@@ -88,7 +93,7 @@ final class Deposer {
     return depose(
         postings,
         open,
-        new Testimony.End(sent, link.received(), link.settledThrough(), sure, false, false));
+        new Testimony.End(sent, link.received(), link.settledThrough(), sure, false, lacksSome));
   }
 
   private List<OpenRecord> recordsOnLink(Relay relay) {

@@ -18,6 +18,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rebuild.Searches.Seeker;
 import org.tidewater.ledger.rebuild.Witnesses.Witness;
 import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
@@ -56,6 +57,7 @@ final class Inference {
 
   /** Afterwards the new dues that no parent has stated add up to nothing. */
   void run(Searches searches) {
+    recallSuspense(searches);
     for (Due due : List.copyOf(evidence.dues.values())) {
       if (due.local && due.stage == Due.Stage.NEW) {
         balance(due);
@@ -77,6 +79,37 @@ final class Inference {
       } else if (!evidence.ended.contains(attempt)
           && (trade.position() != 0 || attempt.cutoff().epochMillis() > booksMillis)) {
         evidence.legless.put(attempt.hash(), trade);
+      }
+    }
+  }
+
+  /**
+   * An earlier rebuild that knew nothing of a child has booked the other side of that child's
+   * settlements, and left its own in suspense. What the child now shows of them is no news.
+   */
+  private void recallSuspense(Searches searches) {
+    for (Due due : evidence.dues.values()) {
+      Witness child = witnesses.childWith(due.holder);
+      if (due.stage == Due.Stage.NEW
+          && due.local
+          && child != null
+          && searches
+              .straysOf(child.name(), due.attempt().hash())
+              .anyMatch(stray -> stray.settlement().equals(due.settlement))) {
+        due.stage = Due.Stage.SUSPENDED;
+      }
+    }
+    for (Assertion one : evidence.asserted()) {
+      for (SuspenseEntry stray : searches.straysOf(one.child(), one.key().hash()).toList()) {
+        Due due = new Due(stray.settlement(), one.key().local());
+        if (one.fits(due)
+            && !stray.isOffset()
+            && witnesses.of(one).listens()
+            && evidence.duesOf(one.key().hash()).stream().noneMatch(one::fits)) {
+          due.stage = Due.Stage.SUSPENDED;
+          due.abovePosition = stray.posting().parentPosition();
+          evidence.dues.put(Due.Key.of(due.settlement, due.local), due);
+        }
       }
     }
   }
@@ -275,7 +308,12 @@ final class Inference {
       return true;
     }
     if (open.kind() == Kind.TRADE && role == Role.DEPOSITORY) {
-      return evidence.isUndecided(open);
+      // With no seller's word, only the cash tree can show that an EXPECT was answered.
+      return evidence.isUndecided(open)
+          || (open.isExpect()
+              && !childrenAreSure
+              && witnesses.cashRootLacksSome()
+              && !evidence.rulings.containsKey(open.key().hash()));
     }
     boolean sharesAreFree =
         open.kind() == Kind.TRADE
@@ -359,6 +397,13 @@ final class Inference {
         && !otherRootIsSure
         && awaitsRuling(one)
         && evidence.duesOf(one.key().hash()).stream().noneMatch(due -> one.isOf(due.attempt()));
+  }
+
+  /** At the cash root: whether the depository was lost too, and showed nothing of this trade. */
+  boolean isNewsToTheDepository(Attempt attempt) {
+    return !otherRootIsSure
+        && !evidence.decided.containsKey(attempt)
+        && !evidence.undecided.contains(attempt);
   }
 
   /** An institution cannot tell which legs its old books passed down, so its fund must compare. */

@@ -23,6 +23,7 @@ import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Seal;
@@ -94,7 +95,10 @@ final class LooseEnds {
 
   void hearLate(Witness child) {
     passUpWordOf(child);
-    tellIfWhole();
+    // The depository must first hear of the trades that this child shows.
+    if (!context.config().role().isRoot()) {
+      tellIfWhole();
+    }
     hearOutLateChildren();
   }
 
@@ -224,6 +228,9 @@ final class LooseEnds {
       return isFromParent;
     } else if (message instanceof Message.Decided proof && bearsOutRuling(sender, proof)) {
       return true;
+    } else if (message instanceof Message.Hold(var attempt) && wasForgotten(sender, attempt)) {
+      evidence.undecided.add(attempt);
+      return true;
     } else if (evidence.undecided.isEmpty()
         || !sender.neighbour().equals(context.config().otherRoot())) {
       return false;
@@ -240,6 +247,13 @@ final class LooseEnds {
     }
     restate(List.of(), false);
     return true;
+  }
+
+  /** A rebuilt depository matches no attempt this old, so only its lost books can have had it. */
+  private boolean wasForgotten(Link sender, Attempt attempt) {
+    return context.config().role() == Role.DEPOSITORY
+        && sender.neighbour().equals(context.config().otherRoot())
+        && attempt.cutoff().epochMillis() <= context.aftermath().spentCutoffMillis();
   }
 
   /** The depository's proof may cross the word of this ledger's operator. */

@@ -76,6 +76,8 @@ public final class Rebuild {
   private final Witnesses witnesses;
   private final Evidence evidence;
   private final LooseEnds looseEnds;
+  private final Doubts doubts;
+  private final Agreement agreement;
   private final Renumbering renumbering = new Renumbering();
 
   // The span in which changes that no neighbour saw are lost.
@@ -100,6 +102,8 @@ public final class Rebuild {
     this.evidence = new Evidence(context, witnesses);
     this.looseEnds =
         new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
+    this.doubts = new Doubts(context, witnesses, evidence, looseEnds.searches, suspense);
+    this.agreement = new Agreement(context, book, suspense);
   }
 
   /** Why an operator cannot begin one, or null. */
@@ -178,7 +182,13 @@ public final class Rebuild {
       return;
     }
     Witness witness = requireNonNull(witnesses.find(heard.from()));
-    heard.page().items().forEach(item -> evidence.take(witness, item));
+    for (Testimony.Item item : heard.page().items()) {
+      if (item instanceof Testimony.Total total) {
+        agreement.hear(heard.from(), total);
+      } else {
+        evidence.take(witness, item);
+      }
+    }
     Testimony.End end = heard.page().end();
     if (end == null || !Testimony.isWithinReach(Math.max(end.sent(), end.received()))) {
       return;
@@ -226,6 +236,7 @@ public final class Rebuild {
     spendCutoffs();
     recovery.endRebuild();
     looseEnds.conclude();
+    agreement.check();
   }
 
   private void spendCutoffs() {
@@ -290,6 +301,9 @@ public final class Rebuild {
       recovery.forgetComparison(link.neighbour());
       looseEnds.restarts++;
       workings.cut(link);
+      if (mayYetLearnOfTrades(link.neighbour())) {
+        looseEnds.toldOfLack.add(link.neighbour());
+      }
       if (witness != null && witness.end != null) {
         witness.end = witness.end.ofOneThatIsRebuilt();
       }
@@ -321,8 +335,21 @@ public final class Rebuild {
         context.config().trusts(asker)
             || Stream.of(Tree.values()).noneMatch(looseEnds.searches::mayFindMore);
     return recovery.isServing() && link.state() == Link.State.CUT && !outcomesToCome
-        ? deposer.whileServing(postings.get(), workings.relays(), evidence.undecided, isAll)
+        ? deposer.whileServing(
+            postings.get(),
+            workings.relays(),
+            evidence.undecided,
+            agreement.stateTo(asker),
+            isAll,
+            mayYetLearnOfTrades(asker))
         : null;
+  }
+
+  /** Whether the asker is the depository, and this cash root was rebuilt without some ledger. */
+  private boolean mayYetLearnOfTrades(LedgerName asker) {
+    return context.config().role() == Role.CENTRAL_BANK
+        && asker.equals(context.config().otherRoot())
+        && witnesses.lacksSome();
   }
 
   private boolean holdsRecordOf(LedgerName child) {
@@ -390,12 +417,26 @@ public final class Rebuild {
 
   /** Why these balances would be untrue, or null. */
   public @Nullable Refusal whyUnreadable(@Nullable AccountPath account, Predicate<Asset> assets) {
-    if (account != null && account.isOmnibus()) {
-      return isAbsent(account.child()) && !context.config().role().isHub()
-          ? Refusal.CHILD_UNHEARD
-          : null;
-    }
-    return context.aftermath().hasUnbooked(assets) ? Refusal.IN_SUSPENSE : null;
+    return doubts.whyUnreadable(account, assets);
+  }
+
+  /**
+   * Whether no read can be fresh in this tree, because a settlement is held or in suspense here.
+   *
+   * @param asker the neighbour whose SYNC this is, or null for a read here
+   */
+  public boolean mayLackSettlement(Tree tree, @Nullable LedgerName asker) {
+    return (tree == Tree.SECURITIES && workings.holdsMatchOf(asker))
+        || (asker != null && doubts.concern(asker, asset -> asset.tree() == tree));
+  }
+
+  /** The parent in this tree, if it may have a leg whose owner here or below has forgotten it. */
+  public @Nullable LedgerName doubtedParent(Tree tree, @Nullable LedgerName asker) {
+    Witness child = witnesses.find(asker);
+    return looseEnds.searches.isDoubted(tree)
+            && (asker == null || (child != null && !child.isSure()))
+        ? looseEnds.searches.parentIn(tree)
+        : null;
   }
 
   /** The time of the books that it was last rebuilt from. */
@@ -408,8 +449,8 @@ public final class Rebuild {
     return lostUntilMillis;
   }
 
-  public Section section() {
-    return Section.flat("rebuild", this::write, this::restore);
+  public List<Section> sections() {
+    return List.of(Section.flat("rebuild", this::write, this::restore), agreement.section());
   }
 
   private void write(ByteWriter out) {

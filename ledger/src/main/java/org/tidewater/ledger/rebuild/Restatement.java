@@ -168,6 +168,10 @@ final class Restatement {
           && due.settlement.isDebit()
           && !evidence.legless.containsKey(due.attempt().hash())
           && due.abovePosition == 0) {
+        if (inference.isNewsToTheDepository(due.attempt())) {
+          // Otherwise it would drop the decision, as one for a trade that it has booked.
+          roots.send(new Message.Hold(due.attempt()));
+        }
         roots.send(
             new Message.Decided(
                 due.attempt(),

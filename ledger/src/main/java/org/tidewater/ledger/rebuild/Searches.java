@@ -156,6 +156,22 @@ public final class Searches {
     }
   }
 
+  boolean isDoubted(Tree tree) {
+    return doubted.contains(tree);
+  }
+
+  boolean hasStray(LedgerName child, boolean orNobodys, Predicate<Asset> assets) {
+    return !strays.isEmpty() && strays.hasOneOf(child, orNobodys, assets);
+  }
+
+  /** The legs under this hash that are in suspense, and may be that child's. */
+  Stream<SuspenseEntry> straysOf(LedgerName child, HashLock hash) {
+    return suspense.legsUnder(hash).stream()
+        .filter(leg -> strays.mayBeOf(child, hash, new Movement(leg.direction(), leg.leg())))
+        .map(leg -> suspense.find(hash, leg.direction(), leg.leg()))
+        .filter(Objects::nonNull);
+  }
+
   boolean hasStrayDebit(Asset asset) {
     return !strays.isEmpty() && strays.hasDebit(asset);
   }

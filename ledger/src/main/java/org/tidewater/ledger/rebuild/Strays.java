@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.suspense.Suspense;
@@ -60,6 +61,14 @@ final class Strays {
   boolean hasDebit(Asset asset) {
     Movement next = holders.ceilingKey(new Movement(Direction.OUT, new Leg(asset, new Amount(1))));
     return next != null && next.direction() == Direction.OUT && next.leg().asset().equals(asset);
+  }
+
+  boolean hasOneOf(LedgerName child, boolean orNobodys, Predicate<Asset> assets) {
+    int code = HolderCode.of(child);
+    return holders.entrySet().stream()
+        .filter(like -> assets.test(like.getKey().leg().asset()))
+        .flatMap(like -> like.getValue().values().stream())
+        .anyMatch(holder -> holder == code || (orNobodys && holder == HolderCode.UNKNOWN));
   }
 
   boolean mayBeOf(LedgerName child, HashLock hash, Movement movement) {

@@ -171,7 +171,13 @@ final class Witnesses {
 
   /** Whether a child, or a ledger further down, may yet show a settlement. */
   boolean lacksSome() {
-    return !byName.isEmpty() && children().anyMatch(Witness::lacksSome);
+    return !byName.isEmpty() && (children().anyMatch(Witness::lacksSome) || cashRootLacksSome());
+  }
+
+  /** At the depository: whether a ledger in the other tree may yet show that a trade settled. */
+  boolean cashRootLacksSome() {
+    Witness cashRoot = config.role() == Role.DEPOSITORY ? find(config.otherRoot()) : null;
+    return cashRoot != null && !cashRoot.isAbsent() && cashRoot.lacksSome();
   }
 
   void write(ByteWriter out) {

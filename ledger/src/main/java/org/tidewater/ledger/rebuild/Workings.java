@@ -2,11 +2,13 @@ package org.tidewater.ledger.rebuild;
 
 import java.util.Collection;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
 
 /** What a rebuild needs of the rest of the ledger. */
 public interface Workings {
@@ -14,6 +16,9 @@ public interface Workings {
 
   /** At a root: whether a trade is matched here and has no outcome. */
   boolean awaitsDecision();
+
+  /** At the depository: whether the cash root holds a trade of this child, or with null of any. */
+  boolean holdsMatchOf(@Nullable LedgerName child);
 
   /** Those that were matched here, and have settled or failed ahead of their cut-offs. */
   Stream<Attempt> endedAttempts();

@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
@@ -64,6 +65,9 @@ public final class Suspense {
   /** How many debits each child has been handed and has yet to echo. */
   private final Map<Pocket, Integer> unechoed =
       new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
+
+  /** How many credits of each asset there are. */
+  private final Map<Asset, Integer> credits = new TreeMap<>();
 
   private @Nullable AccountPath account;
   private int size;
@@ -141,7 +145,17 @@ public final class Suspense {
     Leg leg = entry.settlement().leg();
     if (entry.settlement().isDebit()) {
       context.aftermath().addUnbooked(leg.asset(), sign * leg.amount().units());
+    } else if (credits.merge(leg.asset(), sign, Integer::sum) == 0) {
+      credits.remove(leg.asset());
     }
+  }
+
+  public boolean hasCredit(Predicate<Asset> wanted) {
+    return credits.keySet().stream().anyMatch(wanted);
+  }
+
+  public boolean isItsAccount(AccountPath path) {
+    return path.equals(account);
   }
 
   private static List<Pocket> pocketsOf(SuspenseEntry entry) {

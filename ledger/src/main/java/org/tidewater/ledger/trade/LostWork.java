@@ -300,22 +300,13 @@ public final class LostWork {
   }
 
   /**
-   * A rebuild books settlements ahead of the moves that came before them. So a move that is sent
-   * again may lack funds only until a later one has been.
+   * A rebuild books settlements out of their order with moves. So a move that is sent again may
+   * lack funds only until the rest is booked.
    */
   private Result.Refused provisionalIfShort(Result.Refused refused) {
     return refused.reason() == Refusal.INSUFFICIENT_BALANCE && context.isRaised(Alarm.REBUILT)
         ? new Result.Refused(Refusal.SHORT_AFTER_REBUILD, refused.field())
         : refused;
-  }
-
-  /** Such a refusal binds its reference only once the alarms have been cleared. */
-  Result.@Nullable Refused unlessProvisional(Result.@Nullable Refused earlier) {
-    return earlier != null
-            && earlier.reason() == Refusal.SHORT_AFTER_REBUILD
-            && context.isRaised(Alarm.REBUILT)
-        ? null
-        : earlier;
   }
 
   /**
@@ -366,7 +357,7 @@ public final class LostWork {
       findHashOf(row);
     }
     // One that comes late may have a rival that comes later still.
-    if (context.isRaised(Alarm.REBUILT)
+    if (context.isInQuarantine()
         || (isHalfFound(row) && suspense.holds(row.hash()) && rivals.mayShareItsHash(row))) {
       row.become(Quarantine.IN_FORCE);
     }

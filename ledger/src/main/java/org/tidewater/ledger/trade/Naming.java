@@ -25,7 +25,6 @@ import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.trade.NamedRow.Pairing;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
@@ -189,7 +188,7 @@ public final class Naming implements Principals {
   /** In books that were lost. Only one that is not guessing looks for such legs. */
   private boolean mayHaveSettledByNotes(PartyRow row) {
     return row.isHeld()
-        && (context.isRaised(Alarm.REBUILT) || row.hold().cause() == Standing.Cause.LOST_WORK);
+        && (context.isInQuarantine() || row.hold().cause() == Standing.Cause.LOST_WORK);
   }
 
   void stopGuessing(PartyRow row) {

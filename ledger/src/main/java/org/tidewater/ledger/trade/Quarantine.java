@@ -1,8 +1,8 @@
 package org.tidewater.ledger.trade;
 
 /**
- * What a rebuild imposes on an instruction, apart from its hold. No request that a client sends
- * again can lift it. Snapshots store one by its place here. See journal/quarantine.md.
+ * What a loss of work imposes on an instruction, apart from its hold. No request that a client
+ * sends again can lift it. Snapshots store one by its place here. See journal/quarantine.md.
  */
 enum Quarantine {
   NONE,

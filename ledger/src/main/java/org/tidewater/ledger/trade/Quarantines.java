@@ -11,7 +11,7 @@ import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 
 /**
- * Begins every instruction's {@link Quarantine} at a rebuild, and ends it on an operator's word.
+ * Begins every instruction's {@link Quarantine} after a loss, and ends it on an operator's word.
  */
 public final class Quarantines {
   private final Context context;

@@ -45,7 +45,6 @@ import org.tidewater.ledger.oversight.Sender;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
@@ -355,7 +354,7 @@ public final class Reception implements Clerk {
   }
 
   private @Nullable Result whyBarred(Command.Instruct request) {
-    Result.Refused bound = lostWork.unlessProvisional(refusals.binding(request));
+    Result.Refused bound = refusals.binding(request);
     Refusal stop = whyStopped();
     return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
   }
@@ -455,7 +454,7 @@ public final class Reception implements Clerk {
     HoldState hold = HoldState.NEVER_HELD;
     if (order.held()) {
       hold = hold.heldBy(credentials.subtreeOf(request.client()));
-    } else if (context.isRaised(Alarm.REBUILT) || lostWork.traces().of(request) != null) {
+    } else if (context.isInQuarantine() || lostWork.traces().of(request) != null) {
       // It may be an old one that is sent again, and whose cancel was lost.
       hold = hold.doubtedBy(credentials.subtreeOf(request.client()));
     }

@@ -153,6 +153,12 @@ public final class Barriers {
   }
 
   private void askAbove(FreshnessWaiter waiter) {
+    for (Tree tree : waiter.trees()) {
+      if (ledger.rebuild().mayLackSettlement(tree, waiter.asker())) {
+        waiter.abandonStep();
+        return;
+      }
+    }
     for (Tree tree : Tree.values()) {
       boolean relevant = waiter.covers(tree) && ledger.config().branch(tree) != null;
       LedgerName target = relevant ? ledger.syncTarget(tree, waiter.asker()) : null;

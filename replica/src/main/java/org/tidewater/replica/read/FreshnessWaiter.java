@@ -47,6 +47,10 @@ final class FreshnessWaiter {
     return asker;
   }
 
+  Set<Tree> trees() {
+    return trees;
+  }
+
   Scope scope() {
     return scope;
   }

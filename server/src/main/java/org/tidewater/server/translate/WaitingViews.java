@@ -103,7 +103,7 @@ final class WaitingViews {
       case LOST_WORK ->
           "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent";
       case QUARANTINE ->
-          "the operator to run clear-alarms: this ledger was rebuilt, and nothing of its own matches or settles until then";
+          "the operator to run clear-alarms: this ledger has lost work, and nothing of its own matches or settles until then";
       case RIVAL ->
           "the operator to say whether this or another with the same ticket or terms settled before this ledger was rebuilt, by cancelling each that did not";
       case LOOK_ALIKE ->
