@@ -26,7 +26,7 @@ A cancel does not show which it was. "A is cancelled, and B settles" and "A sett
 | At the end of the quarantine | Outcome |
 |---|---|
 | One claimant, cancelled or not | It has settled |
-| One was on hold from its start to its cancel | It is cancelled at once, and is no rival |
+| One of several was on hold from its start to its cancel | It is cancelled, and is no rival |
 | Several | All wait. The operator cancels those that did not settle, and the last takes the legs |
 
 A mark for every taker would need no operator. But the issuer fixes the secret before it knows its taker, so that would cost every trade by ticket a round trip.

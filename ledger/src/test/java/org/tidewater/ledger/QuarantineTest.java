@@ -203,6 +203,25 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
+  void aCancelThatIsSentAgainAheadOfTheReleaseIsTooLateAsWell() {
+    Ticket ticket = net.instruct("alpha", order(Side.DELIVER, MAIN, deadline)).ticket();
+    Reference purchase =
+        instruct(
+            "one",
+            order(Side.RECEIVE, MAIN, deadline)
+                .withTicket(ticket)
+                .deferred(SettlementDate.NONE, true));
+    send(new Control.Hold(CLIENT, purchase, false));
+    send(new Command.Cancel(CLIENT, purchase));
+    sent.add(sent.remove(1));
+
+    loseAndSendAgain("beta");
+    goOn("beta");
+
+    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
   void aCancelThatCameTooLateIsTooLateAgain() {
     Ticket ticket = net.instruct("alpha", order(Side.DELIVER, MAIN, deadline)).ticket();
     Reference purchase = instruct("one", order(Side.RECEIVE, MAIN, deadline).withTicket(ticket));

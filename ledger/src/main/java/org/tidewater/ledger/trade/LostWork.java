@@ -52,7 +52,7 @@ public final class LostWork {
   }
 
   public Quarantines quarantines() {
-    return new Quarantines(context, parties, this);
+    return new Quarantines(context, parties, this, rivals);
   }
 
   Traces traces() {

@@ -17,8 +17,10 @@ public final class Quarantines {
   private final Context context;
   private final Parties parties;
   private final LostWork lostWork;
+  private final Rivals rivals;
 
-  Quarantines(Context context, Parties parties, LostWork lostWork) {
+  Quarantines(Context context, Parties parties, LostWork lostWork, Rivals rivals) {
+    this.rivals = rivals;
     this.context = context;
     this.parties = parties;
     this.lostWork = lostWork;
@@ -59,6 +61,9 @@ public final class Quarantines {
         row.setHold(row.hold().asLookAlike());
       }
       row.become(Quarantine.NONE);
+      if (lostWork.isHalfFound(row) && rivals.wasNeverReleased(row)) {
+        rivals.ruleOut(row);
+      }
       lifted.add(row.number());
     }
     parties.holdAll(row -> lifted.contains(row.number()), (hold, _) -> hold);

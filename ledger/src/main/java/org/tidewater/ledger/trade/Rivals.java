@@ -53,16 +53,20 @@ record Rivals(Parties parties, Archive archive) {
         .anyMatch(one -> one.number() != row.number() && one.quarantine() != Quarantine.RULED_OUT);
   }
 
-  /**
-   * Whether its cancel shows that it did not settle. One that is sent again may have come too late
-   * the first time, unless the instruction was on hold from the start.
-   */
+  /** Whether this cancel is the operator's word that it did not settle. */
   boolean isRuledOutByCancel(PartyRow row, Subtree sender) {
-    return switch (row.quarantine()) {
-      case IN_FORCE -> row.order().held() && row.hold().revision().equals(Revision.FIRST.next());
-      case CONTESTED -> sender.isWhole() && hasRival(row);
-      case NONE, RULED_OUT -> false;
-    };
+    return row.quarantine() == Quarantine.CONTESTED && sender.isWhole() && hasRival(row);
+  }
+
+  /**
+   * Whether it was on hold from its start to its cancel, and so has given way to a rival. That is
+   * known only once every client's releases have been sent again.
+   */
+  boolean wasNeverReleased(PartyRow row) {
+    return row.isCancelRequested()
+        && row.order().held()
+        && row.hold().revision().equals(Revision.FIRST.next())
+        && hasRival(row);
   }
 
   /** One by name may still turn out to have settled through its offer. */
