@@ -15,6 +15,7 @@ An acceptance is refused if an instruction here may be its other side. Guesses h
 ## Fix
 
 Guesses are in an index of terms, like other listings. See [one matcher](../one-matcher.md).
+That left a stall of 4 s on a very busy machine, since each acceptance still decoded a thousand neighbours. The search now sifts them by the keys of the index.
 
 ## Test
 

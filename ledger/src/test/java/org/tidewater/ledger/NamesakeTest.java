@@ -115,6 +115,6 @@ class NamesakeTest extends NamedDesks {
           .send();
     }
 
-    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / 50).isLessThan(3_000_000);
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / 50).isLessThan(500_000);
   }
 }

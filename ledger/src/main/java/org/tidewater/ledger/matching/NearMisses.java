@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Tolerance;
 
 /** Finds the allegement that an unmatched instruction was probably meant to match. */
 public final class NearMisses {
@@ -37,7 +38,7 @@ public final class NearMisses {
     alleged = alleged != null ? alleged : source.get();
     List<Listing> candidates = alleged.namesakes(pair, own);
     if (candidates.isEmpty() && viewer.isWhole()) {
-      candidates = alleged.neighbours(pair, own, TermsIndex.NEIGHBOURS);
+      candidates = alleged.neighbours(pair, own, TermsIndex.NEIGHBOURS, sieveFor(own));
       candidates.removeIf(one -> !isNear(own, one.terms(), fit.differences(own, one.terms())));
     }
     return candidates.stream()
@@ -51,6 +52,19 @@ public final class NearMisses {
         .orElse(null);
   }
 
+  /** All that are near these terms have nearly their securities, or their amount. */
+  private TermsIndex.Sieve sieveFor(MatchTerms terms) {
+    Leg securities = terms.securities();
+    Leg cash = terms.cash();
+    if (securities == null || cash == null) {
+      return TermsIndex.Sieve.ALL;
+    }
+    Tolerance tolerance = fit.rulebook().get().toleranceOf(cash.asset());
+    return (isin, quantity, amount) ->
+        (isin == securities.asset().packed() && isSlip(quantity, securities.amount().units()))
+            || tolerance.allows(amount, terms.cashUnits());
+  }
+
   /** Another ISIN, id or size means another trade, unless all else agrees. */
   private static boolean isNear(MatchTerms own, MatchTerms theirs, List<Field> differences) {
     boolean isOther =
@@ -62,11 +76,12 @@ public final class NearMisses {
 
   /** Whether two quantities are within a tenth, or differ only by zeros. */
   private static boolean isSlip(@Nullable Leg one, @Nullable Leg other) {
-    if (one == null || other == null) {
-      return true;
-    }
-    long less = Math.min(one.amount().units(), other.amount().units());
-    long more = Math.max(one.amount().units(), other.amount().units());
+    return one == null || other == null || isSlip(one.amount().units(), other.amount().units());
+  }
+
+  private static boolean isSlip(long oneUnits, long otherUnits) {
+    long less = Math.min(oneUnits, otherUnits);
+    long more = Math.max(oneUnits, otherUnits);
     long stripped = more;
     while (stripped > less && stripped % 10 == 0) {
       stripped /= 10;
@@ -78,7 +93,7 @@ public final class NearMisses {
   boolean resemblesAny(Listing theirs, TermsIndex own, int reach) {
     MatchTerms terms = theirs.terms();
     return !own.namesakes(theirs.pair(), terms).isEmpty()
-        || own.neighbours(theirs.pair(), terms, reach).stream()
+        || own.neighbours(theirs.pair(), terms, reach, sieveFor(terms)).stream()
             .anyMatch(one -> !one.isAcceptance() && mayBeOneTrade(one.terms(), terms));
   }
 

@@ -114,6 +114,13 @@ final class TermsIndex {
     }
   }
 
+  /** What a search can tell of a listing without reading its row. A missing leg has zeros. */
+  interface Sieve {
+    Sieve ALL = (_, _, _) -> true;
+
+    boolean passes(long isin, long quantity, long amount);
+  }
+
   private final Rows<?> rows;
 
   /** A tree for each counterparty that has any, so most are tiny, and a flood slows no other. */
@@ -257,20 +264,20 @@ final class TermsIndex {
   List<Listing> namesakes(int pair, MatchTerms terms) {
     List<Listing> found = new ArrayList<>();
     if (terms.commonId() != CommonId.NONE) {
-      around(mirror(pair, terms.commonId(), terms), NEIGHBOURS, found);
+      around(mirror(pair, terms.commonId(), terms), NEIGHBOURS, Sieve.ALL, found);
     }
     return found;
   }
 
   /** Those that lie nearest to where the other side of these terms would. */
-  List<Listing> neighbours(int pair, MatchTerms terms, int reach) {
+  List<Listing> neighbours(int pair, MatchTerms terms, int reach, Sieve sieve) {
     List<Listing> found = new ArrayList<>();
-    around(mirror(pair, CommonId.NONE, terms), reach, found);
-    around(mirror(pair, ANY_ID, terms), reach, found);
+    around(mirror(pair, CommonId.NONE, terms), reach, sieve, found);
+    around(mirror(pair, ANY_ID, terms), reach, sieve, found);
     return found;
   }
 
-  private void around(Key middle, int reach, List<Listing> found) {
+  private void around(Key middle, int reach, Sieve sieve, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(middle.pair);
     for (var half : List.of(slots.tailMap(middle, true), slots.headMap(middle, false).reversed())) {
       int left = reach;
@@ -278,7 +285,10 @@ final class TermsIndex {
         if (left-- == 0 || next.getKey().id != middle.id) {
           break;
         }
-        found.add(new Listing(rows, next.getValue()));
+        Key key = next.getKey();
+        if (sieve.passes(key.isin, key.quantity, key.amount)) {
+          found.add(new Listing(rows, next.getValue()));
+        }
       }
     }
   }
