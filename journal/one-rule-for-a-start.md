@@ -40,6 +40,7 @@ A saved loss is never erased. It names a term, and the books name the last term 
 ## What went wrong on the way
 
 - A leader's first entry turned books from a backup into serving ones, since any entry but the restore's own means that they only lagged. `LostControlsTest` caught it, and no older test did.
+- A replica that had just found the run damaged took it for no witness, though a peer had since loaded all of it, and halted sound books.
 - We meant to count damaged disks as lost. A power cut can tear the end of every log, so that would have halted right disks.
 - The model first passed without the check of marks, because its excuse for an untraceable rollback was too wide.
 

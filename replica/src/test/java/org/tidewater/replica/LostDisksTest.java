@@ -115,6 +115,22 @@ class LostDisksTest extends KeptNetwork {
   }
 
   @Test
+  void aRunThatOneReplicaHasLoadedIsWholeToThoseThatLastFoundItDamaged() {
+    open(SELLER, "confirmed");
+    rig.run(500);
+    byte[] part = keeper.vault.of(SELLER, "base").getLast().getLast();
+    part[part.length - 1] ^= 1;
+    wipe(SELLER);
+    rig.runUntil(() ->
+        group.stream().allMatch(one -> one.replica().keeper().obstacle() == Obstacle.DAMAGED_RUN));
+
+    part[part.length - 1] ^= 1;
+    group.getFirst().restartWith(group.getFirst().disk);
+
+    assertHas(SELLER, "confirmed");
+  }
+
+  @Test
   void machinesThatGoBackWithTheirKeeperHalt() {
     Runnable rollBack = snapshot(SELLER);
     open(SELLER, "confirmed");

@@ -118,13 +118,15 @@ public final class StartRule {
   private static Verdict withKeeper(Evidence evidence, Keeper.Heard keeper) {
     KeptRun run = keeper.holdings().named();
     KeptRun newest = keeper.holdings().newest();
+    Obstacle unreadable = keeper.unreadable();
     boolean behind = evidence.isBehindKeeper();
     if (run == null && keeper.holdings().damaged() && evidence.areAllEmpty()) {
       return new Verdict.AwaitKeeper(Obstacle.DAMAGED_RUN);
-    } else if (run != null && keeper.unreadable() != null) {
-      return mayLackSomeOf(run, keeper.unreadable(), evidence)
-          ? new Verdict.AwaitKeeper(keeper.unreadable())
-          : byDisks(evidence, Loss.UNWITNESSED);
+    } else if (run != null && unreadable != null && mayLackSomeOf(run, unreadable, evidence)) {
+      return new Verdict.AwaitKeeper(unreadable);
+    } else if (unreadable != null && unreadable != Obstacle.DAMAGED_RUN) {
+      // A damaged run still says truly where it ends, and a peer may have loaded it since.
+      return byDisks(evidence, Loss.UNWITNESSED);
     } else if (run != null && behind && !run.taken() && !hasSurvivor(evidence)) {
       return new Verdict.Close(run.tag(), true);
     } else if (newest != null && newest.status() == Status.OPEN) {

@@ -39,12 +39,13 @@ import org.tidewater.server.trust.Known;
 final class Marks implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Marks.class);
 
-  /** Each line is written over in place, and lies within one sector. */
+  /** Each mark is written over in place, and lies within one sector. */
   private static final int LINE_BYTES = 128;
 
+  /** The fingerprint has a line of its own, since data that goes back may bring back 0.4.0. */
   private static final Pattern LINE =
       Pattern.compile(
-          "(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})(?: ([0-7][0-9a-f]{15}))?) (\\d{1,10}) *\n");
+          "(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})) (\\d{1,10}) *\n(?:=([0-9a-f]{16}))?");
 
   /** A busy host's marks move in every turn, and its log needs the disk more. */
   private static final int SYNC_GAP_MILLIS = 1_000;
@@ -71,14 +72,14 @@ final class Marks implements Closeable {
       Matcher line = LINE.matcher(Files.readString(path, ISO_8859_1));
       while (line.find()) {
         // One rotten digit at one replica would otherwise stop its whole group.
-        if (checksum(line.group(1)) == Long.parseLong(line.group(6))) {
+        if (checksum(line.group(1)) == Long.parseLong(line.group(5))) {
           marks.put(
               new LedgerName(line.group(2)),
               new Mark(
                   new Position(Integer.parseInt(line.group(3)), Long.parseLong(line.group(4))),
-                  line.group(5) == null
+                  line.group(6) == null
                       ? Mark.UNKNOWN_CONTROLS
-                      : HexFormat.fromHexDigitsToLong(line.group(5))));
+                      : HexFormat.fromHexDigitsToLong(line.group(6))));
         }
       }
     }
@@ -155,14 +156,9 @@ final class Marks implements Closeable {
   private void spell(int number) {
     Mark mark = written[number];
     String text =
-        replicas.get(number).name()
-            + " "
-            + mark.work().term()
-            + " "
-            + mark.work().index()
-            + " "
-            + HexFormat.of().toHexDigits(mark.controls());
-    byte[] line = (text + " " + checksum(text)).getBytes(ISO_8859_1);
+        replicas.get(number).name() + " " + mark.work().term() + " " + mark.work().index();
+    String controls = HexFormat.of().toHexDigits(mark.controls());
+    byte[] line = (text + " " + checksum(text) + "\n=" + controls).getBytes(ISO_8859_1);
     int start = number * LINE_BYTES;
     Arrays.fill(lines, start, start + LINE_BYTES, (byte) ' ');
     System.arraycopy(line, 0, lines, start, line.length);

@@ -100,6 +100,15 @@ class MarksTest {
         .isEqualTo(Map.of(ALDER, new Mark(new Position(3, 40), Mark.UNKNOWN_CONTROLS)));
   }
 
+  @Test
+  void theLastReleaseStillFindsItsLineInAMarkOfThisOne(@TempDir Path home) throws IOException {
+    try (Marks marks = new Marks(home, new HostId("host"))) {
+      marks.begin(List.of(replica(ALDER, () -> mark(3, 40))));
+    }
+
+    assertThat(home.resolve("known/host.marks")).content().containsPattern("^alder 3 40 \\d+ *\n");
+  }
+
   private static Mark mark(int term, long index) {
     return new Mark(new Position(term, index), Long.MAX_VALUE);
   }
