@@ -12,11 +12,14 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.PartyName;
 
 /**
  * Beta has alleged a trade with another of alpha's desks, of which this desk must learn nothing.
@@ -60,6 +63,23 @@ class DeskByNameTest extends NamedDesks {
 
     assertThat(nearMiss(TestNetwork.CLIENT, wider, Subtree.WHOLE)).isNotNull();
     assertThat(nearMiss(TestNetwork.CLIENT, wider, desk.subtree())).isNull();
+  }
+
+  @Test
+  void aPurchaseThatWasRefusedForAnUnknownBicStaysRefusedOnceACardHasIt() {
+    Order.Settle sale = sale().order().named(new PartyNames(new PartyName("alpha"), null));
+    Order purchase =
+        purchase()
+            .order()
+            .named(new PartyNames(null, new PartyName("NEWBGB2L")))
+            .withTicket(net.instruct("alpha", sale).ticket());
+    Command.Instruct request = new Command.Instruct(TestNetwork.CLIENT, REFERENCE, purchase, null);
+    Result.Refused refusal = new Result.Refused(Refusal.OTHER_ISSUER, Field.COUNTERPARTY);
+    assertThat(net.apply("beta", request)).isEqualTo(refusal);
+
+    Cards.add(net, "beta", Cards.of("alpha", 1, "NEWBGB2L"));
+
+    assertThat(net.apply("beta", request)).isEqualTo(refusal.again());
   }
 
   private Match.NearMiss nearMiss(ClientId client, Reference reference, Subtree viewer) {

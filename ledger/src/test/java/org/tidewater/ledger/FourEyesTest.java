@@ -242,6 +242,47 @@ class FourEyesTest {
         .isEqualTo(Refusal.INSUFFICIENT_BALANCE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aListKeepsItsOrderPastAnItemThatDidNotWait(boolean isBooked) {
+    Leg one = new Leg(EURO, new Amount(1));
+    Command.Instruct old =
+        new Command.Instruct(
+            DESK,
+            new Reference("old"),
+            new Order.Move(MAIN, isBooked ? OTHER : new AccountPath("elsewhere"), one),
+            null);
+    if (isBooked) {
+      as(ann, old);
+      as(bob, new Approving.Decide(waiting(), true));
+    }
+    Command.Instruct back =
+        new Command.Instruct(
+            DESK,
+            new Reference("back"),
+            new Order.Move(OTHER, MAIN, new Leg(EURO, new Amount(7))),
+            null);
+
+    sendInOrder(null, List.of(move(), old));
+    net.restoreTwin("beta");
+    sendInOrder(old.reference(), List.of(back));
+    net.restoreTwin("beta");
+
+    assertThat(books().proposals().waiting("", books().nowMillis()))
+        .map(Proposal::request)
+        .containsExactly(move(), back);
+  }
+
+  @Test
+  void aDeskReleasesTheHoldThatItPlacedWhileAWiderMakerAwaitedApproval() {
+    net.apply(
+        "beta", new Command.Instruct(TestNetwork.CLIENT, REFERENCE, payment(false).order(), null));
+    as(ann, new Control.Hold(TestNetwork.CLIENT, REFERENCE, true));
+    as(olga, new Approving.Decide(waiting(), true));
+
+    assertThat(as(ann, new Control.Hold(TestNetwork.CLIENT, REFERENCE, false))).isNull();
+  }
+
   @Test
   void aMoveThatIsPutOffDoesNotWaitForApproval() {
     sendInOrder(new Reference("yet to come"), List.of(move()));

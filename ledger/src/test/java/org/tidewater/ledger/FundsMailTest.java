@@ -203,6 +203,25 @@ class FundsMailTest {
             hop -> burst.contains(new Message.Box(((Message.Note) hop.message()).address())));
   }
 
+  @Test
+  void siblingsThatSpokeBeforeTheUpgradeFindEachOtherAfterARebuild() {
+    net = TestNetwork.ofTheFirstLevel();
+    Cards.exchange(net, "fund1", "fund2");
+    net.instruct("fund1", saleTo("fund2"));
+    net.pass(5_000);
+    net.upgrade(Rules.UNSTAMPED, "fund1", "fund2", "alpha");
+    net.pass(100);
+    Correspondent one = new Correspondent(net, "fund1");
+    Correspondent other = new Correspondent(net, "fund2");
+
+    net.withTwin("fund1").forEach(copy -> copy.counterparties().rebuilt());
+    net.pass(3_000);
+    one.send("fund2", 7);
+    net.pass(3_000);
+
+    assertThat(other.heard).contains("fund1 7");
+  }
+
   private void assertAreRefused(String one, String other) {
     assertThat(List.of(net.submit(one, saleTo(other)), net.submit(other, saleTo(one))))
         .containsOnly(new Result.Refused(Refusal.INTERNAL_BY_NAME, Field.COUNTERPARTY));

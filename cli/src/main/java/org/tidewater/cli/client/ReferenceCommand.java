@@ -11,6 +11,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Matching;
+import org.tidewater.api.json.Waiting;
 import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -74,8 +75,11 @@ abstract class ReferenceCommand extends LedgerCommand {
     if (aim.contains(state.status())) {
       return true;
     } else if (aim.contains(InstructionStatus.CANCELLED) && needsConsent(state)) {
+      Waiting waiting = state.waiting();
       return failure(
-          "It is matched, so the request stands, and it may still settle until the counterparty cancels too.");
+          waiting != null && waiting.cause() == Waiting.Cause.REJECTED
+              ? "It was rejected and cannot settle, but it is matched, so it stays open until the counterparty cancels too."
+              : "It is matched, so the request stands, and it may still settle until the counterparty cancels too.");
     }
     return failure(
         switch (state.status()) {

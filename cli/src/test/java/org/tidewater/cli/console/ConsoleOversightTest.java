@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.json.Matching;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.live.LiveNetwork;
 
@@ -81,6 +82,26 @@ class ConsoleOversightTest extends ConsoleFixture {
 
     aMarkedFileApprovesNothing(ann, bob);
     anApproverSeesEveryTerm(ann);
+    aRejectedTradeIsNotSaidToSettle(terms.replace("big", "unwanted") + 7000, ann, bob);
+  }
+
+  private static void aRejectedTradeIsNotSaidToSettle(String terms, String ann, String bob) {
+    live.succeed("instruct --side sell --counterparty birch --account desk/main" + terms + ann);
+    live.succeed(
+        "instruct --ledger birch --side buy --counterparty alder --account "
+            + LiveNetwork.ACCOUNT
+            + terms);
+    browser.eventually(() ->
+        assertThat(live.client(ALDER).desk().of("desk").lookUp("unwanted").join().matching())
+            .isEqualTo(Matching.MATCHED));
+    live.succeed(
+        "reject "
+            + live.client(ALDER).approvals().waiting(null).join().approvals().getLast().id()
+            + bob);
+
+    assertThat(live.fail("cancel unwanted" + ann))
+        .contains("rejected")
+        .doesNotContain("may still settle");
   }
 
   private static void aMarkedFileApprovesNothing(String ann, String bob) throws IOException {

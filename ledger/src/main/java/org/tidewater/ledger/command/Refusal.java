@@ -232,7 +232,6 @@ public enum Refusal {
           TICKET_UNEXPECTED,
           TICKET_MISMATCH,
           OTHER_DAY,
-          OTHER_ISSUER,
           OTHER_TAKER,
           TAKER_UNNAMED,
           OWN_TICKET ->

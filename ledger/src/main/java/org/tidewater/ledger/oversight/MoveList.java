@@ -8,12 +8,12 @@ public final class MoveList {
   private int left;
   private boolean inList;
   private boolean outOfTurn;
-  private @Nullable String queue;
+  private @Nullable Proposal ahead;
 
-  void begin(int items, boolean lacksAnswerAhead, @Nullable String queueAhead) {
+  void begin(int items, boolean lacksAnswerAhead, @Nullable Proposal queued) {
     left = items;
     outOfTurn = lacksAnswerAhead;
-    queue = queueAhead;
+    ahead = queued;
   }
 
   /** Moves on to the next request, and says whether that is an item. */
@@ -40,14 +40,16 @@ public final class MoveList {
     outOfTurn = true;
   }
 
-  /** The {@link Proposal.Place#queue} in which an item ahead waits for approval, if one does. */
-  public @Nullable String queue() {
-    return queue;
+  /** The nearest item ahead that is in a queue in which something waits for approval. */
+  @Nullable Proposal ahead() {
+    return ahead;
   }
 
-  void waitIn(@Nullable String ahead) {
-    if (inList && queue == null) {
-      queue = ahead;
+  void waitBehind(@Nullable Proposal item) {
+    if (inList
+        && item != null
+        && (ahead == null || ahead.place().queue().equals(item.place().queue()))) {
+      ahead = item;
     }
   }
 }

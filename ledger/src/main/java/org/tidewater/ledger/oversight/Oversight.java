@@ -80,7 +80,7 @@ public final class Oversight {
     } else if (earlier != null) {
       Result answer = answerOf(earlier, request);
       if (answer != null) {
-        list.waitIn(queueOf(earlier));
+        list.waitBehind(ifQueueWaits(earlier));
         adopt(earlier, request, sender);
         return answer;
       }
@@ -162,14 +162,34 @@ public final class Oversight {
     list.begin(
         items.items(),
         after != null && ahead == null && !clerk.hasAnswered(items.client(), after),
-        ahead == null ? null : queueOf(ahead));
+        ifQueueWaits(ahead) != null || after == null
+            ? ahead
+            : ifQueueWaits(proposals.followedBy(items.client(), after)));
     return Result.DONE;
   }
 
-  /** Null if nothing waits in it any more. */
-  private @Nullable String queueOf(Proposal move) {
-    String queue = move.place().queue();
-    return proposals.ahead(proposals.endOf(queue), context.nowMillis()) == null ? null : queue;
+  private @Nullable Proposal ifQueueWaits(@Nullable Proposal move) {
+    return move == null
+            || proposals.ahead(proposals.endOf(move.place().queue()), context.nowMillis()) == null
+        ? null
+        : move;
+  }
+
+  /** Ends the turn of a list's item. Returns whether a waiting move has its reference. */
+  public boolean endTurn(Command.Request item) {
+    Command.Cancel key =
+        switch (Access.unsigned(item)) {
+          case Command.Instruct move -> new Command.Cancel(move.client(), move.reference());
+          case Command.Invalid(var client, var reference) -> new Command.Cancel(client, reference);
+          default -> null;
+        };
+    boolean waits =
+        key != null && proposals.hasMove(key.client(), key.reference(), context.nowMillis());
+    Proposal ahead = list.ahead();
+    if (key != null && !waits && ahead != null) {
+      proposals.follow(ahead.id(), key);
+    }
+    return waits;
   }
 
   /** Whether a trade or a transfer must start on hold. No amendment ends the need for approval. */
@@ -238,7 +258,7 @@ public final class Oversight {
     ApprovalRule rule = proposals.rule();
     if (request instanceof Command.Instruct move) {
       return !list.isOutOfTurn()
-          && (list.queue() == null
+          && (list.ahead() == null
               ? rule.covers(move.order(), context.rulebook()) && isNew(move)
               : mayQueue(move));
     }
@@ -279,12 +299,14 @@ public final class Oversight {
   }
 
   private void ask(String id, Sender maker, Command.Request request, long lapsesMillis) {
-    String queue = list.queue();
-    Proposal.Place place = queue == null ? Proposal.Place.first(id) : proposals.endOf(queue);
-    list.waitIn(place.queue());
-    ask(
+    Proposal ahead = list.ahead();
+    Proposal.Place place =
+        ahead == null ? Proposal.Place.first(id) : proposals.endOf(ahead.place().queue());
+    Proposal asked =
         new Proposal(
-            id, maker, request, context.nowMillis(), lapsesMillis, Proposal.State.WAITING, place));
+            id, maker, request, context.nowMillis(), lapsesMillis, Proposal.State.WAITING, place);
+    list.waitBehind(asked);
+    ask(asked);
   }
 
   private void ask(Proposal proposal) {

@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommandCodec;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
@@ -45,6 +46,13 @@ public final class Proposals {
   private final NavigableMap<String, Proposal> waitingByCursor = new TreeMap<>();
   private final NavigableMap<Proposal.Place, Proposal> waitingByPlace = new TreeMap<>();
   private final NavigableSet<Proposal> approved = new TreeSet<>(byLapse.comparator());
+
+  /**
+   * By a proposal's id, the last item behind it that did not wait. The next batch may name that.
+   */
+  private final Map<String, Command.Cancel> followers = new TreeMap<>();
+
+  private final Map<Command.Cancel, String> followed = new TreeMap<>(byInstruction.comparator());
   private ApprovalRule rule = ApprovalRule.OFF;
   private Revision revision = Revision.FIRST;
 
@@ -83,6 +91,22 @@ public final class Proposals {
     return before != null && before.getKey().queue().equals(place.queue())
         ? before.getValue()
         : null;
+  }
+
+  void follow(String id, Command.@Nullable Cancel item) {
+    Command.Cancel before = item == null ? followers.remove(id) : followers.put(id, item);
+    if (before != null) {
+      followed.remove(before);
+    }
+    String other = item == null ? null : followed.put(item, id);
+    if (other != null) {
+      followers.remove(other);
+    }
+  }
+
+  @Nullable Proposal followedBy(ClientId client, Reference reference) {
+    String id = followed.get(new Command.Cancel(client, reference));
+    return id == null ? null : byId.get(id);
   }
 
   Proposal.Place endOf(String queue) {
@@ -141,7 +165,9 @@ public final class Proposals {
   }
 
   void put(Proposal proposal) {
+    Command.Cancel follower = followers.get(proposal.id());
     remove(byId.get(proposal.id()));
+    follow(proposal.id(), follower);
     if (proposal.state() == Proposal.State.APPROVED) {
       approved.add(proposal);
     } else if (proposal.request() instanceof Command.Cancel instruction) {
@@ -163,6 +189,7 @@ public final class Proposals {
   void remove(@Nullable Proposal proposal) {
     if (proposal != null) {
       byId.remove(proposal.id());
+      follow(proposal.id(), null);
       byLapse.remove(proposal);
       approved.remove(proposal);
       waitingByCursor.remove(proposal.cursor());
@@ -202,7 +229,22 @@ public final class Proposals {
   public List<Section> sections() {
     return List.of(
         new Section("approvals", this::freeze, this::restore),
-        new Section("approval-queues", this::freezePlaces, this::restorePlaces));
+        new Section("approval-queues", this::freezePlaces, this::restorePlaces),
+        new Section("approval-followers", this::freezeFollowers, this::restoreFollowers));
+  }
+
+  private Frozen freezeFollowers() {
+    Map<String, Command.Cancel> all = new TreeMap<>(followers);
+    return out ->
+        out.writeList(
+            all.entrySet(),
+            (one, _) -> CommandCodec.write(one.getValue(), out.writeString(one.getKey())));
+  }
+
+  private void restoreFollowers(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      follow(in.readString(), (Command.Cancel) CommandCodec.read(in));
+    }
   }
 
   private Frozen freezePlaces() {

@@ -112,6 +112,11 @@ final class Channel {
     return theirEpoch == 0 ? Directory.State.IDLE : Directory.State.OPEN;
   }
 
+  /** Siblings start no talk, but those that spoke under 0.4.0 may have a trade to end. */
+  boolean isBarred() {
+    return counterparty.isInside() && theirEpoch == 0 && !mustReach;
+  }
+
   private boolean wantsCall() {
     return isCalling || errand == Errand.CALL;
   }
@@ -276,7 +281,7 @@ final class Channel {
       return;
     }
     long nowMillis = post.context.nowMillis();
-    boolean isWaiting = (mustReach || queued() > 0) && !(wantsCall() && counterparty.isInside());
+    boolean isWaiting = (mustReach || queued() > 0) && !(wantsCall() && isBarred());
     if (!isWaiting) {
       failures = 0;
       retryMillis = Timers.NEVER;
@@ -343,7 +348,7 @@ final class Channel {
 
   private Next next() {
     if (errand == Errand.CALL) {
-      return counterparty.isInside() ? Next.NOTHING : Next.CALL;
+      return isBarred() ? Next.NOTHING : Next.CALL;
     } else if (stock.isEmpty()) {
       return Next.NOTHING;
     } else if (errand != Errand.NONE) {

@@ -395,7 +395,7 @@ public final class Counterparties {
         Letter letter = get(label).open(note);
         if (!isCall) {
           channel.receive(letter);
-        } else if (!get(label).isInside()) {
+        } else if (!channel.isBarred()) {
           channel.called(letter);
         }
       } catch (MalformedException e) {

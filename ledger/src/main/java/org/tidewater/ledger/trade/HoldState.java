@@ -74,7 +74,7 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   /** Only a release ends the warning that it may have settled. */
   private HoldState heldBy(Subtree sender, Cause next) {
     return new HoldState(
-        placedBy != null && placedBy.covers(sender) ? placedBy : sender,
+        placedBy != null && cause != Cause.APPROVAL && placedBy.covers(sender) ? placedBy : sender,
         revision.next(),
         cause == Cause.LOOK_ALIKE || cause == Cause.REJECTED ? cause : next);
   }

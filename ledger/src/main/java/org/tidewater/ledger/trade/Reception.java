@@ -111,13 +111,13 @@ public final class Reception implements Clerk {
     MoveList list = oversight.list();
     boolean inList = list.next();
     Result result = oversee(request);
+    boolean waits = inList && oversight.endTurn(request);
     if (inList && result instanceof Result.Refused refused) {
       if (refused.reason().putsOff()) {
         list.putOff();
       } else if (list.isOutOfTurn()) {
         return OUT_OF_TURN;
-      } else if (list.queue() == null) {
-        // Behind a waiting move it gets no lasting answer, or a batch after it would go ahead.
+      } else if (!waits) {
         refusals.noteItem(request, refused);
       }
     }
