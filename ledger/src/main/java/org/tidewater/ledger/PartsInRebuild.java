@@ -55,6 +55,7 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public void startAfresh(long timeMillis) {
+    parts.journal.noteLossUntil(timeMillis);
     parts.precautions.take();
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();

@@ -25,6 +25,7 @@ final class Reconciler {
 
   private final List<Heading.Parent> links;
   private final Map<Asset, Long> ourOmnibus = new TreeMap<>();
+  private final Map<Asset, Long> ourStart = new TreeMap<>();
   private final Map<Asset, Long> theirOmnibus;
   private @Nullable Settlement unjoined;
   private @Nullable Settlement ours;
@@ -32,6 +33,9 @@ final class Reconciler {
 
   /** The last position on the link for which the statement answers. */
   private long theirReach;
+
+  /** The first position that it shows, or 0 if it shows all. */
+  private long theirFirstShown;
 
   private long compared;
   private final Stragglers stragglers;
@@ -73,12 +77,10 @@ final class Reconciler {
     passTheirs();
     boolean meet = skipToCommonStart(received);
     Map<Asset, Long> theirStart = nonZero(theirOmnibus);
-    Map<Asset, Long> ourStart = nonZero(ourOmnibus);
+    ourStart.putAll(ourOmnibus);
     compareThrough(received);
+    passOurRest();
     stragglers.forEachLeft(this::differ);
-    for (; ours != null; passOurs()) {
-      uncovered++;
-    }
     while (theirs != null) {
       passTheirs();
     }
@@ -115,8 +117,9 @@ final class Reconciler {
   /** Returns false if settlements that neither shows may lie between the two. */
   private boolean skipToCommonStart(long received) {
     long theirFirst = theirs != null ? theirs.position() : statement.sent() + 1;
+    theirFirstShown = statement.fromBeginning() ? 0 : theirFirst;
     long ourFirst = ours != null ? ours.position() : received + 1;
-    for (; !statement.fromBeginning() && ours != null && ours.position() < theirFirst; passOurs()) {
+    for (; ours != null && ours.position() < theirFirstShown; passOurs()) {
       uncovered++;
     }
     while (!heading.isWhole() && theirs != null && theirs.position() < ourFirst) {
@@ -131,6 +134,7 @@ final class Reconciler {
   /** What the parent has sent since the export, or booked since its statement, is no difference. */
   private void compareThrough(long received) {
     while (true) {
+      passOurEarlier();
       long theirNext =
           theirs != null && theirs.position() <= received ? theirs.position() : Long.MAX_VALUE;
       long ourNext =
@@ -151,6 +155,26 @@ final class Reconciler {
         stragglers.add(theirEnd, ourEnd);
       } else {
         differ(theirEnd, ourEnd);
+      }
+    }
+  }
+
+  /** A debit that waited in suspense is booked late, and may be in the statement's opening. */
+  private void passOurEarlier() {
+    while (ours != null && ours.position() < theirFirstShown) {
+      book(passOurs(), ourStart);
+      uncovered++;
+    }
+  }
+
+  /** Such a debit may also be among the statement's movements. */
+  private void passOurRest() {
+    for (passOurEarlier(); ours != null; passOurEarlier()) {
+      if (ours.position() <= theirReach) {
+        stragglers.add(null, passOurs());
+      } else {
+        passOurs();
+        uncovered++;
       }
     }
   }

@@ -20,6 +20,7 @@ import org.tidewater.protocol.value.Asset;
  */
 public final class AccountHistory {
   private final Postings postings;
+  private final LostSpans lost;
   private final FrozenTape tape;
   private final @Nullable AccountPath top;
   private final int firstStretch;
@@ -29,11 +30,13 @@ public final class AccountHistory {
 
   AccountHistory(
       Postings postings,
+      LostSpans lost,
       @Nullable AccountPath top,
       int firstStretch,
       Trails trails,
       Supplier<SortedMap<Asset, Long>> balancesNow) {
     this.postings = postings;
+    this.lost = lost;
     this.tape = postings.tape();
     this.top = top;
     this.firstStretch = firstStretch;
@@ -44,6 +47,11 @@ public final class AccountHistory {
 
   public long keptFromMillis() {
     return postings.keptFromMillis();
+  }
+
+  /** Whether a rebuild may have dated a settlement on the wrong side of the period's start or end. */
+  public boolean isInDoubt(StatementQuery period) {
+    return lost.surround(period.fromMillis()) || lost.surround(period.toMillis());
   }
 
   /** The query must be for this account, and its period must be kept. */

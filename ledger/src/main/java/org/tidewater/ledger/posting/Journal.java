@@ -70,6 +70,8 @@ public final class Journal {
   /** The keeping time under which postings were last dropped, or 0. */
   private long droppedUnderMillis;
 
+  private LostSpans lost = LostSpans.NONE;
+
   public Journal(Context context, Book book, Shelf shelf) {
     this.context = context;
     this.book = book;
@@ -183,6 +185,11 @@ public final class Journal {
     return Result.DONE;
   }
 
+  /** What was posted between the books' present time and this one is lost. */
+  public void noteLossUntil(long timeMillis) {
+    lost = lost.with(new LostSpans.Span(context.nowMillis(), timeMillis));
+  }
+
   public OldPostings oldest() {
     boolean expiring =
         droppedUnderMillis != keepMillis()
@@ -201,7 +208,7 @@ public final class Journal {
   /** The same, ready for statements of one account or group, or with null of the whole ledger. */
   public AccountHistory freeze(@Nullable AccountPath top) {
     return new AccountHistory(
-        freeze(), top, lines.firstStretch(), book.frozenTrails(), book.frozenBalances(top));
+        freeze(), lost, top, lines.firstStretch(), book.frozenTrails(), book.frozenBalances(top));
   }
 
   /** The pages that a replica's own disk must hold. */
@@ -215,6 +222,7 @@ public final class Journal {
         Section.flat("journal", this::write, this::restore),
         lines.stretches(),
         shipments.section(),
+        Section.ofRecord("lost-postings", LostSpans.class, () -> lost, stored -> lost = stored),
         Section.flat(
             "dropped-postings",
             out -> out.writeLong(droppedUnderMillis),

@@ -44,12 +44,12 @@ public final class StatementViews {
     return consistency == Consistency.FRESH && query.toMillis() <= nowMillis - PROVISIONAL_MILLIS;
   }
 
-  /** No entry is dated before the last, so only {@code logMillis} proves that none is to come. */
+  /** {@code wholeUntilMillis} is at most the log's time, since only that proves that no earlier posting is to come. */
   public static Statement.Heading heading(
       LedgerName ledger,
       StatementQuery query,
       long nowMillis,
-      long logMillis,
+      long wholeUntilMillis,
       Consistency consistency,
       @Nullable Long linkPosition) {
     return new Statement.Heading(
@@ -59,7 +59,7 @@ public final class StatementViews {
         query.asset() == null ? null : query.asset().code(),
         query.fromMillis() == 0 ? null : time(query.fromMillis()),
         time(query.toMillis()),
-        !isOver(query, nowMillis, consistency) || query.toMillis() > logMillis,
+        !isOver(query, nowMillis, consistency) || query.toMillis() > wholeUntilMillis,
         consistency,
         query.toMillis() == nowMillis ? linkPosition : null);
   }

@@ -98,12 +98,13 @@ public final class HistoryEndpoints {
           }
           LedgerName ledger = caller.replica().name();
           StatementViews views = new StatementViews(caller.subtree());
+          long wholeUntilMillis = look.postings().isInDoubt(query) ? 0 : look.logMillis();
           Statement.Heading heading =
               StatementViews.heading(
                   ledger,
                   query,
                   nowMillis,
-                  look.logMillis(),
+                  wholeUntilMillis,
                   read.consistency(),
                   look.linkPosition());
           new DownloadReply(

@@ -1,0 +1,20 @@
+package org.tidewater.ledger.posting;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The times whose postings were lost. A rebuild dates all that it learns at such a span's end. */
+record LostSpans(List<Span> spans) {
+  record Span(long fromMillis, long untilMillis) {}
+
+  static final LostSpans NONE = new LostSpans(List.of());
+
+  LostSpans with(Span next) {
+    return new LostSpans(Stream.concat(spans.stream(), Stream.of(next)).toList());
+  }
+
+  /** Whether something may have settled before this moment, and be dated at it or after. */
+  boolean surround(long millis) {
+    return spans.stream().anyMatch(span -> span.fromMillis < millis && millis <= span.untilMillis);
+  }
+}
