@@ -4,12 +4,13 @@ import http.client
 import json
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from calls import Api, require
+from calls import Api, require, run
 
 NETWORK = Path(".tidewater")
 ISIN = "XS0000000017"
@@ -48,3 +49,13 @@ def call(ledger: str, path: str, body: object = None) -> dict[str, Any]:
 
 def kill(process: Path) -> None:
     os.kill(int((process / "node.pid").read_text()), signal.SIGKILL)
+
+
+def lose_and_rebuild(ledger: str, release: Path | str) -> None:
+    for process in NETWORK.glob(f"nodes/{ledger}-*"):
+        kill(process)
+        (process / "data").rename(process / "data.aside")
+    [config] = NETWORK.glob(f"nodes/{ledger}-0*/node.json")
+    run(release, "restore", "--from", f"{ledger}.twb", "--config", config, "--accept-local-loss")
+    subprocess.run([release, "up"], capture_output=True)
+    run(release, "rebuild", "--ledger", ledger, "--accept-local-loss")

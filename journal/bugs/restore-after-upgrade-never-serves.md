@@ -14,8 +14,8 @@ An emptied replica starts under the earlier rules, and moves on when a peer or t
 
 ## Fix
 
-A restore writes a Stop into the books, from the rules under which empty disks start to its own.
+A restore writes a Stop into the books, from the rules under which empty disks start to its own. A tester of this fix found that a folder made after the upgrade did not know those rules. It is now given them, as `releases/before`.
 
 ## Test
 
-`.ci/check-switch` ends by restoring 0.4.0's backup into the upgraded network, and rebuilding it.
+`.ci/check-switch` ends by restoring 0.4.0's backup into a replaced replica of the upgraded network, and rebuilding it.

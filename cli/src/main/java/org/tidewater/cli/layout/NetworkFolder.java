@@ -200,6 +200,11 @@ public record NetworkFolder(Path path) {
     return operator + "." + Releases.FIRST;
   }
 
+  /** Likewise: names the rules from which that operator was last upgraded. */
+  public static String earlierRulesOf(String operator) {
+    return operator + "." + Releases.BEFORE;
+  }
+
   /** Gives a new process all that it needs to follow its ledgers across an upgrade. */
   public void giveReleases(ProcessPlan process) throws IOException {
     Releases its = Releases.in(node(process));
@@ -207,6 +212,10 @@ public record NetworkFolder(Path path) {
     Optional<String> first = releases().named(firstRulesOf(process.operator()));
     if (first.isPresent()) {
       its.name(Releases.FIRST, first.get());
+    }
+    Optional<String> before = releases().named(earlierRulesOf(process.operator()));
+    if (before.isPresent()) {
+      its.name(Releases.BEFORE, before.get());
     }
   }
 

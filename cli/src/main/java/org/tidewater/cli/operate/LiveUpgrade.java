@@ -92,9 +92,9 @@ record LiveUpgrade(
       var _ = folder.releases().add(RunningRules.place());
       for (UpgradeState state : states.values()) {
         if (!state.rules().equals(RULES)) {
-          folder
-              .releases()
-              .name(NetworkFolder.firstRulesOf(processes.getFirst().operator()), state.rules());
+          String operator = processes.getFirst().operator();
+          folder.releases().name(NetworkFolder.firstRulesOf(operator), state.rules());
+          folder.releases().name(NetworkFolder.earlierRulesOf(operator), state.rules());
         }
       }
       if (stager == null) {

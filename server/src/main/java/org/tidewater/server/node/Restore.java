@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -66,8 +67,11 @@ public final class Restore {
     backup.limitFirstReleaseTo(
         Heap.limitFitting(
             List.of(Heap.optionsIfAlone(configFile, ConfigFiles.readNode(configFile)))));
-    Releases.beside(configFile)
-        .named(Releases.FIRST)
+    Releases releases = Releases.beside(configFile);
+    Stream.of(releases.named(Releases.FIRST), releases.named(Releases.BEFORE))
+        .flatMap(Optional::stream)
+        .filter(rules -> !rules.equals(place.ledger().rules().toString()))
+        .findFirst()
         .ifPresent(rules -> backup.succeed(new Rules(HexFormat.fromHexDigitsToLong(rules))));
     Known known = new Known(requireNonNull(configFile.toAbsolutePath().getParent()));
     try (DataDirectory data = DataDirectory.lock(place.dataDirectory())) {

@@ -26,6 +26,9 @@ public record Releases(Path folder) {
   /** What a process starts under while it has no data. */
   public static final String FIRST = "first";
 
+  /** In a folder that was made after an upgrade: the {@link #FIRST} of its older peers. */
+  public static final String BEFORE = "before";
+
   private static final String JAR = ".jar";
 
   public static Releases in(Path home) {
