@@ -1,16 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.posting.AccountHistory;
-import org.tidewater.ledger.audit.ParentStatement.Settlement;
-import org.tidewater.ledger.audit.ParentStatement;
-import org.tidewater.ledger.audit.Auditor;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.posting.StatementQuery;
-import org.tidewater.ledger.posting.StatementReader;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.audit.Findings;
-import org.tidewater.ledger.command.Clearing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 
@@ -24,6 +13,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.audit.Auditor;
+import org.tidewater.ledger.audit.Findings;
+import org.tidewater.ledger.audit.ParentStatement;
+import org.tidewater.ledger.audit.ParentStatement.Settlement;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.posting.AccountHistory;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.posting.StatementReader;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 
 /** Two purchases are lost, and their debits are booked again in the other order. */
 class RebuiltHistoryTest extends RebuildFixture {
@@ -62,7 +62,8 @@ class RebuiltHistoryTest extends RebuildFixture {
     long laterMillis = net.nowMillis + 1;
 
     assertThat(history.isInDoubt(new StatementQuery(null, null, 0, betweenMillis))).isTrue();
-    assertThat(history.isInDoubt(new StatementQuery(null, null, betweenMillis, laterMillis))).isTrue();
+    assertThat(history.isInDoubt(new StatementQuery(null, null, betweenMillis, laterMillis)))
+        .isTrue();
     assertThat(history.isInDoubt(new StatementQuery(null, null, 0, laterMillis))).isFalse();
   }
 
@@ -78,14 +79,23 @@ class RebuiltHistoryTest extends RebuildFixture {
         .takeWhile(Objects::nonNull)
         .forEach(one -> movements.add(Settlement.of(one.cause().childPosition(), one)));
     Settlement last = movements.removeLast();
-    movements.add(new Settlement(last.position(), last.asset(), last.amount() + error, last.hash()));
+    movements.add(
+        new Settlement(last.position(), last.asset(), last.amount() + error, last.hash()));
     Map<Asset, Long> closing = new TreeMap<>(opening);
     movements.forEach(one -> closing.merge(one.asset(), one.amount(), Long::sum));
 
     Auditor auditor = new Auditor(net.ledgers.get("beta").export(), List.of());
-    var _ = auditor.reconcile(
-        new ParentStatement(
-            new LedgerName("bank2"), omnibus, null, fromMillis == 0, 0, opening, movements.iterator(), () -> closing));
+    var _ =
+        auditor.reconcile(
+            new ParentStatement(
+                new LedgerName("bank2"),
+                omnibus,
+                null,
+                fromMillis == 0,
+                0,
+                opening,
+                movements.iterator(),
+                () -> closing));
     return auditor.findings().failed();
   }
 }

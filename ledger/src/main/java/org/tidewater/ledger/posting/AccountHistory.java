@@ -49,7 +49,9 @@ public final class AccountHistory {
     return postings.keptFromMillis();
   }
 
-  /** Whether a rebuild may have dated a settlement on the wrong side of the period's start or end. */
+  /**
+   * Whether a rebuild may have dated a settlement on the wrong side of the period's start or end.
+   */
   public boolean isInDoubt(StatementQuery period) {
     return lost.surround(period.fromMillis()) || lost.surround(period.toMillis());
   }

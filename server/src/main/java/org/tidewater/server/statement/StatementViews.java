@@ -44,7 +44,10 @@ public final class StatementViews {
     return consistency == Consistency.FRESH && query.toMillis() <= nowMillis - PROVISIONAL_MILLIS;
   }
 
-  /** {@code wholeUntilMillis} is at most the log's time, since only that proves that no earlier posting is to come. */
+  /**
+   * {@code wholeUntilMillis} is at most the log's time, since only that proves that no earlier
+   * posting is to come.
+   */
   public static Statement.Heading heading(
       LedgerName ledger,
       StatementQuery query,
