@@ -78,6 +78,7 @@ class ReadsChangeNothingTest {
         Tree.CASH,
         EnumSet.allOf(Tree.class),
         CLIENT,
+        Subtree.WHOLE,
         sale,
         sale.reference(),
         new AccountPath("main"),
