@@ -12,7 +12,7 @@ Each fund opened 256 spare boxes in one burst, and their addresses went up uncha
 
 ## Fix
 
-An institution has [one pool of boxes](../one-pool-of-boxes.md), from which its funds borrow. A fund's note that gives boxes now waits for one round trip to its institution. Doors are [still opened by each fund](doors-show-cards.md).
+An institution has [one pool of boxes](../one-pool-of-boxes.md), from which its funds borrow. A fund's note that gives boxes now waits for one round trip to its institution. Doors are [still opened by each fund](doors-show-cards.md), and [a box's age](box-age-sorts-trades-by-fund.md) still chains a pair's trades.
 
 ## Test
 

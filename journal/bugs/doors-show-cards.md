@@ -8,7 +8,7 @@ From the code and a test. A fund that adds a directory opens one door for each c
 
 ## Cause
 
-A door's address follows from the pair's key, and must be open before the other side calls. So a custodian can tie each pair's first trade to a burst, and may guess that a burst is a fund. Later trades use pooled boxes.
+A door's address follows from the pair's key, and must be open before the other side calls. So a custodian can tie each pair's first trade to a burst, and may guess that a burst is a fund. Later trades use pooled boxes. By the code, each fund also opens its doors in a run of its own after a hub is rebuilt, which counts the funds.
 
 ## Fix
 

@@ -1,5 +1,10 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Proof;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -54,7 +59,36 @@ class NamedPartyTest extends NamedDesks {
   }
 
   @Test
-  void theSameIdAndTermsFromAnotherCounterpartyMatchNothing() {
+  @ExpectedToFail(value = "bank-buys-in-clients-place", withExceptions = AssertionError.class)
+  void norCanOneWhomTheBuyersBankGivesItsProof() {
+    Handle sale = sale().id("X").send();
+    net.run();
+    net.hold(hop -> hop.from().equals("bank2") || hop.from().equals("cust2"));
+    purchase().id("X").send();
+    net.run();
+    Proof proof =
+        net.hops.stream().filter(hop -> hop.toString().equals("beta>bank2 Lock")).map(hop -> ((Message.Lock) hop.message()).proof()).findAny().orElseThrow();
+
+    net.tamper = hop -> hop.from().equals("gamma") && hop.message() instanceof Message.Lock own ? new Message.Lock(own.attempt(), own.terms(), own.tag(), proof) : hop.message();
+    Ticket stolen = sale().order().named(PartyNames.NONE).ticketFor(sale.now().hash());
+    net.instruct("gamma", TestNetwork.answer(stolen, Scope.NETWORK, 0));
+    net.run();
+
+    assertThat(net.balance("gamma", SHARE)).isZero();
+  }
+
+  @Test
+  void aRevokedCounterpartyIsStillKnownByItsBic() {
+    Carding.Revoke revocation = new Carding.Revoke(new PartyName(bicOf("beta")), 1);
+    net.apply("alpha", revocation);
+    net.restoreTwin("alpha");
+
+    assertThat(net.apply("alpha", revocation)).isEqualTo(Result.DONE);
+    assertThat(net.submit("alpha", sale().with(one -> one.counterparty = bicOf("beta")).order()))
+        .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY));
+  }
+
+  @Test void theSameIdAndTermsFromAnotherCounterpartyMatchNothing() {
     Handle sale = sale().id("X").send();
     Handle other = new Draft("gamma", Side.RECEIVE, "alpha").id("X").send();
     net.pass(60_000);

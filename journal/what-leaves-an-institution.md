@@ -1,0 +1,42 @@
+# What leaves an institution
+
+## Why `PrivacyTest` missed the leaks
+
+It demands equal bytes for four splits. But all four are accounts of one ledger, used by one client, with every trade funded.
+
+| Leak | What the test never varied |
+|---|---|
+| [A burst of boxes for each fund](bugs/custodian-sorts-trades-by-fund.md), and [a trade between funds](bugs/funds-trade-shows-outside.md) | It had no fund. A fund has its own keys, so equal bytes cannot be demanded of one |
+| [A desk never bid](bugs/bank-sorts-purchases-by-desk.md) | Its desks never instructed. The choice was also made in the server, which the simulator replaces |
+| Short told from held, and the count of a block's accounts | Every trade by name was funded, released and exact |
+
+`OnePartyTest` now makes 72 trades as a house, and again in four mixes of desks, funds, a fund's fund and blocks. They go by ticket, by common id and by notes, on both sides, first, second, held and short.
+After each, it compares how many messages of each type and terms crossed each outside link, and the custodian's and the bank's memory and health.
+
+It leaves out moments, addresses and the pause, so it cannot see the two open leaks of addresses below. It compares a held trade with a held one, not with a short one. It does not run the server, so `ByNameTest` checks a desk's bid.
+
+## Every field
+
+This is from reading the code. "Open" marks what can still depend on the split.
+
+| Message | Field | Why it does not show the split |
+|---|---|---|
+| EXPECT, LOCK, CLAIM, WITHDRAW, DECLINE | Hash, secret | Made under a key that no hop has. A decoy's hash is keyed too |
+| | Terms | The sum that the two parties agreed. An internal scope never goes above the institution |
+| | Tag | Fresh for each purchase, whoever sends it. **Open:** a ledger leaves it out behind a line for funds, or while its guesses fail, and each fund judges that alone |
+| | Cut-off | Taken from the root's message, or from the payer's clock. A bid's is rounded to a second. **Open:** a payment's is not, so it shows a fund's clock and depth |
+| | Proof | A MAC under the pair's key, or noise |
+| | Via | An institution gives none |
+| BOX, SHUT | A box's address | From [one pool](one-pool-of-boxes.md). **Open:** [its age](bugs/box-age-sorts-trades-by-fund.md) |
+| | A door's address | From a key. **Open:** [when it opens](bugs/doors-show-cards.md), and that each fund's card has one |
+| NOTE | Address | The receiver's box or door, as above |
+| | Envelope | Sealed, and of one size |
+| Inside a note | Level, epochs, counts, backlog, boxes | They are the pair's own. A fund's card has already shown the fund to that counterparty |
+| | An offer, and the answers to it | The trade's summed terms, with no account, reference or reason |
+| PING | Lag | Measured on this link only. Only a fund asks onward |
+| SPEAKS | Levels | The institution's own release |
+| BORROW, LENT, RETURNED, KNOCK, INSIDE | | They never leave |
+| RESUMED, ECHO | Asset | They follow the institution's own rebuild, or its parent's restated debit |
+| SEEK, and testimony | Hash, leg | **Open:** [a parent that is rebuilt with it](bugs/rebuilt-together.md) |
+| Frames of a link | Positions, nonces, times | The link's own. **Open:** a SYNC shows that somebody below [is reading](bugs/side-channels.md) |
+| | A referee's tag | Random. **Open:** it changes when a fund is admitted |
