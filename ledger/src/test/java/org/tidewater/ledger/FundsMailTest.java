@@ -241,7 +241,8 @@ class FundsMailTest {
 
     assertThat(net.hops)
         .filteredOn(hop -> hop.toString().equals("cust1>alpha Note"))
-        .anyMatch(hop -> !early.contains(new Message.Box(((Message.Note) hop.message()).address())));
+        .anyMatch(
+            hop -> !early.contains(new Message.Box(((Message.Note) hop.message()).address())));
   }
 
   private void assertAreRefused(String one, String other) {

@@ -1,10 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Carding;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Proof;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -16,15 +11,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
 
@@ -67,9 +67,17 @@ class NamedPartyTest extends NamedDesks {
     purchase().id("X").send();
     net.run();
     Proof proof =
-        net.hops.stream().filter(hop -> hop.toString().equals("beta>bank2 Lock")).map(hop -> ((Message.Lock) hop.message()).proof()).findAny().orElseThrow();
+        net.hops.stream()
+            .filter(hop -> hop.toString().equals("beta>bank2 Lock"))
+            .map(hop -> ((Message.Lock) hop.message()).proof())
+            .findAny()
+            .orElseThrow();
 
-    net.tamper = hop -> hop.from().equals("gamma") && hop.message() instanceof Message.Lock own ? new Message.Lock(own.attempt(), own.terms(), own.tag(), proof) : hop.message();
+    net.tamper =
+        hop ->
+            hop.from().equals("gamma") && hop.message() instanceof Message.Lock own
+                ? new Message.Lock(own.attempt(), own.terms(), own.tag(), proof)
+                : hop.message();
     Ticket stolen = sale().order().named(PartyNames.NONE).ticketFor(sale.now().hash());
     net.instruct("gamma", TestNetwork.answer(stolen, Scope.NETWORK, 0));
     net.run();
@@ -88,7 +96,8 @@ class NamedPartyTest extends NamedDesks {
         .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY));
   }
 
-  @Test void theSameIdAndTermsFromAnotherCounterpartyMatchNothing() {
+  @Test
+  void theSameIdAndTermsFromAnotherCounterpartyMatchNothing() {
     Handle sale = sale().id("X").send();
     Handle other = new Draft("gamma", Side.RECEIVE, "alpha").id("X").send();
     net.pass(60_000);

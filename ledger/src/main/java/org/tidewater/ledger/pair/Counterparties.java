@@ -80,7 +80,7 @@ public final class Counterparties {
   private final Names names;
 
   private final RevokedAliases revokedAliases = new RevokedAliases();
-private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
+  private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
 
   // An instruction asks for its counterparty more than once.
   private @Nullable PartyName lastSought;
@@ -202,7 +202,7 @@ private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
     }
     list(counterparty);
     revokedAliases.replace(counterparty.number, card);
-post.loans.prepare();
+    post.loans.prepare();
     counterparty.keys.knock();
     Channel channel = post.channels.get(counterparty.number - 1);
     if (channel != null) {
@@ -269,7 +269,7 @@ post.loans.prepare();
     list(counterparty);
     if (counterparty.keys.isEmpty()) {
       post.siblings.forget(number);
-revokedAliases.add(known, number);
+      revokedAliases.add(known, number);
     }
     if (wasTrusted) {
       post.tell(listener -> listener.revoked(get(counterparty.number)));
@@ -457,7 +457,8 @@ revokedAliases.add(known, number);
         post.mailbox.section(),
         new Section("counterparties", this::freeze, this::restore),
         post.loans.section(),
-        post.siblings.section(), revokedAliases.section());
+        post.siblings.section(),
+        revokedAliases.section());
   }
 
   private Frozen freeze() {

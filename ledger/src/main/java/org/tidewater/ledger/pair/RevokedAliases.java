@@ -1,11 +1,12 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.protocol.value.PartyName;
-import org.tidewater.protocol.value.Card;
-import org.tidewater.ledger.section.Section;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.PartyName;
+
 /**
  * The BICs and LEIs of counterparties whose cards are all revoked. They still mean that
  * counterparty, until a card that is added takes them.
@@ -31,6 +32,10 @@ final class RevokedAliases {
   private record Stored(Map<String, Integer> numbers) {}
 
   Section section() {
-    return Section.ofRecord("revoked-aliases", Stored.class, () -> new Stored(new TreeMap<>(numbers)), stored -> numbers.putAll(stored.numbers()));
+    return Section.ofRecord(
+        "revoked-aliases",
+        Stored.class,
+        () -> new Stored(new TreeMap<>(numbers)),
+        stored -> numbers.putAll(stored.numbers()));
   }
 }

@@ -91,12 +91,7 @@ class MessageCodecTest {
         new Message.Box(address),
         new Message.Shut(address),
         new Message.Note(address, new Envelope(sealed)),
-        new Message.Reopen(),
-        new Message.Borrow(random.nextInt(9)),
-        new Message.Lent(address, random.nextBoolean()),
-        new Message.Returned(address),
-        new Message.Knock(address, new Address(random.nextLong())),
-        new Message.Inside(address));
+        new Message.Reopen());
   }
 
   @Property
@@ -104,7 +99,22 @@ class MessageCodecTest {
     List<Message> messages = ofMatching(new Random(seed));
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(83, 75, 50, 9, 9, 161, 1, 5, 10, 9, 17, 9);
+        .containsExactly(83, 75, 50, 9, 9, 161, 1);
+  }
+
+  @Property
+  void soDoesTheMailInsideAnInstitution(@ForAll long bits, @ForAll boolean isLast) {
+    Address address = new Address(bits);
+    List<Message> messages =
+        List.of(
+            new Message.Borrow(7),
+            new Message.Lent(address, isLast),
+            new Message.Returned(address),
+            new Message.Knock(address, new Address(~bits)),
+            new Message.Inside(address));
+    assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
+    assertThat(messages.stream().map(message -> encode(message).length))
+        .containsExactly(5, 10, 9, 17, 9);
   }
 
   @Property
