@@ -25,6 +25,7 @@ import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Receipt;
+import org.tidewater.api.text.Times;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
@@ -32,6 +33,7 @@ import org.tidewater.cli.local.PortLease;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Ticket;
 import org.tidewater.server.config.Address;
 
 /** Every client command, against real replicas in their own processes. */
@@ -338,7 +340,12 @@ class ClientCommandsTest {
             + " --settlement-date",
         day + "T00:00:00+01:00");
 
-    assertThat(succeed("lookup --ledger alder midnight")).contains(day + "T23:59:59Z");
+    String ticket =
+        Json.MAPPER
+            .readTree(succeed("lookup --ledger alder midnight --json"))
+            .get("ticket")
+            .asString();
+    assertThat(Times.format(Ticket.parse(ticket).deadline())).isEqualTo(day + "T23:59:59Z");
   }
 
   @Test

@@ -160,7 +160,7 @@ final class PartyRow extends NamedRow {
   }
 
   boolean isWilling() {
-    return isOpen() && !isHeld() && !awaitsMatch();
+    return isOpen() && phase() != Phase.CHANGING_DAY && !isHeld() && !awaitsMatch();
   }
 
   @Override
