@@ -87,6 +87,7 @@ The outside check found that settlements were booked in order of hash, so a stat
 
 ## What is left
 
+- A parent states one weighted sum of its child's balances, and the rebuilt child freezes if its own differs. That needs level 2 of the link, which so far only an institution and its funds announce. Any other link finds a difference at its next settlement.
 - All the evidence is on the heap, and is booked in one log entry. A root with a day-old backup at full load would need gigabytes. It should be merged as a stream.
 - `as_it_stands` reads are refused too while a debit is in suspense.
 - A rebuild could replace the confirming of a restored ledger, with its witnesses. It is kept, because it changes nothing at the neighbours, so a later disk can still be put back.

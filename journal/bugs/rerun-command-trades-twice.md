@@ -16,7 +16,7 @@ The deadline is part of the secret, so the copy had another hash. Only a secret 
 
 The secret of every issuer by ticket bears its reference's mark, and a copy with other terms is refused. The desk states the first deadline, or the operator allocates the legs. That costs two hashes, two MACs and two blocks of AES for each such instruction, which has not been timed.
 A guess can bear no mark, since both sides work it out. So when the quarantine ends, one whose legs are like those of an unclaimed settlement goes on hold as a possible copy.
-A sale that 0.4.0 settled has no mark. It is found by its old hash, and so only with the deadline that it had.
+A ledger that 0.4.0 began [marks no tickets](resent-sale-gets-another-ticket.md), and holds a possible copy of a sale in the same way.
 
 ## Test
 
