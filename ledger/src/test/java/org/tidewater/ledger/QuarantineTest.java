@@ -315,7 +315,10 @@ class QuarantineTest extends RebuildFixture {
   /** The section's one byte follows its tag and its length. */
   private static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
     return snapshot.stream()
-        .map(chunk -> new String(chunk, ISO_8859_1).replaceFirst("(?s)(ticket-marks.{4})\1", "$1\0").getBytes(ISO_8859_1))
+        .map(chunk ->
+            new String(chunk, ISO_8859_1)
+                .replaceFirst("(?s)(ticket-marks.{4})\1", "$1\0")
+                .getBytes(ISO_8859_1))
         .toList();
   }
 

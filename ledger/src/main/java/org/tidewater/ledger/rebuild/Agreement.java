@@ -2,7 +2,6 @@ package org.tidewater.ledger.rebuild;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.tidewater.ledger.book.Book;
@@ -22,6 +21,8 @@ import org.tidewater.protocol.value.Tree;
  * evidence freezes the ledger before it serves. One weighted sum stands for all of a tree's assets.
  */
 final class Agreement {
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   private record Stored(Map<Tree, Long> stated) {}
 
   private final Context context;
@@ -72,10 +73,8 @@ final class Agreement {
 
   /** Each weight is odd, so a difference in one asset always shows. The sum may wrap. */
   private static void add(Map<Tree, Long> sums, Asset asset, long units) {
-    sums.merge(
-        asset.tree(),
-        (new Random(asset.packed() ^ (asset.packed() >>> Integer.SIZE)).nextLong() | 1) * units,
-        Long::sum);
+    long spread = asset.packed() * GOLDEN_RATIO;
+    sums.merge(asset.tree(), ((spread ^ (spread >>> Integer.SIZE)) | 1) * units, Long::sum);
   }
 
   Section section() {

@@ -63,7 +63,9 @@ public final class Seals {
   private @Nullable Cipher masks;
   private @Nullable Cipher macs;
 
-  /** False for good in books that 0.4.0 began, or a sale that is sent again could change its hash. */
+  /**
+   * False for good in books that 0.4.0 began, or a sale that is sent again could change its hash.
+   */
   private boolean marksTickets;
 
   public boolean marksTickets() {
@@ -71,7 +73,10 @@ public final class Seals {
   }
 
   public Section ticketMarks() {
-    return Section.flat("ticket-marks", out -> out.writeBoolean(marksTickets), in -> marksTickets = in.readBoolean());
+    return Section.flat(
+        "ticket-marks",
+        out -> out.writeBoolean(marksTickets),
+        in -> marksTickets = in.readBoolean());
   }
 
   /** Takes a key from the log. */

@@ -82,7 +82,8 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
   }
 
   /**
-   * A hash changes with the deadline. So an order whose secret bears no mark may be the copy of a settlement that nothing has claimed, if only their legs are alike.
+   * A hash changes with the deadline. So an order whose secret bears no mark may be the copy of a
+   * settlement that nothing has claimed, if only their legs are alike.
    */
   Predicate<Order.Settle> likeAnUnclaimedSettlement() {
     Map<Leg, List<Settlement>> byLeg =
@@ -92,7 +93,13 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
             .collect(Collectors.groupingBy(Settlement::leg));
     return order ->
         lacksAMark(order)
-            && byLeg.getOrDefault(Objects.requireNonNull(order.securities() != null ? order.securities() : order.cash()).leg(), List.of()).stream()
+            && byLeg
+                .getOrDefault(
+                    Objects.requireNonNull(
+                            order.securities() != null ? order.securities() : order.cash())
+                        .leg(),
+                    List.of())
+                .stream()
                 .map(leg -> leg.attempt().hash())
                 .anyMatch(hash ->
                     under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
