@@ -37,6 +37,15 @@ was first written down there, from a run on that code or on code shortly before 
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [The keeper as a process](keeper-process.md) | How is a keeper placed, trusted and stored, and what does one command need to bring a ledger back? |
 | [Restrictions that a restore loses](lost-controls.md) | How does a ledger avoid giving back a right that it cannot remember taking away? |
+| [Days, moments and missing deadlines](days-and-moments.md) | How is a day told from a moment, and a stated deadline from none? |
+| [One matcher](one-matcher.md) | How does one matcher keep a stranger from taking a namesake's place? |
+| [One pool of boxes for an institution](one-pool-of-boxes.md) | How do funds match by notes without showing how many they are? |
+| [A reference has one state under four eyes](one-state-a-reference.md) | What becomes of a reference that waits for approval? |
+| [Pacing trades that need notes](pacing-notes.md) | How are trades with no common id admitted under load? |
+| [Room for allegements](room-for-allegements.md) | How can full tables of offers always drain? |
+| [Trusting pages of history](trusting-pages.md) | Which pages on a disk are the ledger's own, and how does a long reader keep them? |
+| [What leaves an institution](what-leaves-an-institution.md) | Which fields leave an institution, and can they depend on its split? |
+| [What the fixes of 0.5.0 cost](cost-of-0.5.md) | What do the fixes of 0.5.0 cost at the brief's burst? |
 | [One rule for a start](one-rule-for-a-start.md) | Who decides that books may serve, and how does a sign of loss outlive its own repair? |
 | [The keeper](keeper.md) | Where does a ledger's memory live, besides its own machines? |
 | [Witnesses of a restore](restore-witnesses.md) | Who can confirm a restored ledger? |
