@@ -19,7 +19,7 @@ If both sides have the id and differ within the tolerance, only the clock ends t
 The largest wait was the buyer's. It held its offer back for a second and eight lags, in case a ticket was on its way, while its seller went on guessing. A buyer with under ten seconds in hand now offers at once, and an offer with no id ends the guess that it fits.
 With only the second change, 4 of the 324 expired. With both, none does.
 
-If both sides have the id, such a buyer sends a `HINT` of its terms after a second, and goes on guessing. Its seller ends its own guess only if the terms differ, so no right guess is ended.
+If both sides have the id, a buyer that is short of time sends a `HINT` of its terms after a second, and goes on guessing. Its seller ends its own guess only if the terms differ, so no right guess is ended.
 With three amounts in ten a cent apart, 15 expired before and 1 after. Hints from both sides gained nothing.
 
 **Part is open.** On that network an exact guess can take 4 s, and a match by notes 7 s of the 8 that there are. A ledger cannot tell which it will be when it takes the instruction.

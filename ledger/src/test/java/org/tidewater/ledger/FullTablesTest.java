@@ -1,5 +1,10 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.ledger.link.Link;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -76,5 +81,17 @@ class FullTablesTest extends NamedDesks {
     net.pass(10_000);
     talk();
     assertThat(allegements("beta")).hasSize(sales.size() - 17_001);
+  }
+
+  @Test
+  @ExpectedToFail(value = "one-entry-walks-a-table", withExceptions = AssertionError.class)
+  void aRevocationDoesNotVisitEveryInstructionInOneEntry() {
+    LongStream.range(0, 5_000).forEach(n -> sale().id("X" + n).send());
+    Link toBank = net.ledgers.get("alpha").links().get(new LedgerName("bank1"));
+    long before = toBank.sent();
+
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+
+    assertThat(toBank.sent() - before).as("EXPECTs withdrawn").isLessThan(2_500);
   }
 }

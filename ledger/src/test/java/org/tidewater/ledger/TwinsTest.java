@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -75,6 +77,12 @@ class TwinsTest extends NamedDesks {
         _ -> random.nextInt(random.nextBoolean() ? 1_000 : 9_000),
         Detour.values()[seed % 4],
         _ -> naivePairs(TWINS));
+  }
+
+  @Test
+  @ExpectedToFail(value = "twins-cross-and-never-match", withExceptions = AssertionError.class)
+  void evenFarApartEachFindsItsOwnKind() {
+    run(ordersOf(TWINS), _ -> REST_MILLIS, Detour.NONE, _ -> naivePairs(TWINS));
   }
 
   /** It sees both desks at once, and gives each newcomer its own kind, or else the oldest fit. */
