@@ -14,7 +14,7 @@ An outcome is kept until after its last version's deadline, and nothing remember
 
 ## Fix
 
-An amendment records both versions for good, by reference, number and deadline. The reference can still be used with another date or deadline. That costs two kept records for each amendment, and one more look-up for each new instruction by name. Amendments that 0.4.0 took have no such record.
+An amendment records both versions for good, by reference, number and deadline. The reference can still be used with another date or deadline. That costs two kept records for each amendment, and one more look-up for each new instruction by name. Amendments that 0.4.0 took have [no such record](upgraded-amended-payment-is-paid-twice.md).
 
 ## Test
 

@@ -117,7 +117,9 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
   }
 
   void readDays(ByteReader in) {
-    setDays((int) in.readVarint(), (int) in.readVarint());
+    // 0.4.0 stored no day for one that had matched a time. Its order has given it its own.
+    int day = (int) in.readVarint();
+    setDays(day == 0 ? day() : day, (int) in.readVarint());
     int failedDay = (int) in.readVarint();
     int cause = in.readByte();
     noteFail(failedDay, CAUSES[cause & ~HAS_EARLIER]);

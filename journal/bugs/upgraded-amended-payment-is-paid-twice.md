@@ -1,0 +1,21 @@
+# A payment that was amended around the upgrade could be paid twice
+
+## Found by
+
+A tester of the fixes to days and amendments, before any release had them.
+
+## How it showed
+
+A copy of the first version was taken as new, once the outcome was forgotten.
+
+## Cause
+
+A version was known by its deadline, and a settlement time's default deadline now follows the calendar's zone. And 0.4.0 had recorded no versions at all.
+
+## Fix
+
+A version is known by its times in UTC. The outcome of an instruction whose last amendment 0.4.0 took is kept for 32 days, which outlasts any deadline. Nothing can be done for one that had ended before the upgrade.
+
+## Test
+
+`DatesInZonesTest.aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt`. The longer keeping has no test of its own.
