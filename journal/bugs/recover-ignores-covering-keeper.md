@@ -14,7 +14,7 @@ Nothing recorded the former keeper.
 
 ## Fix
 
-`replace --keeper` notes it in the operator's folder. If the successors find nothing at their keeper, `recover` gives nothing up, and names the former one and `--former-keeper`. Only the last keeper that was replaced is noted.
+`replace --keeper` notes it in the operator's folder. If the successors find nothing at their keeper, `recover` gives nothing up, and names every former one and `--former-keeper`.
 
 ## Test
 
