@@ -47,6 +47,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [What leaves an institution](what-leaves-an-institution.md) | Which fields leave an institution, and can they depend on its split? |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.md) | What do the fixes of 0.5.0 cost at the brief's burst? |
 | [Leads that nobody has followed](leads-of-0.5.md) | Where should the next tester look? |
+| [Checks changed for 0.5.0](checks-changed-for-0.5.md) | Which of the changed checks demand less than they did? |
 | [One rule for a start](one-rule-for-a-start.md) | Who decides that books may serve, and how does a sign of loss outlive its own repair? |
 | [The keeper](keeper.md) | Where does a ledger's memory live, besides its own machines? |
 | [Witnesses of a restore](restore-witnesses.md) | Who can confirm a restored ledger? |

@@ -18,4 +18,4 @@ The runbook now says to leave out what was refused. The ledger cannot tell such 
 
 ## Test
 
-None.
+`RebuildTest.aMoveThatWasRefusedInTheLostSpanIsRefusedAgain` is expected to fail. A change to the runbook is no fix, so the bug is open, and the tester's script stands.

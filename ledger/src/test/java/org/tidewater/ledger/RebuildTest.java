@@ -10,12 +10,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Rebuilding;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
@@ -27,7 +30,9 @@ import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 
 class RebuildTest extends RebuildFixture {
   @ParameterizedTest
@@ -62,6 +67,27 @@ class RebuildTest extends RebuildFixture {
     assertThat(List.of(net.balance("beta", SHARE), net.balance("beta", EURO)))
         .containsExactly(40L, 600L);
     net.assertEverythingEnds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "refused-move-is-booked-after-rebuild",
+      withExceptions = AssertionError.class)
+  void aMoveThatWasRefusedInTheLostSpanIsRefusedAgain() {
+    AccountPath client = new AccountPath("client");
+    net.apply("beta", new Command.Open(client));
+    backUp();
+    Order order = new Order.Move(MAIN, client, new Leg(SHARE, new Amount(40)));
+    Command.Instruct move =
+        new Command.Instruct(TestNetwork.CLIENT, new Reference("too-soon"), order, null);
+    net.apply("beta", move);
+    Handle purchase = trade("beta", 40, 400);
+
+    rebuild("beta");
+    sendAgain(purchase);
+    goOn("beta");
+
+    assertThat(net.apply("beta", move)).isInstanceOf(Result.Refused.class);
   }
 
   @Test
