@@ -142,7 +142,7 @@ final class Parts {
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
             journal.sections(),
-            List.of(context.seals().ticketMarks(), suspense.section()),
+            List.of(suspense.section()),
             rebuild.sections())
         .flatMap(List::stream)
         .toList();

@@ -114,9 +114,11 @@ class ConsoleDoubtTest extends ConsoleFixture {
   void aRefusalEndsAnInstructionsDoubtAndAPressThatSentNothingLeavesNone() {
     desk("final");
     startInstruction("Sell", "refused-for-good", "final/absent");
-    intercept("/whoami", "Promise.reject(new TypeError())");
+    // Every call fails, since the activity panel makes the same one, and may come first.
+    intercept("/whoami", "(window.isBack ? send() : Promise.reject(new TypeError()))", 1_000);
     browser.click("#instruct", "Instruct");
     browser.sees("#instruct .problem", "Nothing was sent");
+    browser.driver.executeScript("window.isBack = true");
     assertThat(browser.text("#instruct")).doesNotContain("may still take effect");
     intercept(INSTRUCT, LOST);
     browser.click("#instruct", "Instruct");

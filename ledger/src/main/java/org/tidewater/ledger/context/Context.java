@@ -1,7 +1,6 @@
 package org.tidewater.ledger.context;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,7 @@ public final class Context {
   private Revision alarmRevision = Revision.FIRST;
   private TotalsRule totalsRule = TotalsRule.NEVER_SET;
   private Runnable onRaise = () -> {};
-  private final List<Runnable> onNewCalendar = new ArrayList<>();
+  private Runnable onNewCalendar = () -> {};
   private Runnable onNewInstruments = () -> {};
   private Runnable onNewTolerances = () -> {};
 
@@ -87,7 +86,7 @@ public final class Context {
     boolean listsMore = next.instruments().size() > rulebook.instruments().size();
     rulebook = next;
     if (isNewCalendar) {
-      onNewCalendar.forEach(Runnable::run);
+      onNewCalendar.run();
     }
     if (areNewTolerances) {
       onNewTolerances.run();
@@ -106,7 +105,7 @@ public final class Context {
   }
 
   public void whenTheCalendarChanges(Runnable listener) {
-    onNewCalendar.add(listener);
+    onNewCalendar = listener;
   }
 
   public Headroom headroom() {

@@ -5,7 +5,6 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -122,8 +121,7 @@ public final class Pauses {
   }
 
   private long spareMillis(Claimant one) {
-    Deadline stop = one.nextStop(context.rulebook().calendar(), context.nowMillis());
-    long expiryMillis = context.headroom().expiryMillis(one.scope(), stop);
+    long expiryMillis = context.headroom().expiryMillis(one.scope(), one.deadline());
     return Math.max(0, expiryMillis - context.ladder().allowanceMillis() - context.nowMillis());
   }
 

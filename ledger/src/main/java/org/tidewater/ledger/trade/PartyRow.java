@@ -11,11 +11,9 @@ import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.SettlementDate;
 
 /** One open instruction, and how far it has come. {@link Party} is what it does. */
 final class PartyRow extends NamedRow {
@@ -162,7 +160,7 @@ final class PartyRow extends NamedRow {
   }
 
   boolean isWilling() {
-    return isOpen() && phase() != Phase.CHANGING_DAY && !isHeld() && !awaitsMatch();
+    return isOpen() && !isHeld() && !awaitsMatch();
   }
 
   @Override
@@ -455,15 +453,6 @@ final class PartyRow extends NamedRow {
         isCancelRequested(),
         timeline(expiryMillis),
         match(),
-        takersDate(),
-        copiesUntilMillis());
-  }
-
-  /** 0.4.0 kept no record of the versions that it replaced, which may have had any deadline. */
-  private long copiesUntilMillis() {
-    boolean hasUnknownVersions = isByName() && original() != 0 && earlier() == null;
-    return hasUnknownVersions
-        ? instructedMillis() + Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS
-        : instructedDeadlineMillis();
+        takersDate());
   }
 }

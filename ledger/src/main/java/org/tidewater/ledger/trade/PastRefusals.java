@@ -173,8 +173,7 @@ final class PastRefusals {
 
   static int contentOf(Order order) {
     ByteWriter out = new ByteWriter();
-    Order plain = order instanceof Order.Settle settle ? settle.withUtcTimes() : order;
-    OrderCodec.write(plain.simplified(), out);
+    OrderCodec.write(order.simplified(), out);
     return Damage.checksum(out.toArray(), 0, out.size());
   }
 }

@@ -82,33 +82,22 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
   }
 
   /**
-   * A hash changes with the deadline. So an order whose secret bears no mark may be the copy of a
-   * settlement that nothing has claimed, if only their legs are alike.
+   * A guess bears no mark, and changes with the deadline. So an order may be the copy of a trade
+   * that nothing has claimed, if only their legs are alike.
    */
-  Predicate<Order.Settle> likeAnUnclaimedSettlement() {
+  Predicate<Order.Settle> likeAnUnclaimedGuess() {
     Map<Leg, List<Settlement>> byLeg =
         suspense
             .after(null)
             .map(SuspenseEntry::settlement)
             .collect(Collectors.groupingBy(Settlement::leg));
     return order ->
-        lacksAMark(order)
-            && byLeg
-                .getOrDefault(
-                    Objects.requireNonNull(
-                            order.securities() != null ? order.securities() : order.cash())
-                        .leg(),
-                    List.of())
-                .stream()
+        order.securities() != null
+            && byLeg.getOrDefault(order.securities().leg(), List.of()).stream()
                 .map(leg -> leg.attempt().hash())
                 .anyMatch(hash ->
-                    under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
-  }
-
-  private boolean lacksAMark(Order.Settle order) {
-    return order.byName() != null
-        ? naming.guessOf(order).findAny().isPresent()
-        : order.holdsSecret() && !context.seals().marksTickets();
+                    under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()))
+            && naming.guessOf(order).findAny().isPresent();
   }
 
   /** Whether it may be the copy of a taker whose legs an operator has booked. */

@@ -79,7 +79,6 @@ public final class LostBooks {
       }
       strike(drawVictims());
       operators.finish();
-      judge.judgeReads();
       if (!keepsToTheRunbook) {
         operators.clearAlarms();
       }
