@@ -1,7 +1,5 @@
 # Amending the date dropped a deadline of 23:59:59 UTC
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of the fixes to days and amendments, before any release had them.

@@ -1,7 +1,5 @@
 # A later cut-off matched nothing
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of the fixes to matching, before any release had it.

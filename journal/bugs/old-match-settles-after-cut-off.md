@@ -1,7 +1,5 @@
 # A trade that 0.4.0 had matched settled after the cut-off
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of the fixes to days and amendments, before any release had them.

@@ -1,7 +1,5 @@
 # A sale that was sent again across an upgrade got another ticket
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of the quarantine, on real processes, before it was released.

@@ -1,7 +1,5 @@
 # A revocation by BIC refused its own copy
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 Found by a tester of clients.
 
 ## How it showed

@@ -1,7 +1,5 @@
 # Right disks halted for good once they had met a halted one
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of our fixes, on real processes.

@@ -1,7 +1,5 @@
 # A second `replace --keeper` forgot the keeper that had the books
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of our fixes, on real processes.

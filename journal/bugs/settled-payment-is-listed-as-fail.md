@@ -1,7 +1,5 @@
 # A settled payment was listed as a fail
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of the core.

@@ -1,7 +1,5 @@
 # A trade with a time settled on a day that had been closed
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of the core.

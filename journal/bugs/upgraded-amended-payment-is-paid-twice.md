@@ -1,7 +1,5 @@
 # A payment that was amended around the upgrade could be paid twice
 
-**Open.** The fix and the test below were [taken out again](fixes-taken-out.md).
-
 ## Found by
 
 A tester of the fixes to days and amendments, before any release had them.

@@ -142,7 +142,7 @@ final class Parts {
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
             journal.sections(),
-            List.of(suspense.section()),
+            List.of(context.seals().ticketMarks(), suspense.section()),
             rebuild.sections())
         .flatMap(List::stream)
         .toList();

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
@@ -87,6 +88,22 @@ class AmendmentsTest extends NamedDesks {
     assertThat(first.amend(sale, 0)).isEqualTo(used);
     assertThat(due(600).amend(reused, 0)).isInstanceOf(Result.Accepted.class);
     assertThat(second.amend(reused, 1)).isEqualTo(used);
+  }
+
+  @Test
+  void theFirstVersionIsARepeatWhereverTheCalendarNowEndsItsDay() {
+    Order.Settle first = due(7_200).with(draft -> draft.fromMillis = net.nowMillis).order();
+    Handle sale = net.instruct("alpha", first.endingWithItsDay());
+    sale().amend(sale, 1);
+
+    Order copy = first.withDeadline(net.in(3_600_000)).endingWithItsDay();
+    assertThat(
+            net.apply(
+                "alpha",
+                new Command.Instruct(
+                    TestNetwork.CLIENT, sale.first.reference(), copy, net.drawSecret())))
+        .isInstanceOfSatisfying(
+            Result.Accepted.class, repeat -> assertThat(repeat.created()).isFalse());
   }
 
   private Draft due(int seconds) {

@@ -7,11 +7,13 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Field;
@@ -29,7 +31,9 @@ import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** The network starts on a Friday at 08:00 UTC, and is open on weekdays from 07:00 to 16:00 UTC. */
@@ -342,6 +346,78 @@ class BusinessDaysTest extends NamedDesks {
     goPast(MONDAY + 1, 7);
     assertAll(Status.SETTLED, withDeadline);
     assertThat(net.balance("beta", SHARE)).isEqualTo(10);
+  }
+
+  @Test
+  void aTimeOnADayThatBecomesAHolidayWaitsForTheNextOpening() {
+    Consumer<Draft> timed =
+        draft -> {
+          draft.fromMillis = at(MONDAY, 10);
+          draft.until = new Deadline(at(MONDAY + 1, 12));
+        };
+    Handle byTicket =
+        net.buy("beta", net.instruct("alpha", sale().with(timed).order().named(PartyNames.NONE)));
+    Handle byName = sale().with(timed).send();
+    purchase().with(timed).send();
+    net.pass(10_000);
+    publish(17, MONDAY);
+
+    goPast(MONDAY, 10);
+    assertThat(net.balance("beta", SHARE)).isZero();
+    goPast(MONDAY + 1, 7);
+    assertAll(Status.SETTLED, byTicket, byName);
+  }
+
+  @Test
+  void aLaterCutOffMatchesThoseThatItGivesTime() {
+    goPast(FRIDAY, 16);
+    Handle sale = on(FRIDAY, sale()).send();
+    Handle purchase = purchase().with(draft -> draft.until = new Deadline(at(FRIDAY, 18))).send();
+    net.pass(10_000);
+    assertThat(isMatched(sale)).isFalse();
+
+    publish(20);
+    net.pass(10_000);
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @Test
+  void aPauseEndsBeforeTheCutOffThoughTheDeadlineIsLater() {
+    AccountPath reserve = new AccountPath("reserve");
+    net.apply("alpha", new Command.Open(reserve));
+    net.fund("alpha", SHARE, 5_000);
+    net.instruct(
+        "alpha", new Order.Move(TestNetwork.MAIN, reserve, new Leg(SHARE, new Amount(5_000))));
+    net.tickAt(at(FRIDAY, 16) - 35_000);
+    Handle sale = on(FRIDAY, sale()).shares(1_001).send();
+    Handle purchase =
+        on(FRIDAY, purchase())
+            .shares(1_001)
+            .with(draft -> draft.until = new Deadline(at(FRIDAY, 18)))
+            .send();
+    net.pass(10_000);
+    net.fund("alpha", SHARE, 1_000);
+    net.pass(20_000);
+
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @Test
+  void aPaymentWhoseLockComesAfterTheLastStartFailsForBothSides() {
+    Consumer<Draft> cashOnly = draft -> draft.shares = null;
+    Handle receipt = on(FRIDAY, new Draft("alpha", Side.RECEIVE, "beta")).with(cashOnly).send();
+    Handle payment =
+        on(FRIDAY, new Draft("beta", Side.DELIVER, "alpha")).with(cashOnly).held().send();
+    net.pass(10_000);
+    net.tickAt(receipt.now().timeline().expiryMillis() - 100);
+    net.hold(hop -> hop.to().equals("alpha"));
+    hold(payment, false);
+    net.pass(200);
+    net.release();
+    net.pass(10_000);
+
+    assertAll(Status.SCHEDULED, receipt, payment);
+    assertThat(List.of(fails("alpha"), fails("beta"))).containsOnly(List.of("0 OTHER_SIDE"));
   }
 
   @Test

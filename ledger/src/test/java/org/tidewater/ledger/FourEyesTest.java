@@ -170,6 +170,16 @@ class FourEyesTest {
   }
 
   @Test
+  void aDryRunFindsAnApprovedMoveBookedAfterItsDay() {
+    as(ann, move());
+    as(bob, new Approving.Decide(waiting(), true));
+
+    assertThat(books().rehearse(List.of(move()), net.nowMillis + 25 * 3_600_000L))
+        .singleElement()
+        .isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
   void aMoveThatLapsedIsNeverBooked() {
     as(ann, move());
     String id = waiting();

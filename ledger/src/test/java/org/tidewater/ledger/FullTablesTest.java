@@ -1,10 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.PartyName;
-import org.tidewater.ledger.command.Carding;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.link.Link;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,16 +7,21 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Rules;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
 
 /** However many instructions are unmatched, those that agree still match. */
 class FullTablesTest extends NamedDesks {

@@ -222,6 +222,29 @@ class FundsMailTest {
     assertThat(other.heard).contains("fund1 7");
   }
 
+  @Test
+  @ExpectedToFail(value = "box-age-sorts-trades-by-fund", withExceptions = AssertionError.class)
+  void aBoxDoesNotShowWhenItsPairLastSpoke() {
+    Correspondent beta = new Correspondent(net, "beta");
+    for (String ledger : List.of("alpha", "fund1")) {
+      Cards.exchange(net, new Correspondent(net, ledger).name, "beta");
+    }
+    beta.send("fund1", 0);
+    net.pass(10_000);
+    List<Message> early = net.hops.stream().map(Hop::message).toList();
+    beta.sendRange("alpha", 0, 1_000);
+    net.pass(10_000);
+    net.hops.clear();
+
+    beta.sendRange("fund1", 1, 3);
+    net.pass(3_000);
+
+    assertThat(net.hops)
+        .filteredOn(hop -> hop.toString().equals("cust1>alpha Note"))
+        .anyMatch(
+            hop -> !early.contains(new Message.Box(((Message.Note) hop.message()).address())));
+  }
+
   private void assertAreRefused(String one, String other) {
     assertThat(List.of(net.submit(one, saleTo(other)), net.submit(other, saleTo(one))))
         .containsOnly(new Result.Refused(Refusal.INTERNAL_BY_NAME, Field.COUNTERPARTY));

@@ -11,15 +11,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
 
@@ -51,6 +56,44 @@ class NamedPartyTest extends NamedDesks {
     hold(taker, false);
     net.pass(10_000);
     assertAll(Status.SETTLED, issuer, taker);
+  }
+
+  @Test
+  @ExpectedToFail(value = "bank-buys-in-clients-place", withExceptions = AssertionError.class)
+  void norCanOneWhomTheBuyersBankGivesItsProof() {
+    Handle sale = sale().id("X").send();
+    net.run();
+    net.hold(hop -> hop.from().equals("bank2") || hop.from().equals("cust2"));
+    purchase().id("X").send();
+    net.run();
+    Proof proof =
+        net.hops.stream()
+            .filter(hop -> hop.toString().equals("beta>bank2 Lock"))
+            .map(hop -> ((Message.Lock) hop.message()).proof())
+            .findAny()
+            .orElseThrow();
+
+    net.tamper =
+        hop ->
+            hop.from().equals("gamma") && hop.message() instanceof Message.Lock own
+                ? new Message.Lock(own.attempt(), own.terms(), own.tag(), proof)
+                : hop.message();
+    Ticket stolen = sale().order().named(PartyNames.NONE).ticketFor(sale.now().hash());
+    net.instruct("gamma", TestNetwork.answer(stolen, Scope.NETWORK, 0));
+    net.run();
+
+    assertThat(net.balance("gamma", SHARE)).isZero();
+  }
+
+  @Test
+  void aRevokedCounterpartyIsStillKnownByItsBic() {
+    Carding.Revoke revocation = new Carding.Revoke(new PartyName(bicOf("beta")), 1);
+    net.apply("alpha", revocation);
+    net.restoreTwin("alpha");
+
+    assertThat(net.apply("alpha", revocation)).isEqualTo(Result.DONE);
+    assertThat(net.submit("alpha", sale().with(one -> one.counterparty = bicOf("beta")).order()))
+        .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY));
   }
 
   @Test

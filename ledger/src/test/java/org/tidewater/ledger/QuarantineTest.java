@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -247,6 +248,23 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
+  void booksThatAnEarlierReleaseBeganKeepTheirTicketsAndHoldSuchACopy() {
+    net.fund("beta", SHARE, 100);
+    net.goBack("beta", withoutTicketMarks(net.ledgers.get("beta").snapshot()));
+    backUp();
+    Reference sale = instruct("sale", order(Side.DELIVER, MAIN, deadline));
+    assertThat(lookUp(sale).hash()).isEqualTo(((Command.Instruct) sent.getLast()).secret().hash());
+    sellToGamma(sale);
+    rebuild("beta");
+
+    send(request(sale, order(Side.DELIVER, MAIN, net.in(300_000))));
+    send(new Control.Hold(CLIENT, sale, false));
+    goOn("beta");
+
+    assertThat(lookUp(sale).standing().cause()).isEqualTo(Standing.Cause.LOOK_ALIKE);
+  }
+
+  @Test
   void aGuessThatComesAgainWithALaterDeadlineIsHeldAsACopy() {
     CommonId id = new CommonId("exec-1");
     net.instruct("alpha", byName(Side.DELIVER, MAIN, id));
@@ -292,6 +310,16 @@ class QuarantineTest extends RebuildFixture {
     assertThat(net.apply("beta", new Clearing.Allocate(purchase.first.hash(), null, OTHER)))
         .isEqualTo(new Result.Refused(Refusal.INSUFFICIENT_BALANCE, Field.ACCOUNT));
     assertThat(net.ledgers.get("beta").rebuild().suspense().size()).isEqualTo(2);
+  }
+
+  /** The section's one byte follows its tag and its length. */
+  private static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
+    return snapshot.stream()
+        .map(chunk ->
+            new String(chunk, ISO_8859_1)
+                .replaceFirst("(?s)(ticket-marks.{4})\1", "$1\0")
+                .getBytes(ISO_8859_1))
+        .toList();
   }
 
   private void sellToGamma(Reference sale) {

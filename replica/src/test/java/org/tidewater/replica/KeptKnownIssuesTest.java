@@ -81,4 +81,12 @@ class KeptKnownIssuesTest extends KeptNetwork {
     assertThat(alone.submit(alone.leader(SELLER), Orders.open("served")))
         .isInstanceOf(Answer.Ok.class);
   }
+
+  @Test
+  @ExpectedToFail(value = "right-disks-return-to-halt", withExceptions = AssertionError.class)
+  void twoRightDisksServeBesideOneThatHasHalted() {
+    haltAndPutTwoDisksBack(SELLER);
+
+    await(SELLER, State.COVERED);
+  }
 }

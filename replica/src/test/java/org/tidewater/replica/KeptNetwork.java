@@ -68,6 +68,26 @@ abstract class KeptNetwork {
     rig.group(ledger).forEach(machine -> machine.restartWith(machine.disk));
   }
 
+  /** Two start empty beside one that lagged, and halt. The two then get their last disks back. */
+  Machine haltAndPutTwoDisksBack(LedgerName ledger) {
+    Machine third = rig.followers(ledger).getLast();
+    List<Machine> two = rig.group(ledger).stream().filter(one -> !one.equals(third)).toList();
+    third.kill();
+    open(ledger, "confirmed");
+    rig.run(500);
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    List<MemoryDisk> last = two.stream().map(machine -> machine.disk).toList();
+    two.forEach(machine -> machine.restartWith(new MemoryDisk()));
+    third.start();
+    await(ledger, State.HALTED);
+    rig.settled();
+    two.forEach(machine -> machine.restartWith(last.get(two.indexOf(machine))));
+    rig.run(5_000);
+    return third;
+  }
+
   /** Returns what puts the machines back to this moment. */
   Runnable snapshot(LedgerName ledger) {
     rig.run(2_000);

@@ -82,6 +82,15 @@ class LostDisksTest extends KeptNetwork {
   }
 
   @Test
+  void rightDisksThatHaveMetAHaltedOneServeOnceThatIsEmptied() {
+    Machine halted = haltAndPutTwoDisksBack(SELLER);
+
+    group.forEach(one -> one.restartWith(one.equals(halted) ? new MemoryDisk() : one.disk));
+
+    assertHas(SELLER, "confirmed");
+  }
+
+  @Test
   void aVouchForEmptyDisksIsRefusedAndTheyLoadOnceTheKeeperIsBack() {
     open(SELLER, "confirmed");
     keeper.stop();

@@ -17,7 +17,7 @@ import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.PublicFiles;
-import org.tidewater.cli.layout.FormerKeeper;
+import org.tidewater.cli.layout.FormerKeepers;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Spares;
@@ -86,9 +86,10 @@ public final class RecoverCommand extends OperatorCommand {
 
   @Option(
       names = "--former-keeper",
+      paramLabel = "NAME",
       description =
-          "Goes back to the keeper from before 'replace --keeper'. Needs --even-if-running.")
-  private boolean fromFormerKeeper;
+          "Goes back to a keeper from before 'replace --keeper'. Needs --even-if-running.")
+  private @Nullable String formerKeeper;
 
   @Option(
       names = "--wait",
@@ -100,8 +101,8 @@ public final class RecoverCommand extends OperatorCommand {
   boolean run(Keyring keyring) throws IOException {
     requireWithin("--wait", waitSeconds, 1, LONGEST_WAIT_SECONDS);
     require(accepted || !rebuilds, "--rebuild needs --accept-local-loss");
-    require(evenIfRunning || !fromFormerKeeper, "--former-keeper needs --even-if-running");
-    FormerKeeper former = new FormerKeeper(folder(), operator());
+    require(evenIfRunning || formerKeeper == null, "--former-keeper needs --even-if-running");
+    FormerKeepers former = new FormerKeepers(folder(), operator());
     int replicas = processes().size();
     require(
         hosts.isEmpty() || hosts.size() == replicas,
@@ -110,8 +111,8 @@ public final class RecoverCommand extends OperatorCommand {
     try (var _ = folder().lock()) {
       LedgerKeys keys = ownKeys();
       List<Card> cards = cardsOfNeighbours();
-      if (fromFormerKeeper) {
-        former.bringBackFor(processes());
+      if (formerKeeper != null) {
+        former.bringBack(formerKeeper, processes());
       }
       reachKeeper();
       if (!evenIfRunning && isUnderWay(underWay)) {

@@ -19,7 +19,7 @@ import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
-import org.tidewater.cli.layout.FormerKeeper;
+import org.tidewater.cli.layout.FormerKeepers;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.LocalNetwork;
@@ -27,7 +27,6 @@ import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.operate.RebuildWatch;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.cover.Turns;
-import org.tidewater.server.config.KeptBy;
 
 /** Follows a ledger's new replicas as they load from its keeper, until it serves. */
 final class RecoveryWatch {
@@ -53,7 +52,7 @@ final class RecoveryWatch {
 
   private final LocalNetwork network;
   private final List<ProcessPlan> processes;
-  private final FormerKeeper former;
+  private final FormerKeepers former;
   private final boolean lossAccepted;
   private final boolean rebuilds;
   private final Map<LedgerName, RebuildWatch> watches = new HashMap<>();
@@ -66,7 +65,7 @@ final class RecoveryWatch {
   RecoveryWatch(
       LocalNetwork network,
       List<ProcessPlan> processes,
-      FormerKeeper former,
+      FormerKeepers former,
       boolean lossAccepted,
       boolean rebuilds,
       Consumer<String> say) {
@@ -167,16 +166,17 @@ final class RecoveryWatch {
 
   /** A new keeper has nothing until the replicas have been restarted, and have sent it a base. */
   private void checkFormerKeeper(OperatorClient replica) throws IOException {
-    KeptBy kept = former.read();
-    if (kept == null) {
+    List<String> names =
+        former.read().stream().map(one -> one.keeper() + " at " + one.address()).toList();
+    if (names.isEmpty()) {
       return;
     }
     Condition now = replica.condition().join();
     if (now.booksAt().equals(Instant.EPOCH)
         && (now.stage() == Condition.Stage.HALTED || now.stage() == Condition.Stage.BEHIND)) {
       throw new IOException(
-          "the keeper of %s holds nothing of it, but its former keeper, %s at %s, may hold everything. Start that, and run this again with --former-keeper --even-if-running. If its disk is lost too, delete %s; see %s"
-              .formatted(now.ledger(), kept.keeper(), kept.address(), former.file(), RUNBOOK));
+          "the keeper of %s holds nothing of it, but a former one may hold everything: %s. Start the one that last covered it, and run this again with --former-keeper NAME --even-if-running. If its disk is lost too, delete %s; see %s"
+              .formatted(now.ledger(), String.join(", ", names), former.path(), RUNBOOK));
     }
   }
 

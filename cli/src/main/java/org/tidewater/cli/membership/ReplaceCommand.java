@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.operator.Peers;
-import org.tidewater.cli.layout.FormerKeeper;
+import org.tidewater.cli.layout.FormerKeepers;
 import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -111,7 +111,7 @@ public final class ReplaceCommand extends OperatorCommand {
     Placement.checkApart(plan.processes(), keepers);
 
     if (old != null) {
-      new FormerKeeper(folder(), own.getFirst().operator()).note(old);
+      new FormerKeepers(folder(), own.getFirst().operator()).note(old);
     }
     KeeperFolder keeper = folder().unusedKeeper(own.getFirst().operator());
     keeper.place(folder(), own, address, listen);

@@ -168,6 +168,11 @@ class ByNameTest {
     live.succeed("amend due --ledger alder --settlement-date " + day.minusDays(1));
     assertThat(termsOf("due").deadline()).isEqualTo(deadline);
 
+    live.succeed(
+        sell("evening", 53, "5300") + " --deadline " + day.plusDays(1) + "T18:59:59-05:00");
+    live.succeed("amend evening --ledger alder --settlement-date " + day.plusDays(1));
+    assertThat(termsOf("evening").deadline()).isEqualTo(day.plusDays(1) + "T23:59:58.999Z");
+
     live.succeed(sell("dated", 52, "5200") + " --settlement-date " + day);
     correctInWorksheet("," + day + ",", "," + day.minusDays(1) + ",");
     assertThat(live.client(ALDER).lookUp("dated").join().businessDay().date())

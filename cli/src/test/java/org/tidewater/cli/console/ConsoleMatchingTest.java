@@ -79,6 +79,22 @@ class ConsoleMatchingTest extends ConsoleFixture {
   }
 
   @Test
+  void theFormOfAnAmendmentHasThePresentHold() {
+    introduce();
+    desk("freeing");
+    sellByName("freed", "freeing/main");
+    browser.find("#instruct [name=hold]").click();
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "Held");
+    browser.click("#detail", "Release");
+    browser.sees("#detail", "Pending");
+
+    browser.click("#detail", "Amend");
+    browser.sees("#instruct", "Amend an instruction");
+    assertThat(browser.find("#instruct [name=hold]").isSelected()).isFalse();
+  }
+
+  @Test
   void aMatchedTradeEndsOnlyWhenBothCancel() {
     birchBuys("undone", 100);
     desk("undoing");

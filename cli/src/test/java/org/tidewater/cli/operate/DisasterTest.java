@@ -1,6 +1,7 @@
 package org.tidewater.cli.operate;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
@@ -32,6 +33,7 @@ import org.tidewater.cli.manual.Manual;
 import org.tidewater.cli.manual.Terminal;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.disk.Folders;
 
@@ -222,8 +224,11 @@ class DisasterTest {
 
   @Test
   void machinesThatAreLostWhileTheKeeperIsBeingMovedComeBackFromTheFormerOne() throws IOException {
+    Path config = live.network().processesOf(BIRCH).getFirst().home().resolve(NetworkFolder.CONFIG);
+    String covering = requireNonNull(KeptBy.beside(config, List.of(BIRCH))).keeper();
     try (PortLease ports = new PortLease()) {
-      ports.take(1);
+      ports.take(2);
+      live.succeed("replace --ledger birch --keeper --host " + ports.next());
       live.succeed("replace --ledger birch --keeper --host " + ports.next());
       terminal.type("./tidewater up");
     }
@@ -231,8 +236,8 @@ class DisasterTest {
     wipe(BIRCH);
 
     assertThat(live.fail("recover --ledger birch --accept-local-loss --rebuild"))
-        .contains("--former-keeper");
-    assertThat(live.succeed("recover --ledger birch --former-keeper --even-if-running"))
+        .contains("--former-keeper", covering + " at ");
+    assertThat(live.succeed("recover --ledger birch --even-if-running --former-keeper " + covering))
         .contains("with nothing lost");
     live.succeed("balances --ledger birch opened/last");
   }

@@ -93,7 +93,7 @@ public final class Archive {
     long before = client.events.last();
     long event = client.events.next(events.base());
     long digest = keys.ofReference(id, ending.reference());
-    long toDeadlineMillis = Math.max(0, ending.deadlineMillis() - nowMillis);
+    long toDeadlineMillis = Math.max(0, ending.copiesUntilMillis() - nowMillis);
     long forgetAfterMillis = clock.keptUntil(clock.millis() + toDeadlineMillis);
     if (toDeadlineMillis > context.limits().keepMillis()) {
       long page = lasting.add(client.number, event, ending, nowMillis, forgetAfterMillis);

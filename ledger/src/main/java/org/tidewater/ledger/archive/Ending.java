@@ -17,6 +17,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param hash absent for moves, issuance and redemption, as is {@code timeline}
  * @param deadlineMillis 0 if it had none
  * @param match present exactly if it went by name
+ * @param copiesUntilMillis until when only this outcome keeps a copy of its request from acting
  */
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 public record Ending(
@@ -30,7 +31,8 @@ public record Ending(
     boolean cancelRequested,
     @Nullable Milestones timeline,
     @Nullable Match match,
-    SettlementDate takersDate) {
+    SettlementDate takersDate,
+    long copiesUntilMillis) {
 
   /** Of a move, an issue or a redemption, which is done at once. */
   public static Ending local(Reference reference, Order order, ByteWriter scratch) {
@@ -46,7 +48,8 @@ public record Ending(
         false,
         null,
         null,
-        SettlementDate.NONE);
+        SettlementDate.NONE,
+        0);
   }
 
   @Nullable HashLock usedHash() {

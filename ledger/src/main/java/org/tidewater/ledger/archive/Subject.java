@@ -44,7 +44,11 @@ public record Subject(int kind, String owner, String text) {
     return new Subject(
         21,
         client.value(),
-        order.amendment() + " " + order.deadline().epochMillis() + "\n" + reference.composed());
+        order.amendment()
+            + " "
+            + order.withUtcTimes().deadline().epochMillis()
+            + "\n"
+            + reference.composed());
   }
 
   /** One client's controls of another's instruction. */

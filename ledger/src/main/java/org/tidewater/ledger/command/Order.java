@@ -291,19 +291,28 @@ public sealed interface Order {
           : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).means(atLevel(Ticket.LEVEL));
     }
 
-    /**
-     * The calendar may have moved the end of the day since. Up to 0.4.0, that end was stored by
-     * UTC, and a time at midnight UTC as a day.
-     */
+    /** The calendar may have moved the end of the day since, or an earlier release stored this. */
     private boolean hasTimesOf(Settle again) {
-      if (!(again.date instanceof SettlementDate.Moment time)) {
-        return date.equals(again.date) && deadline.equals(again.deadline);
+      if (date.meansTheSameAs(again.date)
+          && (deadline.equals(again.deadline) || (endsWithItsDay && again.endsWithItsDay))) {
+        return true;
       }
-      boolean leftToTheDay =
-          again.endsWithItsDay
-              && (endsWithItsDay || deadline.equals(BusinessCalendar.ALWAYS_OPEN.endOfDay(time)));
-      return (date.meansTheSameAs(time) || date.encodedMillis() == time.statedMillis())
-          && (leftToTheDay || deadline.equals(again.deadline));
+      Settle plain = again.withUtcTimes();
+      return date.meansTheSameAs(plain.date) && deadline.equals(plain.deadline);
+    }
+
+    /**
+     * With the times that 0.4.0 read from its request, which no calendar changes. It is only for
+     * knowing a copy of that request.
+     */
+    public Settle withUtcTimes() {
+      if (date instanceof SettlementDate.Moment time) {
+        return deferred(SettlementDate.decode(time.statedMillis(), time.offsetMinutes()), held)
+            .withDeadline(endsWithItsDay ? BusinessCalendar.ALWAYS_OPEN.endOfDay(time) : deadline);
+      }
+      return date.isDayThatEndsAt(deadline.epochMillis() + 1)
+          ? withDeadline(date.nominalDeadline())
+          : this;
     }
 
     /** Also the same before and after its ledger has added its route's level. */

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.context;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ public final class Context {
   private Revision alarmRevision = Revision.FIRST;
   private TotalsRule totalsRule = TotalsRule.NEVER_SET;
   private Runnable onRaise = () -> {};
-  private Runnable onNewCalendar = () -> {};
+  private final List<Runnable> onNewCalendar = new ArrayList<>();
   private Runnable onNewInstruments = () -> {};
   private Runnable onNewTolerances = () -> {};
 
@@ -86,7 +87,7 @@ public final class Context {
     boolean listsMore = next.instruments().size() > rulebook.instruments().size();
     rulebook = next;
     if (isNewCalendar) {
-      onNewCalendar.run();
+      onNewCalendar.forEach(Runnable::run);
     }
     if (areNewTolerances) {
       onNewTolerances.run();
@@ -105,7 +106,7 @@ public final class Context {
   }
 
   public void whenTheCalendarChanges(Runnable listener) {
-    onNewCalendar = listener;
+    onNewCalendar.add(listener);
   }
 
   public Headroom headroom() {

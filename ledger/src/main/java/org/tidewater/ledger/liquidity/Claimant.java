@@ -3,6 +3,7 @@ package org.tidewater.ledger.liquidity;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
@@ -45,6 +46,11 @@ public abstract class Claimant extends Row {
   public abstract int priority();
 
   public abstract Deadline deadline();
+
+  /** Its deadline, or the first cut-off after that moment if that may stop it sooner. */
+  public Deadline nextStop(BusinessCalendar calendar, long afterMillis) {
+    return deadline();
+  }
 
   public abstract Scope scope();
 

@@ -5,6 +5,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -121,7 +122,8 @@ public final class Pauses {
   }
 
   private long spareMillis(Claimant one) {
-    long expiryMillis = context.headroom().expiryMillis(one.scope(), one.deadline());
+    Deadline stop = one.nextStop(context.rulebook().calendar(), context.nowMillis());
+    long expiryMillis = context.headroom().expiryMillis(one.scope(), stop);
     return Math.max(0, expiryMillis - context.ladder().allowanceMillis() - context.nowMillis());
   }
 

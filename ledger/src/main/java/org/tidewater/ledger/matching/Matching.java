@@ -58,6 +58,7 @@ public final class Matching {
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
     context.whenTheTolerancesChange(this::lookAgainSoon);
+    context.whenTheCalendarChanges(this::lookAgainSoon);
   }
 
   /**
@@ -154,7 +155,7 @@ public final class Matching {
     return Math.min(secondLookMillis(), context.nowMillis() + Math.max(1, leftMillis / 4));
   }
 
-  /** A wider tolerance may let an open taker have a ticket that it had to leave. */
+  /** A wider tolerance or a longer day may let an open taker have a ticket that it had to leave. */
   private void lookAgainSoon() {
     listings.sweep().start();
     sweep();

@@ -296,7 +296,7 @@ public final class Recovery {
       }
       case Command.Compared comparison -> note(comparison);
       case Rebuilding _ -> throw new IllegalArgumentException("a rebuild applies its own steps");
-      case Command.SealKey(Secret key) -> context.seals().setKey(key);
+      case Command.SealKey(Secret key) -> context.seals().begin(key);
       case Command.Excused(LedgerName child) -> {
         if (whyNotExcusable(child) == null && excused.add(child)) {
           context.closures().set(child, true);

@@ -98,7 +98,7 @@ public final class Oversight {
   /** What an instruction would be told because a proposed move has its reference, or null. */
   public @Nullable Result rehearse(Command.Instruct request, long nowMillis) {
     Proposal earlier = proposals.concerning(request);
-    if (earlier == null) {
+    if (earlier == null || earlier.state() == Proposal.State.APPROVED || isOvertaken(earlier)) {
       return null;
     }
     return earlier.lapsesMillis() <= nowMillis ? endOf(earlier) : answerOf(earlier, request);

@@ -79,6 +79,7 @@ public final class Counterparties {
   /** With the aliases of each newest card that is trusted. */
   private final Names names;
 
+  private final RevokedAliases revokedAliases = new RevokedAliases();
   private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
 
   // An instruction asks for its counterparty more than once.
@@ -113,7 +114,7 @@ public final class Counterparties {
   /** By the name on its card, or by a BIC or LEI there. */
   public @Nullable Counterparty find(PartyName name) {
     if (!name.equals(lastSought)) {
-      lastFound = names.numberOf(name);
+      lastFound = numberOf(name);
       lastSought = name;
     }
     return lastFound == 0 ? null : get(lastFound);
@@ -125,6 +126,11 @@ public final class Counterparties {
 
   public int count() {
     return all.size();
+  }
+
+  private int numberOf(PartyName name) {
+    int trusted = names.numberOf(name);
+    return trusted != 0 ? trusted : revokedAliases.numberOf(name);
   }
 
   private @Nullable Contact contactOf(PartyName name) {
@@ -195,6 +201,7 @@ public final class Counterparties {
       doorsMillis = context.nowMillis() + DOORS_MILLIS;
     }
     list(counterparty);
+    revokedAliases.replace(counterparty.number, card);
     post.loans.prepare();
     counterparty.keys.knock();
     Channel channel = post.channels.get(counterparty.number - 1);
@@ -251,15 +258,18 @@ public final class Counterparties {
   }
 
   private @Nullable Refusal revoke(Carding.Revoke revoke) {
-    Contact counterparty = contactOf(revoke.name());
-    if (counterparty == null) {
+    int number = numberOf(revoke.name());
+    if (number == 0) {
       return Refusal.UNKNOWN_COUNTERPARTY;
     }
+    Contact counterparty = post.contact(number);
+    List<PartyName> known = get(number).names();
     unlist(counterparty);
     boolean wasTrusted = counterparty.keys.revoke(revoke.upToGeneration());
     list(counterparty);
     if (counterparty.keys.isEmpty()) {
-      post.siblings.forget(counterparty.number);
+      post.siblings.forget(number);
+      revokedAliases.add(known, number);
     }
     if (wasTrusted) {
       post.tell(listener -> listener.revoked(get(counterparty.number)));
@@ -447,7 +457,8 @@ public final class Counterparties {
         post.mailbox.section(),
         new Section("counterparties", this::freeze, this::restore),
         post.loans.section(),
-        post.siblings.section());
+        post.siblings.section(),
+        revokedAliases.section());
   }
 
   private Frozen freeze() {

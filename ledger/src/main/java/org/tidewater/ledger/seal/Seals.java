@@ -63,6 +63,28 @@ public final class Seals {
   private @Nullable Cipher masks;
   private @Nullable Cipher macs;
 
+  /**
+   * False for good in books that 0.4.0 began, or a sale that is sent again could change its hash.
+   */
+  private boolean marksTickets;
+
+  public boolean marksTickets() {
+    return marksTickets;
+  }
+
+  public Section ticketMarks() {
+    return Section.flat(
+        "ticket-marks",
+        out -> out.writeBoolean(marksTickets),
+        in -> marksTickets = in.readBoolean());
+  }
+
+  /** Takes a key from the log. */
+  public void begin(Secret drawn) {
+    marksTickets |= !hasKey();
+    setKey(drawn);
+  }
+
   public boolean hasKey() {
     return key != null;
   }
@@ -132,7 +154,7 @@ public final class Seals {
 
   /** The secret of an issuer by ticket, with its {@link Mark} where a match by notes puts it. */
   public Secret marked(Secret own, ClientId client, Reference reference, Hasher hasher) {
-    if (!hasKey()) {
+    if (!marksTickets) {
       return own;
     }
     HashLock stem = hasher.hash(Mark.stem(own));

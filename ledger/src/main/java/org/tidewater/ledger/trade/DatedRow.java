@@ -2,9 +2,13 @@ package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.FailCause;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -69,6 +73,14 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
     set(KEEPS_HOURS, does);
   }
 
+  int cutOffSecond(BusinessCalendar calendar) {
+    boolean isTrade = kind() == Kind.TRADE;
+    Tree tree = tree(has(Direction.OUT) ? Direction.OUT : Direction.IN);
+    return calendar
+        .hours()
+        .cutOff(isTrade || tree == Tree.SECURITIES, isTrade || tree == Tree.CASH);
+  }
+
   /** The last day for which a fail is on record, or 0. */
   int failedDay() {
     return (int) get(FAILED_DAY);
@@ -105,7 +117,9 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
   }
 
   void readDays(ByteReader in) {
-    setDays((int) in.readVarint(), (int) in.readVarint());
+    // 0.4.0 stored no day for one that had matched a time. Its order has given it its own.
+    int day = (int) in.readVarint();
+    setDays(day == 0 ? day() : day, (int) in.readVarint());
     int failedDay = (int) in.readVarint();
     int cause = in.readByte();
     noteFail(failedDay, CAUSES[cause & ~HAS_EARLIER]);

@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
@@ -17,7 +18,6 @@ import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
@@ -115,8 +115,12 @@ final class Days {
   void begin(PartyRow row, Order.Settle order) {
     row.setDays(dayOf(order), 0);
     if (row.day() == 0) {
-      // Only an order of level 0 has a day here, and that opens at midnight UTC.
-      row.setTimes(BusinessCalendar.ALWAYS_OPEN.opensMillis(order.date()), order.deadline());
+      // An order of level 0 knows no calendar.
+      row.setTimes(
+          order.level() == 0
+              ? BusinessCalendar.ALWAYS_OPEN.opensMillis(order.date())
+              : opensMillis(order.date()),
+          order.deadline());
       return;
     }
     row.setOpensWithItsDay(order.date().isDay());
@@ -136,7 +140,7 @@ final class Days {
                 > context.nowMillis() + Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS;
     int day = agreed.date().isDay() ? (int) agreed.date().epochDay() : row.day();
     row.setDays(day, statesNone ? row.dueDay() : 0);
-    row.setTimes(calendar().opensMillis(agreed.date()), agreed.deadline());
+    row.setTimes(opensMillis(agreed.date()), agreed.deadline());
   }
 
   /**
@@ -147,7 +151,7 @@ final class Days {
     if (row.dueDay() == 0) {
       return new Window(0, nextOpeningMillis(row), row.deadline());
     }
-    int second = cutOffSecond(row);
+    int second = row.cutOffSecond(calendar());
     if (!row.isByName()) {
       // A ticket's taker may have no date of its own, or a time.
       long opensMillis = row.opensWithItsDay() ? firstOpeningMillis(row) : row.notBeforeMillis();
@@ -164,6 +168,15 @@ final class Days {
     return new Window(dueDay, calendar().opensMillis(dueDay), cutOff(dueDay, second));
   }
 
+  /** A time whose day has been closed since it was instructed waits for the next opening. */
+  private long opensMillis(SettlementDate date) {
+    int day = (int) date.epochDay();
+    long statedMillis = calendar().opensMillis(date);
+    return !date.isStated() || calendar().isOpen(day)
+        ? statedMillis
+        : Math.max(statedMillis, calendar().opensMillis(calendar().after(day, 1)));
+  }
+
   /** Its date may have been closed since it was instructed. */
   private long firstOpeningMillis(PartyRow row) {
     return calendar().opensMillis(SettlementDate.ofDay(row.day()));
@@ -171,12 +184,12 @@ final class Days {
 
   /** Of one that has a day, and a deadline that either side has stated. */
   private long nextOpeningMillis(PartyRow row) {
-    long agreedMillis = row.isByName() ? calendar().opensMillis(row.jointDate()) : 0;
+    long agreedMillis = row.isByName() ? opensMillis(row.jointDate()) : 0;
     long firstMillis = Math.max(firstOpeningMillis(row), agreedMillis);
     return row.keepsBusinessHours()
         ? Math.max(
             firstMillis,
-            calendar().opensMillis(firstNotOver(cutOffSecond(row), context.nowMillis())))
+            calendar().opensMillis(firstNotOver(row.cutOffSecond(calendar()), context.nowMillis())))
         : firstMillis;
   }
 
@@ -185,7 +198,7 @@ final class Days {
     if (!row.keepsBusinessHours() || row.dueDay() != 0 || row.day() == 0) {
       return Timers.NEVER;
     }
-    int second = cutOffSecond(row);
+    int second = row.cutOffSecond(calendar());
     long nowMillis = context.nowMillis();
     return calendar().millisAt(firstNotOver(second, nowMillis), second) - marginMillis(nowMillis);
   }
@@ -220,14 +233,6 @@ final class Days {
 
   private boolean mayBeMatched(PartyRow row) {
     return row.hasListing() && parties.naming().matching().isBound(row.number());
-  }
-
-  private int cutOffSecond(PartyRow row) {
-    boolean isTrade = row.kind() == Kind.TRADE;
-    Tree tree = row.tree(row.has(Direction.OUT) ? Direction.OUT : Direction.IN);
-    return calendar()
-        .hours()
-        .cutOff(isTrade || tree == Tree.SECURITIES, isTrade || tree == Tree.CASH);
   }
 
   private Deadline cutOff(int day, int second) {
@@ -305,5 +310,23 @@ final class Days {
             row.isByName() ? lastDay(row.day(), row.isMatched()) : row.day(),
             row.failedDay(),
             row.failedDay() == 0 ? null : row.failCause());
+  }
+
+  /**
+   * After a change of the calendar. One with a day reviews its hours whenever it wakes. One with a
+   * time is given them here.
+   */
+  void wake(PartyRow row) {
+    if (row.day() != 0) {
+      parties.setTimer(row, context.nowMillis());
+    } else if (row.notBeforeMillis() != 0) {
+      Order.Settle order = row.order(Abridgement.BRIEF);
+      long opensMillis = opensMillis(row.isByName() ? row.jointDate() : order.date());
+      if (order.level() > 0 && opensMillis != row.notBeforeMillis()) {
+        parties.setTimer(row, Timers.NEVER);
+        row.setTimes(opensMillis, row.deadline());
+        parties.setTimer(row, context.nowMillis());
+      }
+    }
   }
 }

@@ -321,14 +321,7 @@ public final class LostWork {
         || order.byName() != null) {
       return request;
     }
-    Command.Instruct marked =
-        request.withSecret(rebuild.marked(own, request.client(), request.reference()));
-    // Release 0.4.0 left no mark, and a copy of what it took must have the hash that it gave.
-    boolean mayBeOlder =
-        traces.of(request) != null
-            || (context.isRaised(Alarm.REBUILT)
-                && rebuild.lostFromMillis() <= context.upgradedMillis());
-    return mayBeOlder && traces.of(marked) == null ? request : marked;
+    return request.withSecret(rebuild.marked(own, request.client(), request.reference()));
   }
 
   /** Whether a person must say if it is new, or has settled and lost its trace. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
@@ -134,6 +135,17 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   void agreeOn(Deadline deadline, SettlementDate date) {
     setTimes(notBeforeMillis(), deadline);
     setJointDate(date);
+  }
+
+  /** Either side of a dated trade by name may be one that settles only in business hours. */
+  @Override
+  public Deadline nextStop(BusinessCalendar calendar, long afterMillis) {
+    if (!isByName() || !is(JOINT_DATE)) {
+      return deadline();
+    }
+    int second = cutOffSecond(calendar);
+    long cutOffMillis = calendar.millisAt(calendar.firstOpenAfter(afterMillis, second), second);
+    return new Deadline(Math.min(cutOffMillis, deadline().epochMillis()));
   }
 
   SettlementDate takersDate() {

@@ -97,8 +97,8 @@ public final class Parties {
     this.relays = relays;
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
-    this.wakeups = new Wakeups(context, table, timers);
     this.days = new Days(context, this, journal);
+    this.wakeups = new Wakeups(context, table, timers, days);
     this.dateDoors = new DateDoors(context, table, counterparties.replies());
     this.dateNotes =
         new DateNotes(

@@ -11,9 +11,11 @@ import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.SettlementDate;
 
 /** One open instruction, and how far it has come. {@link Party} is what it does. */
 final class PartyRow extends NamedRow {
@@ -160,7 +162,7 @@ final class PartyRow extends NamedRow {
   }
 
   boolean isWilling() {
-    return isOpen() && !isHeld() && !awaitsMatch();
+    return isOpen() && phase() != Phase.CHANGING_DAY && !isHeld() && !awaitsMatch();
   }
 
   @Override
@@ -453,6 +455,15 @@ final class PartyRow extends NamedRow {
         isCancelRequested(),
         timeline(expiryMillis),
         match(),
-        takersDate());
+        takersDate(),
+        copiesUntilMillis());
+  }
+
+  /** 0.4.0 kept no record of the versions that it replaced, which may have had any deadline. */
+  private long copiesUntilMillis() {
+    boolean hasUnknownVersions = isByName() && original() != 0 && earlier() == null;
+    return hasUnknownVersions
+        ? instructedMillis() + Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS
+        : instructedDeadlineMillis();
   }
 }

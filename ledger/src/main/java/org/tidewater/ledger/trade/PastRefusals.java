@@ -173,7 +173,8 @@ final class PastRefusals {
 
   static int contentOf(Order order) {
     ByteWriter out = new ByteWriter();
-    OrderCodec.write(order.simplified(), out);
+    Order plain = order instanceof Order.Settle settle ? settle.withUtcTimes() : order;
+    OrderCodec.write(plain.simplified(), out);
     return Damage.checksum(out.toArray(), 0, out.size());
   }
 }

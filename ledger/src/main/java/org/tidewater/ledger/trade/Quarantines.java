@@ -52,12 +52,12 @@ public final class Quarantines {
     List<PartyRow> rows =
         PartyTable.oldestFirst(
             parties.table().rows(), row -> row.quarantine() == Quarantine.IN_FORCE);
-    Predicate<Order.Settle> mayBeACopy = lostWork.traces().likeAnUnclaimedGuess();
+    Predicate<Order.Settle> mayBeACopy = lostWork.traces().likeAnUnclaimedSettlement();
     Set<Long> lifted = new TreeSet<>();
     for (PartyRow row : rows) {
       if (lostWork.isHalfFound(row) && !row.hold().isHeld()) {
         row.setHold(row.hold().heldBy(Subtree.WHOLE));
-      } else if (row.awaitsMatch() && mayBeACopy.test(row.order())) {
+      } else if ((row.awaitsMatch() || !row.isByName()) && mayBeACopy.test(row.order())) {
         row.setHold(row.hold().asLookAlike());
       }
       row.become(Quarantine.NONE);

@@ -82,22 +82,33 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
   }
 
   /**
-   * A guess bears no mark, and changes with the deadline. So an order may be the copy of a trade
-   * that nothing has claimed, if only their legs are alike.
+   * A hash changes with the deadline. So an order whose secret bears no mark may be the copy of a
+   * settlement that nothing has claimed, if only their legs are alike.
    */
-  Predicate<Order.Settle> likeAnUnclaimedGuess() {
+  Predicate<Order.Settle> likeAnUnclaimedSettlement() {
     Map<Leg, List<Settlement>> byLeg =
         suspense
             .after(null)
             .map(SuspenseEntry::settlement)
             .collect(Collectors.groupingBy(Settlement::leg));
     return order ->
-        order.securities() != null
-            && byLeg.getOrDefault(order.securities().leg(), List.of()).stream()
+        lacksAMark(order)
+            && byLeg
+                .getOrDefault(
+                    Objects.requireNonNull(
+                            order.securities() != null ? order.securities() : order.cash())
+                        .leg(),
+                    List.of())
+                .stream()
                 .map(leg -> leg.attempt().hash())
                 .anyMatch(hash ->
-                    under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()))
-            && naming.guessOf(order).findAny().isPresent();
+                    under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
+  }
+
+  private boolean lacksAMark(Order.Settle order) {
+    return order.byName() != null
+        ? naming.guessOf(order).findAny().isPresent()
+        : order.holdsSecret() && !context.seals().marksTickets();
   }
 
   /** Whether it may be the copy of a taker whose legs an operator has booked. */

@@ -12,10 +12,12 @@ final class Wakeups {
   private final Context context;
   private final PartyTable table;
   private final PartyTimers timers;
+  private final Days days;
   private final Sweep byExpiry;
   private final Sweep byCalendar;
 
-  Wakeups(Context context, PartyTable table, PartyTimers timers) {
+  Wakeups(Context context, PartyTable table, PartyTimers timers, Days days) {
+    this.days = days;
     this.context = context;
     this.table = table;
     this.timers = timers;
@@ -61,8 +63,8 @@ final class Wakeups {
   }
 
   private void wakeIfDated(PartyRow row) {
-    if (row.day() != 0 && row.isOpen()) {
-      timers.set(row, context.nowMillis());
+    if (row.isOpen()) {
+      days.wake(row);
     }
   }
 

@@ -2,9 +2,7 @@ package org.tidewater.replica.log;
 
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
-import java.util.Set;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -44,10 +42,10 @@ public record Losses(Map<Loss, Integer> terms) {
   }
 
   /** Those that a leader of this term came too early to answer for. */
-  public Set<Loss> since(int term) {
-    Set<Loss> open = EnumSet.allOf(Loss.class);
-    open.removeIf(loss -> !has(loss, term));
-    return open;
+  public Losses since(int term) {
+    Map<Loss, Integer> open = copyOf(terms);
+    open.values().removeIf(last -> last < term);
+    return new Losses(open);
   }
 
   /** The first term whose leader comes after them all. */

@@ -1,6 +1,7 @@
 package org.tidewater.replica.member;
 
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.kept.Comeback;
 import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.Loss;
+import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.member.FitnessMachine.Event;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
@@ -169,12 +171,17 @@ public final class Admission {
 
   /** For a new leader: the losses that no earlier one has answered for in its log. */
   public Set<Loss> unansweredLosses() {
-    Set<Loss> losses =
-        context.store().losses().since(log.ledger().recovery().protection().startedTerm());
+    Set<Loss> losses = EnumSet.noneOf(Loss.class);
+    losses.addAll(savedAndUnanswered().terms().keySet());
     if (start.evidence(false).latestMark().isAfter(log.lastFilled())) {
       losses.add(Loss.GIVEN_UP); // Peers that were vouched for went on without this mark.
     }
     return losses;
+  }
+
+  /** One that is answered travels with the log, and must not pass to a disk of another history. */
+  private Losses savedAndUnanswered() {
+    return context.store().losses().since(log.ledger().recovery().protection().startedTerm());
   }
 
   /** Whether every process of the group remembers just the controls that these books have. */
@@ -245,7 +252,7 @@ public final class Admission {
         restored,
         context.store().timeMillis(),
         log.runAtEnd(),
-        context.store().losses());
+        savedAndUnanswered());
   }
 
   private RaftGroup raft() {

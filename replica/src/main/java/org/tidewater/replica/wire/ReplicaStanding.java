@@ -15,7 +15,7 @@ import org.tidewater.replica.log.Vote;
  * @param restored its books are as read from a backup, so an operator gives up all that came later
  * @param savedMillis the agreed time that it last saved, or 0
  * @param run the keeper's run, if the last turn in its log covers the ledger
- * @param losses those that its disk has saved
+ * @param losses those that its disk has saved, and that its books have not answered for
  */
 public record ReplicaStanding(
     int term,

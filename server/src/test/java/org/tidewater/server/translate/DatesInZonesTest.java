@@ -15,8 +15,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.text.SettlementDay;
 import org.tidewater.files.iso.Sese024;
 import org.tidewater.files.iso.Writer;
+import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Milestones;
@@ -29,6 +31,7 @@ import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.SettlementDate;
@@ -88,6 +91,35 @@ class DatesInZonesTest {
           receipt(null, stated).with(InstructionField.TICKET, order.ticketFor(HASH).text());
       assertThat(order(taker).deadline()).isEqualTo(order.deadline());
     }
+  }
+
+  @Test
+  void aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt() {
+    for (int hour = 0; hour < 24; hour++) {
+      OffsetDateTime time = at(hour);
+      LocalDate utcDay = SettlementDay.of(time.toInstant());
+      Order.Settle copy = order(receipt(time.toString(), null));
+      assertIsCopyOf(
+          copy,
+          copy.deferred(
+                  SettlementDate.decode(
+                      millis(hour), utcDay.equals(DAY) ? 0 : zone.getTotalSeconds() / 60),
+                  false)
+              .withDeadline(
+                  new Deadline(
+                      SettlementDay.cutOff(utcDay.isAfter(DAY) ? utcDay : DAY).toEpochMilli())));
+    }
+    assertIsCopyOf(
+        order(receipt(DAY.toString(), SettlementDay.cutOff(DAY).atOffset(zone).toString())),
+        order(receipt(DAY.toString(), null)));
+  }
+
+  private static void assertIsCopyOf(Order.Settle copy, Order.Settle stored) {
+    ClientId client = new ClientId("desk");
+    Reference reference = new Reference("r");
+    assertThat(stored.isRepeatedBy(copy)).isTrue();
+    assertThat(Subject.version(client, reference, copy))
+        .isEqualTo(Subject.version(client, reference, stored));
   }
 
   @Test

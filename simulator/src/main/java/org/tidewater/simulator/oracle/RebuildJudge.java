@@ -6,10 +6,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
@@ -18,8 +21,10 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -139,25 +144,105 @@ public final class RebuildJudge {
             "after a rebuild, " + hash + " has settled for " + count + " of its parties");
       }
     });
+    Set<Asset> assets = new TreeSet<>(expected.keySet().stream().map(Pocket::asset).toList());
     for (LedgerName ledger : cluster.topology().names()) {
-      Balances read =
-          cluster.books(ledger).allBalances(new BalanceQuery(null, null, null, 1, null, 1)).get();
-      if (!(read instanceof Balances.Page page)) {
-        throw Promise.CONSERVATION.broken(ledger + " answers " + read);
-      }
-      for (Balances.Row row : page.accounts()) {
-        row.holdings()
-            .forEach(held ->
-                expected.merge(
-                    new Pocket(ledger, row.account(), held.asset()),
-                    -held.balance().units(),
-                    Long::sum));
+      Set<Asset> overdrawn = overdrawnAt(ledger, expected);
+      // The ledger rightly refuses to read those.
+      expected
+          .keySet()
+          .removeIf(one -> one.ledger().equals(ledger) && overdrawn.contains(one.asset()));
+      if (overdrawn.isEmpty()) {
+        subtractBalances(ledger, null, expected);
+      } else {
+        assets.stream()
+            .filter(asset -> !overdrawn.contains(asset))
+            .forEach(asset -> subtractBalances(ledger, asset, expected));
       }
     }
     expected.values().removeIf(units -> units == 0);
     if (!expected.isEmpty()) {
       throw Promise.CONSERVATION.broken("after a rebuild, these lack so much: " + expected);
     }
+  }
+
+  private void subtractBalances(LedgerName ledger, @Nullable Asset asset, Map<Pocket, Long> from) {
+    Balances read =
+        cluster.books(ledger).allBalances(new BalanceQuery(null, null, asset, 1, null, 1)).get();
+    if (!(read instanceof Balances.Page page)) {
+      throw Promise.CONSERVATION.broken(ledger + " answers " + read);
+    }
+    for (Balances.Row row : page.accounts()) {
+      for (Balances.Holding held : row.holdings()) {
+        from.merge(
+            new Pocket(ledger, row.account(), held.asset()), -held.balance().units(), Long::sum);
+      }
+    }
+  }
+
+  /** Whether it is a debit that an instruction has claimed, and that its accounts cannot pay. */
+  public static boolean awaitsFunds(SuspenseEntry entry) {
+    return entry.owner() != null && entry.owner().origin() != null;
+  }
+
+  /**
+   * An instruction may have paid with what an internal trade brought in, which was lost for good. A
+   * debit may wait only if the outcomes really do overdraw one of its accounts.
+   */
+  private Set<Asset> overdrawnAt(LedgerName ledger, Map<Pocket, Long> expected) {
+    Set<Asset> assets = new TreeSet<>();
+    for (SuspenseEntry entry :
+        cluster
+            .books(ledger)
+            .rebuild()
+            .suspense()
+            .after(null)
+            .filter(RebuildJudge::awaitsFunds)
+            .toList()) {
+      Split owed = requireNonNull(entry.owner()).split();
+      if (!cluster.topology().names(LedgerKind.INSTITUTION).contains(ledger)
+          || owed.allocations().stream()
+              .allMatch(share ->
+                  expected.getOrDefault(new Pocket(ledger, share.account(), owed.asset()), 0L)
+                      >= 0)) {
+        throw Promise.CONSERVATION.broken(ledger + " should be able to pay " + entry);
+      }
+      assets.add(owed.asset());
+    }
+    return assets;
+  }
+
+  /** Of a network at rest: an account that lacks a settlement which was told has no fresh read. */
+  public void judgeReads() {
+    told.forEach((paper, status) -> {
+      Instruction now = lookUp(paper);
+      boolean hasALeg = isSettled(paper) || (now != null && now.isDecided());
+      if (status == Status.SETTLED
+          && !hasALeg
+          && paper.request().order() instanceof Order.Settle order) {
+        for (Split leg : Stream.of(order.gives(), order.gets()).filter(Objects::nonNull).toList()) {
+          if (hasFreshRead(paper.ledger(), leg.allocations().getFirst().account(), leg.asset())) {
+            throw Promise.CONSERVATION.broken(
+                "a fresh read of %s lacks %s".formatted(leg.asset(), paper.request().reference()));
+          }
+        }
+      }
+    });
+  }
+
+  /** Follows the SYNCs that such a read would send. */
+  private boolean hasFreshRead(LedgerName ledger, AccountPath account, Asset asset) {
+    LedgerName asker = null;
+    for (LedgerName at = ledger; at != null; ) {
+      LedgerReader books = cluster.books(at);
+      if (books.rebuild().mayLackSettlement(asset.tree(), asker)) {
+        return false;
+      }
+      LedgerName next = books.syncTarget(asset.tree(), asker);
+      asker = at;
+      at = next;
+    }
+    return cluster.books(ledger).balances(new BalanceQuery(account, null, asset, 0, null, 1))
+        instanceof Balances.Page;
   }
 
   /** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */

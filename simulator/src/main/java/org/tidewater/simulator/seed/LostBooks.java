@@ -79,6 +79,7 @@ public final class LostBooks {
       }
       strike(drawVictims());
       operators.finish();
+      judge.judgeReads();
       if (!keepsToTheRunbook) {
         operators.clearAlarms();
       }

@@ -21,9 +21,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
-import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
@@ -213,7 +211,9 @@ final class NightShift {
     return false;
   }
 
-  /** Once clients have sent everything again. */
+  /**
+   * Once clients have sent everything again. The judge must account for a debit that awaits funds.
+   */
   void demandEmptySuspense() {
     Supplier<List<String>> left =
         () ->
@@ -224,33 +224,14 @@ final class NightShift {
                         .rebuild()
                         .suspense()
                         .after(null)
+                        .filter(entry -> !RebuildJudge.awaitsFunds(entry))
                         .map(entry ->
                             ledger + " has " + entry.settlement() + " for " + entry.owner()))
                 .toList();
     BooleanSupplier isEmpty = () -> cluster.isWhole() && left.get().isEmpty();
-    if (!cluster.pollUntil(isEmpty, PATIENCE_MILLIS)
-        && !(fundWhatWaits() && cluster.pollUntil(isEmpty, PATIENCE_MILLIS))) {
+    if (!cluster.pollUntil(isEmpty, PATIENCE_MILLIS)) {
       throw Promise.NEVER_ONE_LEG.broken("nobody claims what is in suspense: " + left.get());
     }
-  }
-
-  /**
-   * An instruction may have paid with what an internal trade brought in, which was lost for good.
-   * Returns false unless an institution has such a debit.
-   */
-  private boolean fundWhatWaits() {
-    int papers = clients.papers().size();
-    for (LedgerName ledger : cluster.topology().names(LedgerKind.INSTITUTION)) {
-      cluster
-          .books(ledger)
-          .rebuild()
-          .suspense()
-          .after(null)
-          .map(SuspenseEntry::owner)
-          .filter(owner -> owner != null && owner.origin() != null)
-          .forEach(owner -> clients.topUp(ledger, requireNonNull(owner).split()));
-    }
-    return clients.papers().size() > papers;
   }
 
   private void reopen(LedgerName ledger) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
@@ -177,26 +176,11 @@ final class PaperTrail {
 
   private void transfer(
       LedgerName payer, LedgerName receiver, Asset asset, long units, boolean isBlock) {
-    transfer(payer, receiver, ledger -> split(ledger, asset, units, isBlock));
-  }
-
-  /** The root pays these accounts so much. */
-  void topUp(LedgerName receiver, Split lacked) {
-    transfer(
-        topology.root(lacked.asset().tree()),
-        receiver,
-        ledger ->
-            ledger.equals(receiver)
-                ? lacked
-                : Split.of(lacked.asset(), lacked.leg().amount(), Simulation.mainAccount(ledger)));
-  }
-
-  private void transfer(LedgerName payer, LedgerName receiver, Function<LedgerName, Split> legAt) {
     deal(
         receiver,
         payer,
         (ledger, scope, deadline) -> {
-          Split leg = legAt.apply(ledger);
+          Split leg = split(ledger, asset, units, isBlock);
           boolean isCash = leg.asset().tree() == Tree.CASH;
           return new Order.Settle(
               ledger.equals(payer) ? Side.DELIVER : Side.RECEIVE,

@@ -1,0 +1,65 @@
+package org.tidewater.ledger.trade;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.oversight.Proposals;
+
+/** Cancels, holds, releases and changes of priority. */
+record Controls(
+    Context context,
+    Parties parties,
+    References references,
+    LostWork lostWork,
+    PastRefusals refusals,
+    Proposals proposals) {
+  Result apply(Control request, @Nullable Grant signer) {
+    ClientId client = signer == null ? request.client() : signer.client();
+    Result.Refused bound = refusals.binding(request, client);
+    if (bound != null) {
+      return bound;
+    }
+    Subtree sender = signer == null ? Subtree.WHOLE : signer.subtree();
+    PartyRow row = parties.table().find(request.client(), request.reference());
+    if (row != null) {
+      Party party = parties.party(row);
+      Result result =
+          switch (request) {
+            case Command.Cancel _ -> lostWork.cancel(row, sender);
+            case Control.Prioritise change -> party.prioritise(change);
+            case Control.Hold change when !change.held() && lostWork.barsRelease(row) ->
+                LostWork.HALF_FOUND;
+            case Control.Hold change -> party.changeHold(change, sender);
+          };
+      if (result instanceof Result.Refused) {
+        refusals.note(request);
+        return result;
+      }
+      context.runErrands();
+    }
+    Instruction state = references.lookUp(request.client(), request.reference(), Abridgement.BRIEF);
+    if (state == null) {
+      return unknown(request, client);
+    }
+    refusals.note(request);
+    return new Result.Accepted(state, false);
+  }
+
+  Result unknown(Control control, ClientId sender) {
+    if (sender.equals(control.client())
+        && proposals.hasMove(sender, control.reference(), context.nowMillis())) {
+      return new Result.Refused(Refusal.MOVE_IS_WAITING, Field.REFERENCE);
+    }
+    refusals.noteUnknown(control, sender);
+    return new Result.Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
+  }
+}

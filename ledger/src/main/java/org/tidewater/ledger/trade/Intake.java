@@ -1,0 +1,160 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.oversight.Oversight;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
+
+/** Judges an instruction, and starts or books one that is new and sound. */
+record Intake(
+    Context context,
+    Book book,
+    Parties parties,
+    Archive archive,
+    References references,
+    Vetting vetting,
+    LostWork lostWork,
+    PastRefusals refusals,
+    Amendments amendments,
+    Credentials credentials,
+    Oversight oversight) {
+  Result rehearse(Command.Instruct instruct, long nowMillis) {
+    Result answer = references.answerUnvetted(instruct);
+    return answer != null
+        ? answer
+        : lostWork
+            .check(vetting, instruct, hashOfSecret(instruct), nowMillis)
+            .filter(refused -> refused.reason() != Refusal.OVERLOADED)
+            .map(Result.class::cast)
+            .orElse(Result.DONE);
+  }
+
+  @Nullable Refusal whyClosed() {
+    Refusal stop = references.whyStopped();
+    return stop != null ? stop : whyFull(archive.keptWeight());
+  }
+
+  private @Nullable Refusal whyFull(long keptWeight) {
+    if (keptWeight + parties.weight() >= context.limits().keptInstructions()) {
+      return Refusal.HISTORY_FULL;
+    }
+    return context.memory().hasRoomForInstruction() ? null : Refusal.MEMORY_FULL;
+  }
+
+  Result instruct(Command.Instruct request) {
+    archive.seed(request.entropy());
+    Result result = judge(request);
+    if (result instanceof Result.Refused refused) {
+      refusals.note(request, refused);
+    }
+    return result;
+  }
+
+  private Result judge(Command.Instruct request) {
+    Result answer = references.answerUnvetted(request);
+    if (answer != null) {
+      return answer;
+    }
+    Refusal full = whyFull(archive.trim());
+    if (full != null || oversight.list().isOutOfTurn()) {
+      return new Result.Refused(full != null ? full : Refusal.OUT_OF_TURN, Field.NONE);
+    }
+    if (request.secret() == null
+        && request.order() instanceof Order.Settle order
+        && order.byName() != null) {
+      return new Result.Refused(Refusal.BAD_SECRET, Field.NONE);
+    }
+    HashLock drawn = hashOfSecret(request);
+    Optional<Result.Refused> refused = lostWork.check(vetting, request, drawn, context.nowMillis());
+    if (refused.isPresent()) {
+      return refused.get();
+    }
+    Instruction state = carryOut(request, drawn);
+    context.runErrands();
+    return new Result.Accepted(state, true);
+  }
+
+  private @Nullable HashLock hashOfSecret(Command.Instruct request) {
+    Secret secret = request.secret();
+    return secret != null
+            && request.order() instanceof Order.Settle settle
+            && settle.holdsSecret()
+            && settle.byName() == null
+        ? context.hasher().hash(secret)
+        : null;
+  }
+
+  private Instruction start(
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+    parties.allocator().pauses().stir(request.entropy());
+    refusals.noteDate(request);
+    PartyRow row = startParty(request, order, drawn);
+    context.runErrands();
+    return row.isFinished()
+        ? requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE))
+        : parties.views().of(row, request.reference(), order, parties.views().waitOf(row));
+  }
+
+  private PartyRow startParty(
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+    boolean stopped = oversight.stops(request);
+    if (order.amendment() > 0 && references.isKnown(request)) {
+      return amendments.replace(request, credentials.subtreeOf(request.client()), stopped);
+    }
+    HoldState hold = HoldState.NEVER_HELD;
+    if (order.held()) {
+      hold = hold.heldBy(credentials.subtreeOf(request.client()));
+    } else if (context.isInQuarantine() || lostWork.traces().of(request) != null) {
+      // It may be an old one that is sent again, and whose cancel was lost.
+      hold = hold.doubtedBy(credentials.subtreeOf(request.client()));
+    }
+    if (stopped) {
+      hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
+    }
+    if (order.byName() != null) {
+      return parties.startByName(request, hold, 0);
+    }
+    HashLock hash = drawn != null ? drawn : requireNonNull(order.ticket()).hash();
+    return parties.start(
+        request, hash, drawn == null && vetting.isShadowed(request.client(), hash), hold);
+  }
+
+  private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
+    switch (request.order()) {
+      case Order.Settle settle -> {
+        Order.Settle taken = vetting.asTaken(settle, request.secret());
+        return start(request.with(taken), taken, drawn);
+      }
+      case Order.Move move -> {
+        Cause cause = Cause.local(Cause.Kind.MOVE, request);
+        book.debit(ResolvedLeg.of(book.get(move.from()), move.leg()), cause);
+        book.credit(ResolvedLeg.of(book.get(move.to()), move.leg()), cause);
+      }
+      case Order.Issue(AccountPath account, Leg leg) ->
+          book.credit(
+              ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.ISSUE, request));
+      case Order.Redeem(AccountPath account, Leg leg) ->
+          book.debit(
+              ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.REDEEM, request));
+    }
+    return archive.addDone(request.client(), request.reference(), request.order());
+  }
+}

@@ -1,0 +1,103 @@
+package org.tidewater.ledger.trade;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.context.Context;
+
+/** What each reference stands for already, and so what a request under it is told. */
+record References(
+    Context context,
+    Parties parties,
+    Archive archive,
+    LostWork lostWork,
+    PastRefusals refusals,
+    Amendments amendments) {
+  private static final Result CONFLICT =
+      new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+  private static final Result UNCLEAR =
+      new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
+
+  @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement abridgement) {
+    PartyRow row = parties.table().find(client, reference);
+    return row != null
+        ? parties.views().of(row, abridgement)
+        : archive.find(client, reference, abridgement);
+  }
+
+  /** The answer that does not depend on the order's terms being sound, or null. */
+  @Nullable Result answerUnvetted(Command.Instruct request) {
+    boolean hasSettled = lostWork.traces().of(request) != null;
+    if ((hasSettled || lostWork.traces().showAnotherVersionOf(request)) && !isKnown(request)) {
+      Refusal reason = hasSettled ? whyStopped() : Refusal.SETTLED_OTHERWISE;
+      return reason == null ? null : new Result.Refused(reason, Field.NONE);
+    }
+    if (request.order().amendment() > 0 || isKnown(request)) {
+      return answerUnderAKnownReference(request);
+    }
+    return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
+  }
+
+  boolean isKnown(Command.Instruct request) {
+    return parties.table().holdsAnySpelling(request.client(), request.reference())
+        || archive.holdsAnySpelling(request.client(), request.reference());
+  }
+
+  private @Nullable Result answerUnderAKnownReference(Command.Instruct request) {
+    PartyRow open = parties.table().find(request.client(), request.reference());
+    if (open != null && !open.isByName() && open.weight() != request.order().weight()) {
+      return CONFLICT;
+    }
+    Abridgement enough = Abridgement.toCompareWith(request.order());
+    Instruction earlier =
+        open != null
+            ? parties.views().of(open, enough)
+            : archive.find(request.client(), request.reference(), enough);
+    if (Amendments.concern(earlier, request.order())) {
+      Result answer = amendments.answer(earlier, open, request.order());
+      return answer != null ? answer : whyBarred(request);
+    }
+    if (earlier != null) {
+      return earlier.order().isRepeatedBy(request.order())
+          ? new Result.Accepted(earlier, false)
+          : conflict(earlier.order(), request.order());
+    }
+    return request.reference().isClear()
+        ? new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE)
+        : UNCLEAR;
+  }
+
+  private @Nullable Result whyBarred(Command.Instruct request) {
+    Result.Refused bound = refusals.binding(request);
+    Refusal stop = whyStopped();
+    return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
+  }
+
+  /** A desk that is told only of "a different instruction" would send this one again as new. */
+  private static Result conflict(Order earlier, Order later) {
+    if (earlier instanceof Order.Settle first
+        && later instanceof Order.Settle again
+        && Objects.equals(first.byName(), again.byName())
+        && first.isRepeatedBy(again.named(first.names()))) {
+      boolean same = Objects.equals(first.names().counterparty(), again.names().counterparty());
+      return new Result.Refused(Refusal.NAMES_DIFFER, same ? Field.PARTY : Field.COUNTERPARTY);
+    }
+    return CONFLICT;
+  }
+
+  @Nullable Refusal whyStopped() {
+    if (context.isFrozen()) {
+      return Refusal.FROZEN;
+    }
+    return context.closures().isDraining() ? Refusal.DRAINING : null;
+  }
+}
