@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
@@ -158,37 +159,14 @@ public sealed interface Order {
     }
 
     public Settle deferred(SettlementDate until, boolean onHold) {
-      return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          until,
-          onHold,
-          names,
-          level,
-          accruedUnits,
-          endsWithItsDay);
+      return with(copy -> {
+        copy.date = until;
+        copy.held = onHold;
+      });
     }
 
     public Settle withAccrued(long units) {
-      return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          date,
-          held,
-          names,
-          level,
-          units,
-          endsWithItsDay);
+      return with(copy -> copy.accruedUnits = units);
     }
 
     public Settle withDeadline(Deadline other) {
@@ -201,20 +179,10 @@ public sealed interface Order {
     }
 
     private Settle ending(Deadline other, boolean withItsDay) {
-      return new Settle(
-          side,
-          securities,
-          cash,
-          other,
-          scope,
-          priority,
-          ticket,
-          date,
-          held,
-          names,
-          level,
-          accruedUnits,
-          withItsDay);
+      return with(copy -> {
+        copy.deadline = other;
+        copy.endsWithItsDay = withItsDay;
+      });
     }
 
     /** Null if it leaves its end to the calendar. */
@@ -239,37 +207,11 @@ public sealed interface Order {
     }
 
     public Settle named(PartyNames parties) {
-      return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          date,
-          held,
-          parties,
-          level,
-          accruedUnits,
-          endsWithItsDay);
+      return with(copy -> copy.names = parties);
     }
 
     public Settle withTicket(@Nullable Ticket other) {
-      return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          other,
-          date,
-          held,
-          names,
-          level,
-          accruedUnits,
-          endsWithItsDay);
+      return with(copy -> copy.ticket = other);
     }
 
     /**
@@ -340,20 +282,7 @@ public sealed interface Order {
     public Settle rescaled(UnaryOperator<Asset> scale) {
       Split other =
           securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
-      return new Settle(
-          side,
-          other,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          date,
-          held,
-          names,
-          level,
-          accruedUnits,
-          endsWithItsDay);
+      return with(copy -> copy.securities = other);
     }
 
     /** As a ledger whose route has that level takes it. */
@@ -363,20 +292,13 @@ public sealed interface Order {
     }
 
     Settle atLevel(int other) {
-      return new Settle(
-          side,
-          securities,
-          cash,
-          deadline,
-          scope,
-          priority,
-          ticket,
-          date,
-          held,
-          names,
-          other,
-          accruedUnits,
-          endsWithItsDay);
+      return with(copy -> copy.level = other);
+    }
+
+    private Settle with(Consumer<SettleCopy> change) {
+      SettleCopy copy = new SettleCopy(this);
+      change.accept(copy);
+      return copy.toOrder();
     }
 
     /** The later of its own settlement date and its ticket's. */

@@ -69,13 +69,15 @@ record Amendments(Parties parties, PastRefusals refusals) {
             parties.days().handOver(old));
 
     refusals.noteAmendment(request, before);
-    parties.retire(old, false);
+    parties.departures().retire(old, false);
     parties.party(old).advance();
-    return parties.startByName(
-        request,
-        needsApproval ? hold.awaitingApproval(sender) : hold,
-        original,
-        inheritance::giveTo);
+    return parties
+        .arrivals()
+        .startByName(
+            request,
+            needsApproval ? hold.awaitingApproval(sender) : hold,
+            original,
+            inheritance::giveTo);
   }
 
   private record Inheritance(

@@ -130,11 +130,12 @@ record Intake(
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
     }
     if (order.byName() != null) {
-      return parties.startByName(request, hold, 0);
+      return parties.arrivals().startByName(request, hold, 0);
     }
     HashLock hash = drawn != null ? drawn : requireNonNull(order.ticket()).hash();
-    return parties.start(
-        request, hash, drawn == null && vetting.isShadowed(request.client(), hash), hold);
+    return parties
+        .arrivals()
+        .start(request, hash, drawn == null && vetting.isShadowed(request.client(), hash), hold);
   }
 
   private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {

@@ -112,7 +112,7 @@ public final class LockLister {
     Rows<PartyDetails> owners = parties.table().rows().freeze();
     List<Iterator<Entry>> records = new ArrayList<>();
     for (Tree tree : trees) {
-      Relay relay = parties.relay(tree);
+      Relay relay = parties.parents().relay(tree);
       records.add(
           relay.records().freeze().all().map(record -> new Entry(relay, record)).iterator());
     }

@@ -374,7 +374,7 @@ public final class LostWork {
         rivals.ruleOut(row);
       }
     } else if (traces.showAnotherVersionOf(asSent)) {
-      parties.retire(row, false);
+      parties.departures().retire(row, false);
     }
   }
 

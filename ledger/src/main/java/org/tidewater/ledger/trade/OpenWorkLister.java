@@ -53,7 +53,7 @@ public final class OpenWorkLister {
         new PagePicker(Objects.requireNonNullElse(query.after(), Cursor.START), query.limit());
     Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
     Rows<PartyDetails> rows = parties.table().rows();
-    long lastNumber = parties.lastNumber();
+    long lastNumber = parties.arrivals().lastNumber();
     return scan(
         rows.slots().iterator(),
         slot -> {

@@ -1,30 +1,20 @@
 package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
-import static org.tidewater.protocol.value.Direction.IN;
-import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
-import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
@@ -35,28 +25,17 @@ import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.table.Frozen;
-import org.tidewater.ledger.table.Rows;
-import org.tidewater.protocol.ladder.Ladder;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
-/** The trades and transfers that this ledger is party to and that are still open. */
+/**
+ * Wires together the parts that serve this ledger's open trades and transfers, and runs their
+ * timers.
+ */
 public final class Parties {
-
-  /**
-   * So one ledger retries at most 250 lapsed attempts a second, until they fill the longest rest.
-   */
-  private static final long STAGGER_MILLIS = 4;
-
   private final Context context;
   private final Book book;
-  private final Archive archive;
-  private final Function<Tree, Relay> relays;
+  private final Parents parents;
   private final PartyTable table;
   private final Dues dues;
   private final PartyViews views;
@@ -72,15 +51,10 @@ public final class Parties {
   private final PartyTimers timers;
   private final Wakeups wakeups;
 
-  /** Those that have had a party here since this replica started, so that all share one name. */
-  private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
-
-  private final ByteWriter scratch = new ByteWriter();
+  private final Footprint footprint;
+  private final Arrivals arrivals;
+  private final Departures departures;
   private @Nullable LostWork lostWork;
-  private @Nullable ClientId lastClient;
-  private long lastNumber;
-  private long weight;
-  private long heapBytes;
 
   public Parties(
       Context context,
@@ -93,8 +67,8 @@ public final class Parties {
       BooleanSupplier hasDesks) {
     this.context = context;
     this.book = book;
-    this.archive = archive;
-    this.relays = relays;
+    this.parents = new Parents(relays);
+    this.footprint = new Footprint(context.memory());
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
     this.days = new Days(context, this, journal);
@@ -106,7 +80,7 @@ public final class Parties {
             table,
             counterparties.replies(),
             dateDoors,
-            () -> relay(Tree.SECURITIES).isParentCongested());
+            () -> parents.relay(Tree.SECURITIES).isParentCongested());
     this.rescaling = new Rescaling(context, this);
     this.dues = new Dues(table, book);
     this.allocator =
@@ -117,170 +91,18 @@ public final class Parties {
             context, table, relays, lag, row -> party(row).resume(), row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
     this.naming = new Naming(context, this, archive, lag, counterparties);
-  }
-
-  PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {
-    PartyRow row = make(++lastNumber, request, hash);
-    row.noteInstructed(context.nowMillis());
-    row.setShadowed(shadowed);
-    if (!shadowed) {
-      dateNotes.begin((Order.Settle) request.order());
-    }
-    return start(row, request.reference(), hold);
-  }
-
-  /** {@code original} is as in {@link Match}. */
-  PartyRow startByName(Command.Instruct request, HoldState hold, int original) {
-    return startByName(request, hold, original, _ -> {});
-  }
-
-  PartyRow startByName(
-      Command.Instruct request, HoldState hold, int original, Consumer<PartyRow> inherit) {
-    PartyRow row = make(++lastNumber, request);
-    row.noteInstructed(context.nowMillis());
-    inherit.accept(row);
-    row.setHash(naming.begin(row, request, original));
-    return start(row, request.reference(), hold);
-  }
-
-  private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
-    add(row, reference);
-    row.setArchiveKey(archive.keyOf(row.client(), reference));
-    timers.paceStart(row);
-    lostWork().claim(row);
-    party(row).setHold(lostWork().isLookAlike(row) ? hold.asLookAlike() : hold);
-    return row;
-  }
-
-  private PartyRow make(long number, Command.Instruct request, HashLock hash) {
-    PartyRow row = make(number, request);
-    row.setHash(hash);
-    return row;
-  }
-
-  private PartyRow make(long number, Command.Instruct request) {
-    PartyRow row = table.blank();
-    if (lastClient == null || !lastClient.equals(request.client())) {
-      lastClient = clients.computeIfAbsent(request.client(), Function.identity());
-    }
-    row.fill(number, lastClient, request, book, scratch);
-    row.begin((Order.Settle) request.order());
-    days.begin(row, (Order.Settle) request.order());
-    return row;
-  }
-
-  private void add(PartyRow row, Reference reference) {
-    table.index(row, reference);
-    wakeups.add(row);
-    rescaling.review(row);
-    weight += row.weight();
-    heapBytes += row.heapBytes() + row.claimBytes(row.priority());
-    if (!row.isFinished()) {
-      dues.opened(row);
-    }
-  }
-
-  private void advance(long number) {
-    PartyRow row = table.find(number);
-    if (row != null) {
-      party(row).advance();
-    }
-  }
-
-  void finish(PartyRow row, Ending ending) {
-    retire(row, ending.status() == Status.SETTLED);
-    if (!row.holdsSecret() && !row.isShadowed()) {
-      dateNotes.end(row, ending.status());
-    }
-    if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
-      passTicketOn(row);
-    }
-    archive.add(
-        row.client(),
-        ending,
-        row.has(Direction.OUT) ? row.stake(Direction.OUT, book) : null,
-        row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
-  }
-
-  /** Its reference no longer finds it, though its last record may be open still. */
-  void retire(PartyRow row, boolean settled) {
-    dues.finished(row);
-    row.become(PartyRow.Course.FINISHED);
-    table.finish(row);
-    gate.ended(row, settled);
-    if (row.hasListing()) {
-      naming.matching().close(row.number());
-    }
-    if (settled && row.isGuessing()) {
-      naming.guesses().settled(row);
-    }
-  }
-
-  /**
-   * A ticket whose instruction is cancelled may be used again, so it passes to the next in line.
-   */
-  private void passTicketOn(PartyRow row) {
-    PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);
-    if (next != null) {
-      next.setShadowed(false);
-      dateNotes.begin(next.order(Abridgement.BRIEF));
-      long number = table.enrol(next);
-      context.later(() -> advance(number));
-    }
-  }
-
-  void forget(PartyRow row) {
-    weight -= row.weight();
-    heapBytes -= row.heapBytes() + row.claimBytes(row.priority());
-    wakeups.remove(row);
-    table.remove(row);
-  }
-
-  /** Whether there is room for the claim that a priority would let a party make. */
-  boolean hasRoomFor(PartyRow row, int priority) {
-    return row.claimBytes(priority) <= row.claimBytes(row.priority())
-        || context.memory().hasRoomForLock();
+    this.arrivals = new Arrivals(context, this, timers, wakeups, archive);
+    this.departures = new Departures(context, this, table, wakeups, archive);
   }
 
   void setPriority(PartyRow row, int priority) {
-    heapBytes += row.claimBytes(priority) - row.claimBytes(row.priority());
-    row.setPriority(priority);
+    footprint.recount(row, () -> row.setPriority(priority));
     timers.file(row);
   }
 
   /** Changes a party's legs. */
   void restate(PartyRow row, Runnable change) {
-    heapBytes -= row.heapBytes() + row.claimBytes(row.priority());
-    dues.recount(row, change);
-    heapBytes += row.heapBytes() + row.claimBytes(row.priority());
-  }
-
-  boolean hasRoomToExpect(Order.Settle order) {
-    Split gets = order.gets();
-    return gets == null
-        || order.scope().stepsUp() == 0
-        || relay(gets.asset().tree()).hasRoomToExpect();
-  }
-
-  /**
-   * When this ledger is due to have booked a party's locks with these cut-offs; 0 if it has none.
-   */
-  long rungMillis(PartyRow row, @Nullable Cutoff paying, @Nullable Cutoff receiving) {
-    return Math.max(rungMillis(row, OUT, paying), rungMillis(row, IN, receiving));
-  }
-
-  private long rungMillis(PartyRow row, Direction direction, @Nullable Cutoff cutoff) {
-    return cutoff == null || !row.has(direction)
-        ? 0
-        : relay(row.tree(direction)).rungMillis(cutoff);
-  }
-
-  /**
-   * How long a party waits to ask again after its lock has lapsed. A stall ends with all its locks
-   * refunded together, and their retries would otherwise crowd out every other trade.
-   */
-  long staggerMillis(Tree paidIn) {
-    return STAGGER_MILLIS * relay(paidIn).lockCount() % Backoff.LONGEST_MILLIS;
+    footprint.recount(row, () -> dues.recount(row, change));
   }
 
   void setTimer(PartyRow row, long millis) {
@@ -335,13 +157,28 @@ public final class Parties {
     return PartyTable.oldestFirst(table.rows(), _ -> true);
   }
 
-  /** True if the client has an open party, and false if it never had one. */
-  boolean hasSeen(ClientId client) {
-    return clients.containsKey(client);
-  }
-
   PartyTable table() {
     return table;
+  }
+
+  Arrivals arrivals() {
+    return arrivals;
+  }
+
+  Departures departures() {
+    return departures;
+  }
+
+  Parents parents() {
+    return parents;
+  }
+
+  Footprint footprint() {
+    return footprint;
+  }
+
+  DateNotes dateNotes() {
+    return dateNotes;
   }
 
   Days days() {
@@ -367,10 +204,6 @@ public final class Parties {
 
   PartyViews views() {
     return views;
-  }
-
-  Relay relay(Tree tree) {
-    return relays.apply(tree);
   }
 
   Book book() {
@@ -411,7 +244,7 @@ public final class Parties {
   }
 
   public boolean hasBlock() {
-    return weight > size();
+    return weight() > size();
   }
 
   /** Null unless it is open. */
@@ -426,19 +259,15 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return heapBytes
+    return footprint.heapBytes()
         + naming.matching().heapBytes()
         + dateDoors.heapBytes()
         + dateNotes.heapBytes();
   }
 
-  long lastNumber() {
-    return lastNumber;
-  }
-
   /** The sum of their orders' weights. */
   public long weight() {
-    return weight;
+    return footprint.weight();
   }
 
   public Holder.Owner at(int slot) {
@@ -473,7 +302,7 @@ public final class Parties {
 
   public List<Section> sections() {
     List<Section> sections = new ArrayList<>();
-    sections.add(new Section("instructions", this::freeze, this::restore));
+    sections.add(arrivals.section());
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
     sections.addAll(wakeups.sections());
@@ -489,33 +318,6 @@ public final class Parties {
 
   /** The number of the instruction that is now in each slot, for any thread to ask later. */
   public IntToLongFunction frozenNumbers() {
-    return numbersIn(table.rows().freeze());
-  }
-
-  private static IntToLongFunction numbersIn(Rows<PartyDetails> rows) {
-    return slot -> new PartyRow(rows, slot).number();
-  }
-
-  private Frozen freeze() {
-    Rows<PartyDetails> rows = table.rows().freeze();
-    Ladder ladder = context.ladder();
-    return Frozen.inOrder(
-        Frozen.copyOf(out -> out.writeLong(lastNumber).writeInt(size())),
-        out -> {
-          for (int slot : rows.sortedBy(numbersIn(rows))) {
-            PartyCodec.write(new PartyRow(rows, slot), ladder, out);
-          }
-        });
-  }
-
-  private void restore(ByteReader in) {
-    lastNumber = in.readLong();
-    for (int left = in.readCount(); left > 0; left--) {
-      PartyRow row = PartyCodec.read(in, this::make, book);
-      add(row, row.reference());
-      table.enrol(row);
-      timers.file(row);
-      allocator.restored(row);
-    }
+    return PartyTable.numbersIn(table.rows().freeze());
   }
 }

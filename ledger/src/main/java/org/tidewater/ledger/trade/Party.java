@@ -205,7 +205,7 @@ final class Party implements Holder.Owner {
     } else {
       if (requireNonNull(row.lockOf(OUT)).hasPassed(context.nowMillis())) {
         row.noteStall(context.nowMillis());
-        Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
+        Backoff.rest(row, parties.parents().staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
       if (row.isGuessing()) {
@@ -275,7 +275,9 @@ final class Party implements Holder.Owner {
 
   private void noteAttempt(Cutoff cutoff) {
     row.noteAttempt(
-        context.nowMillis(), cutoff.epochMillis(), parties.rungMillis(row, cutoff, cutoff));
+        context.nowMillis(),
+        cutoff.epochMillis(),
+        parties.parents().rungMillis(row, cutoff, cutoff));
   }
 
   void withdraw() {
@@ -287,7 +289,8 @@ final class Party implements Holder.Owner {
   /** The root ends expired EXPECTs by itself, at a pace that a crowd of WITHDRAWs would undo. */
   void withdrawUnlessItLapses() {
     if (row.getting() == Getting.EXPECTING
-        && (context.nowMillis() < expiryMillis() || !parties.relay(row.tree(IN)).hasCrowd())) {
+        && (context.nowMillis() < expiryMillis()
+            || !parties.parents().relay(row.tree(IN)).hasCrowd())) {
       withdraw();
     }
   }
@@ -321,10 +324,10 @@ final class Party implements Holder.Owner {
       if (ending.status() == Status.IRREGULAR) {
         context.raise(Alarm.LEGS_DIFFER);
       }
-      parties.finish(row, ending);
+      parties.departures().finish(row, ending);
     }
     if (!expecting) {
-      parties.forget(row);
+      parties.departures().forget(row);
     }
   }
 
@@ -348,7 +351,7 @@ final class Party implements Holder.Owner {
   }
 
   Result prioritise(Control.Prioritise change) {
-    if (!parties.hasRoomFor(row, change.priority())) {
+    if (!parties.footprint().hasRoomFor(row, change.priority())) {
       return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
     }
     return row.priorityRevision()
@@ -426,6 +429,6 @@ final class Party implements Holder.Owner {
   }
 
   private void send(Message.Up message) {
-    parties.relay(message.tree()).fromBelow(this, message);
+    parties.parents().relay(message.tree()).fromBelow(this, message);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,5 +183,9 @@ final class PartyTable {
         .filter(wanted)
         .sorted(Comparator.comparingLong(PartyRow::number))
         .toList();
+  }
+
+  static IntToLongFunction numbersIn(Rows<PartyDetails> rows) {
+    return slot -> new PartyRow(rows, slot).number();
   }
 }

@@ -167,7 +167,7 @@ final class PartyViews {
 
   long dueMillis(PartyRow row) {
     Cutoff receiving = isPaidAhead(row) ? row.lastCutoff() : row.lockOf(IN);
-    long rungMillis = parties.rungMillis(row, row.lockOf(OUT), receiving);
+    long rungMillis = parties.parents().rungMillis(row, row.lockOf(OUT), receiving);
     return legToCome(row) == null || row.decidedMillis() == 0
         ? rungMillis
         : Math.min(rungMillis, row.decidedMillis() + Instruction.OTHER_LEG_MILLIS);

@@ -12,10 +12,6 @@ import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Access;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.command.Carding;
-import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -28,7 +24,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.operate.Restrictions;
@@ -42,25 +37,18 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 
-/** Takes clients' requests. A reference is carried out at most once, however often it is sent. */
+/** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
 public final class Reception implements Clerk {
   private static final Result OUT_OF_TURN = new Result.Refused(Refusal.OUT_OF_TURN, Field.NONE);
 
   private final Context context;
-  private final Book book;
   private final Parties parties;
   private final Archive archive;
-  private final Journal journal;
   private final Credentials credentials;
   private final AccessCheck accessCheck;
-  private final Restrictions restrictions;
-  private final Roster roster;
-  private final Publisher publisher;
-  private final Rebuild rebuild;
   private final LostWork lostWork;
-  private final Counterparties counterparties;
   private final PastRefusals refusals;
-  private final AccessChanges access;
+  private final Dispatch dispatch;
   private final References references;
   private final Intake intake;
   private final Controls controls;
@@ -77,21 +65,13 @@ public final class Reception implements Clerk {
       Journal journal,
       Publisher publisher,
       Rebuild rebuild) {
-    this.counterparties = counterparties;
-    this.roster = roster;
-    this.publisher = publisher;
-    this.rebuild = rebuild;
     this.lostWork = new LostWork(context, parties, archive, rebuild);
     this.context = context;
-    this.restrictions = restrictions;
-    this.book = book;
     this.parties = parties;
     this.archive = archive;
-    this.journal = journal;
     this.refusals = new PastRefusals(archive);
     Amendments amendments = new Amendments(parties, refusals);
     this.credentials = new Credentials(context, this::hasInstructed);
-    this.access = new AccessChanges(credentials, refusals);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
     this.oversight = new Oversight(context, journal, credentials, this::isSoAlready, this);
     Vetting vetting = new Vetting(context, book, parties, archive, credentials);
@@ -111,6 +91,23 @@ public final class Reception implements Clerk {
             oversight);
     this.controls =
         new Controls(context, parties, references, lostWork, refusals, oversight.proposals());
+    this.dispatch =
+        new Dispatch(
+            context,
+            book,
+            parties,
+            journal,
+            restrictions,
+            roster,
+            publisher,
+            rebuild,
+            lostWork,
+            counterparties,
+            credentials,
+            refusals,
+            new AccessChanges(credentials, refusals),
+            intake,
+            controls);
   }
 
   public Result serve(Command.Request request) {
@@ -147,16 +144,7 @@ public final class Reception implements Clerk {
   }
 
   private boolean isSoAlready(Command.Request request) {
-    return switch (request) {
-      case Command.Open open ->
-          book.has(open.account()) && book.whyUnusable(open.account()) == null;
-      case Access.Issue issue ->
-          credentials.findByToken(issue.grant().tokenSha256()) != null
-              || refusals.binding(Subject.issue(issue)) != null;
-      case Carding.Add add -> counterparties.trusts(add.card());
-      case Command.Publish change -> context.rulebook().has(change.bulletin());
-      default -> false;
-    };
+    return dispatch.isSoAlready(request);
   }
 
   public Proposals proposals() {
@@ -165,28 +153,7 @@ public final class Reception implements Clerk {
 
   @Override
   public Result carryOut(Command.Request request, @Nullable Grant signer) {
-    return switch (request) {
-      case Command.Open open -> open(open.account());
-
-      case Command.Instruct instruct -> intake.instruct(lostWork.marked(instruct));
-      case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
-      case Command.Admit admit -> admit(admit.child());
-      case Carding change -> counterparties.change(change);
-      case Control control -> controls.apply(control, signer);
-      case Access.Issue issue -> access.issue(issue);
-      case Access.Revoke revoke -> access.revoke(revoke);
-      case Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
-          new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
-      case Command.Restrict restrict -> restrict(restrict);
-      case Clearing word -> rebuild.clear(word);
-      case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
-      case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
-      case Command.Shipped pages -> journal.note(pages);
-      case Command.Publish change -> publisher.publish(change);
-      case Command.MemoryShare share -> context.memory().takeShare(share);
-      case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear -> lostWork.quarantines().clearAlarms(clear.revision());
-    };
+    return dispatch.carryOut(request, signer);
   }
 
   private Result serveSigned(Access.Signed signed) {
@@ -222,33 +189,6 @@ public final class Reception implements Clerk {
     parties.party(row).setHold(row.hold().rejected());
   }
 
-  private Result restrict(Command.Restrict request) {
-    Result result = restrictions.change(request);
-    if (result instanceof Result.Refused refused && refused.reason() == Refusal.NOT_A_CHILD) {
-      refusals.keep(Subject.child(requireNonNull(request.child())), refused);
-    }
-    return result;
-  }
-
-  /** A suspension that was refused before its child joined must find its revision overtaken. */
-  private Result admit(Newcomer child) {
-    int before = roster.joined().size();
-    Result result = roster.admit(child);
-    if (roster.joined().size() > before && refusals.binding(Subject.child(child.name())) != null) {
-      context.closures().set(child.name(), false);
-    }
-    return result;
-  }
-
-  private Result open(AccountPath account) {
-    if (!context.memory().hasRoomForAccount()
-        && book.whyUnusable(account) == Refusal.UNKNOWN_ACCOUNT) {
-      return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
-    }
-    Refusal refusal = book.open(account, context.limits().accounts());
-    return refusal == null ? Result.DONE : new Result.Refused(refusal, Field.ACCOUNT);
-  }
-
   public LostWork lostWork() {
     return lostWork;
   }
@@ -258,7 +198,7 @@ public final class Reception implements Clerk {
   }
 
   private boolean hasInstructed(ClientId client) {
-    return archive.events().after(client, 0, 0).last() > 0 || parties.hasSeen(client);
+    return archive.events().after(client, 0, 0).last() > 0 || parties.arrivals().hasSeen(client);
   }
 
   public @Nullable Instruction lookUp(

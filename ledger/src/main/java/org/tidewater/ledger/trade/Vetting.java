@@ -228,7 +228,7 @@ final class Vetting {
     return unless(
         parties.weight() < context.limits().openInstructions()
             && parties.pacer().admits(order, Pacer.Ahead.NOTHING, context.nowMillis())
-            && parties.hasRoomToExpect(order),
+            && parties.parents().hasRoomToExpect(order),
         Refusal.OVERLOADED,
         Field.NONE);
   }

@@ -1,0 +1,144 @@
+package org.tidewater.ledger.trade;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** Opens a party for each new instruction, and for each that a snapshot holds. */
+final class Arrivals {
+  private final Context context;
+  private final Parties parties;
+  private final PartyTable table;
+  private final PartyTimers timers;
+  private final Wakeups wakeups;
+  private final Footprint footprint;
+  private final Archive archive;
+
+  /** Those that have had a party here since this replica started, so that all share one name. */
+  private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
+
+  private final ByteWriter scratch = new ByteWriter();
+  private @Nullable ClientId lastClient;
+  private long lastNumber;
+
+  Arrivals(Context context, Parties parties, PartyTimers timers, Wakeups wakeups, Archive archive) {
+    this.context = context;
+    this.parties = parties;
+    this.table = parties.table();
+    this.timers = timers;
+    this.wakeups = wakeups;
+    this.footprint = parties.footprint();
+    this.archive = archive;
+  }
+
+  PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {
+    PartyRow row = make(++lastNumber, request, hash);
+    row.noteInstructed(context.nowMillis());
+    row.setShadowed(shadowed);
+    if (!shadowed) {
+      parties.dateNotes().begin((Order.Settle) request.order());
+    }
+    return start(row, request.reference(), hold);
+  }
+
+  /** {@code original} is as in {@link Match}. */
+  PartyRow startByName(Command.Instruct request, HoldState hold, int original) {
+    return startByName(request, hold, original, _ -> {});
+  }
+
+  PartyRow startByName(
+      Command.Instruct request, HoldState hold, int original, Consumer<PartyRow> inherit) {
+    PartyRow row = make(++lastNumber, request);
+    row.noteInstructed(context.nowMillis());
+    inherit.accept(row);
+    row.setHash(parties.naming().begin(row, request, original));
+    return start(row, request.reference(), hold);
+  }
+
+  private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
+    add(row, reference);
+    row.setArchiveKey(archive.keyOf(row.client(), reference));
+    timers.paceStart(row);
+    parties.lostWork().claim(row);
+    parties.party(row).setHold(parties.lostWork().isLookAlike(row) ? hold.asLookAlike() : hold);
+    return row;
+  }
+
+  private PartyRow make(long number, Command.Instruct request, HashLock hash) {
+    PartyRow row = make(number, request);
+    row.setHash(hash);
+    return row;
+  }
+
+  private PartyRow make(long number, Command.Instruct request) {
+    PartyRow row = table.blank();
+    if (lastClient == null || !lastClient.equals(request.client())) {
+      lastClient = clients.computeIfAbsent(request.client(), Function.identity());
+    }
+    row.fill(number, lastClient, request, parties.book(), scratch);
+    row.begin((Order.Settle) request.order());
+    parties.days().begin(row, (Order.Settle) request.order());
+    return row;
+  }
+
+  private void add(PartyRow row, Reference reference) {
+    table.index(row, reference);
+    wakeups.add(row);
+    parties.rescaling().review(row);
+    footprint.add(row);
+    if (!row.isFinished()) {
+      parties.dues().opened(row);
+    }
+  }
+
+  /** True if the client has an open party, and false if it never had one. */
+  boolean hasSeen(ClientId client) {
+    return clients.containsKey(client);
+  }
+
+  long lastNumber() {
+    return lastNumber;
+  }
+
+  Section section() {
+    return new Section("instructions", this::freeze, this::restore);
+  }
+
+  private Frozen freeze() {
+    Rows<PartyDetails> rows = table.rows().freeze();
+    Ladder ladder = context.ladder();
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> out.writeLong(lastNumber).writeInt(rows.size())),
+        out -> {
+          for (int slot : rows.sortedBy(PartyTable.numbersIn(rows))) {
+            PartyCodec.write(new PartyRow(rows, slot), ladder, out);
+          }
+        });
+  }
+
+  private void restore(ByteReader in) {
+    lastNumber = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      PartyRow row = PartyCodec.read(in, this::make, parties.book());
+      add(row, row.reference());
+      table.enrol(row);
+      timers.file(row);
+      parties.allocator().restored(row);
+    }
+  }
+}
