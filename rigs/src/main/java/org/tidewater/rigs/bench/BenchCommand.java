@@ -38,7 +38,14 @@ import picocli.CommandLine.Option;
 public final class BenchCommand extends Subcommand {
   private static final List<String> LOCAL_OPTIONS =
       List.of(
-          "--unpacked", "--faults", "--kill-leader", "--wipe", "--roll", "--replicas", "--keep");
+          "--unpacked",
+          "--faults",
+          "--kill-leader",
+          "--lose-site",
+          "--wipe",
+          "--roll",
+          "--replicas",
+          "--keep");
 
   private static final int MOST_READS = 20_000;
 
@@ -78,6 +85,11 @@ public final class BenchCommand extends Subcommand {
           "Kills each one's leader in turn, and reports the wait over the next ten seconds."
               + " A name, or depository, central-bank or largest-custodian.")
   List<String> killed = List.of();
+
+  @Option(
+      names = "--lose-site",
+      description = "Kills one replica of every ledger at once, for the middle third of the run.")
+  boolean losesSite;
 
   @Option(
       names = "--wipe",
@@ -226,6 +238,9 @@ public final class BenchCommand extends Subcommand {
     require(
         wiped == null || (faultSeed == null && killed.isEmpty()),
         "--wipe does not go with --faults or --kill-leader");
+    require(
+        !losesSite || (faultSeed == null && killed.isEmpty() && wiped == null),
+        "--lose-site does not go with --faults, --kill-leader or --wipe");
   }
 
   private Packing packing(Workload workload) {
@@ -251,6 +266,8 @@ public final class BenchCommand extends Subcommand {
       return new Wipe(workload, LeaderKills.find(workload, wiped), keeperWiped);
     } else if (!killed.isEmpty()) {
       return new LeaderKills(workload, killed);
+    } else if (losesSite) {
+      return new SiteLoss(workload);
     }
     return faultSeed == null ? Scenario.CALM : new RandomFaults(workload.topology(), faultSeed);
   }
