@@ -37,6 +37,7 @@ final class Applier {
       first += Inputs.countIn(command);
     }
     parts.reception.endEntry();
+    parts.parties.endEntry();
     parts.links.endEntry();
     loaded += inputs.loaded();
     mostVisits = Math.max(mostVisits, parts.book.visits() - visits);

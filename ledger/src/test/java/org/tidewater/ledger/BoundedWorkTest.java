@@ -142,7 +142,6 @@ class BoundedWorkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "expiries-after-a-gap", withExceptions = AssertionError.class)
   void andSoTheyDoAfterAGapInTheLog() {
     openBlocksThatNeverTrade();
     net.nowMillis = deadline.epochMillis();

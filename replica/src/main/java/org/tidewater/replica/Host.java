@@ -1,4 +1,5 @@
 package org.tidewater.replica;
+import org.tidewater.replica.write.WorkBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -92,6 +93,7 @@ public final class Host implements AutoCloseable {
             new SteadyClock(ports.clock()),
             new Stalls(),
             new SharedBeat(),
+            new WorkBudget(),
             new EntryBody(),
             callbacks::add);
     for (int number = 0; number < config.replicas().size(); number++) {
@@ -224,15 +226,18 @@ public final class Host implements AutoCloseable {
       gathering.step(now);
       loop.agenda().visit(now, stepper);
       loop.outgoing().releaseEarly(outlet);
+      long syncStart = loop.nowMillis();
       if (loop.store().isIdle()) {
         loop.outgoing().hold();
         loop.store().afterSync(releaseHeld);
         loop.store().sync();
       }
+      long syncMillis = loop.nowMillis() - syncStart;
       loop.outgoing().releaseEarly(outlet); // What the sync has just made true.
       runCallbacks();
       applyAtFollowers();
       long upkeepStart = loop.nowMillis();
+      loop.budget().endTurn(upkeepStart - startMillis - syncMillis, upkeepStart);
       loop.store().maintain();
       noteTimes(startMillis, upkeepStart);
       long due =

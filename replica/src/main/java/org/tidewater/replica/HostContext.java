@@ -1,4 +1,5 @@
 package org.tidewater.replica;
+import org.tidewater.replica.write.WorkBudget;
 
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ record HostContext(
     SteadyClock clock,
     Stalls stalls,
     SharedBeat beat,
+    WorkBudget budget,
     EntryBody entryBody,
     Consumer<Runnable> later) {
   long nowMillis() {

@@ -1,4 +1,5 @@
 package org.tidewater.replica;
+import org.tidewater.replica.write.WorkBudget;
 
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -57,6 +58,7 @@ final class Leadership {
   /** A timer this near would be missed if the leader of a resting group fell silent. */
   private static final int NEAR_TIMER_MILLIS = 2 * RaftGroup.REST_MILLIS;
 
+  private static final int OVERDUE_MILLIS = 100;
   private static final int SETTLED_MILLIS = 10_000;
   private static final int ROLL_CALL_MILLIS = 500;
 
@@ -75,6 +77,7 @@ final class Leadership {
   private final Referee referee;
   private final Hearing hearing;
   private final WitnessStand stand;
+  private final WorkBudget.Share share;
   private final Intake intake;
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
@@ -139,7 +142,8 @@ final class Leadership {
         new Coverage(
             member, links, uplink, this::log, guard.mayBeOld(), tags, loop.ports().observer());
     this.turns = cover.turns();
-    this.intake = new Intake(term, loop.config().tuning().backlogRequests());
+    this.share = loop.budget().newShare(wake);
+    this.intake = new Intake(term, loop.config().tuning().backlogRequests(), share);
     this.barriers =
         new Barriers(ledger, raft, confirmation, gate, cover::confirm, links, uplink::noncesFor);
     this.pace =
@@ -297,6 +301,7 @@ final class Leadership {
   /** Lets go of what it holds, once it is over. */
   void end() {
     turns.endFeed();
+    share.end();
   }
 
   boolean isOver() {
@@ -353,7 +358,7 @@ final class Leadership {
 
   void receive(int peer, PeerMessage.Forward batch, long nowMillis) {
     raft.attend(peer);
-    PeerMessage objection = intake.offer(batch, member.appliedIndex(), nowMillis);
+    PeerMessage objection = intake.offer(peer, batch, member.appliedIndex(), nowMillis);
     if (objection != null) {
       peers.send(peer, objection);
     }
@@ -440,6 +445,11 @@ final class Leadership {
     due =
         Math.min(
             due, links.step(member.appliedIndex(), gate.clearedIndex(), releasedIndex, nowMillis));
+    share.confirmed(confirmation.index(), nowMillis);
+    share.noteWaiting(links.messagesWaiting());
+    if (takesRequests()) {
+      due = Math.min(due, intake.admit(peers, nowMillis));
+    }
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
     if (turns.isStarted()
         && !isStopping()
@@ -501,6 +511,12 @@ final class Leadership {
     return links.needsEntry() || descent.needsEntry() || (!intake.isEmpty() && takesRequests());
   }
 
+  private boolean hasRoomForWork() {
+    return (links.needsEntry() && share.roomForMessages() > 0)
+        || descent.needsEntry()
+        || (intake.hasAdmitted() && takesRequests());
+  }
+
   private boolean takesRequests() {
     return !ledger.recovery().awaitsParent() && cover.isLeased();
   }
@@ -555,6 +571,9 @@ final class Leadership {
   }
 
   private long proposeWork(long nowMillis) {
+    if (!hasRoomForWork()) {
+      return proposeTick(nowMillis);
+    }
     long messages = links.messagesWaiting();
     long dueMillis = pace.dueMillis(entriesInFlight(), messages, queuedMillis);
     if (nowMillis < dueMillis) {
@@ -572,23 +591,26 @@ final class Leadership {
     boolean blocksInFlight = member.appliedIndex() < blocksIndex;
     EntryWeight delivered = new EntryWeight(ledger.scales(), blocksInFlight);
     EntryWeight requested = new EntryWeight(ledger.scales(), blocksInFlight);
-    links.contribute(body, delivered, nowMillis);
-    if (takesRequests()) {
-      intake.contribute(body, requested);
-    }
-    boolean full = body.isFull() || delivered.isFull() || requested.isFull();
+    long taken = links.contribute(body, delivered, share.roomForMessages(), nowMillis);
+    long requests = takesRequests() ? intake.contribute(body, requested) : 0;
+    boolean full = taken < messages || body.isFull() || delivered.isFull() || requested.isFull();
     queueDelay.note(nowMillis - queuedMillis, nowMillis);
     queuedMillis = full ? queuedMillis : Long.MAX_VALUE;
     pace.proposed(messages, full, nowMillis);
     raft.propose(body.finish());
     workIndex = raft.last().index();
+    share.proposed(workIndex, taken, requests, nowMillis);
     blocksIndex = requested.addsBlock() ? workIndex : blocksIndex;
     return full ? nowMillis : Long.MAX_VALUE;
   }
 
-  /** Any entry lets time pass, so a tick is needed only while none is in flight. */
+  /**
+   * Any entry lets time pass, so a tick is needed only while none is in flight. But where timers
+   * are overdue, one tick commits while the one before it is applied.
+   */
   private long proposeTick(long nowMillis) {
-    long timerMillis = isIdle() ? member.nextTimerMillis() : Long.MAX_VALUE;
+    boolean catchesUp = entriesInFlight() == 1 && member.nextTimerMillis() < ledger.nowMillis() - OVERDUE_MILLIS;
+    long timerMillis = isIdle() || catchesUp ? member.nextTimerMillis() : Long.MAX_VALUE;
     OptionalLong agreed =
         timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
     if (agreed.isEmpty()) {

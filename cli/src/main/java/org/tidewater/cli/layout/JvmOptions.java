@@ -60,6 +60,9 @@ public final class JvmOptions {
    */
   private static final long MIB_FOR_HUGE_PAGES = 2_000;
 
+  /** In a burst much of it survives, and copying more would outlast a follower's patience. */
+  private static final long YOUNG_MIB_A_COLLECTOR = 96;
+
   private static final long MAX_TOUCHED_MIB = 3_072;
   private static final long MAX_INITIAL_MIB = 4_096;
   private static final int MAX_COLLECTORS = 8;
@@ -196,7 +199,7 @@ public final class JvmOptions {
             collectors(),
             "-Xms" + initialMib + "m",
             "-Xmx" + heapMib(process) + "m",
-            "-Xmn" + initialMib / 2 + "m",
+            "-Xmn" + Math.min(initialMib / 2, YOUNG_MIB_A_COLLECTOR * collectorCount()) + "m",
             "-XX:MaxTenuringThreshold=1");
     // G1 would answer long pauses with a larger heap, which cannot shorten them here, and under
     // overload the first touch of it took half of the processors. Not tried on a large network.
@@ -227,7 +230,11 @@ public final class JvmOptions {
   }
 
   private String collectors() {
-    return "-XX:ParallelGCThreads=" + Math.min(MAX_COLLECTORS, machine.cores());
+    return "-XX:ParallelGCThreads=" + collectorCount();
+  }
+
+  private int collectorCount() {
+    return Math.min(MAX_COLLECTORS, machine.cores());
   }
 
   private static long usableMib(Machine machine) {

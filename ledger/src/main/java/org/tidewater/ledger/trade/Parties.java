@@ -290,6 +290,10 @@ public final class Parties {
     dateNotes.runTimers();
   }
 
+  public void endEntry() {
+    timers.endEntry();
+  }
+
   public long nextTimerMillis() {
     return Math.min(
         Math.min(

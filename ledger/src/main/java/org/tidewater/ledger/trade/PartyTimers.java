@@ -12,13 +12,16 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * The parties' timers. A date opens, and an expiry comes, for every instruction at once, so a crowd
  * is spread by weight over the log's next moments, and no one entry has to carry it. After a gap in
- * the log those catch up at once, since no outcome may be late.
+ * the log they catch up in entries that follow one another at once, since no outcome may be late.
  */
 final class PartyTimers {
   /** At the default limit: a full ledger's instructions within the ladder's descent. */
   private static final long TURNS_A_MILLISECOND = 50;
 
   private static final long TURNS_AT_ONCE = 1_000;
+
+  /** About 50 ms of work. */
+  private static final long TURNS_AN_ENTRY = 5_000;
 
   /** A turn takes fewer parts under a higher limit, so that a full ledger takes no longer. */
   private static final long PARTS_A_TURN = 1_024;
@@ -37,6 +40,8 @@ final class PartyTimers {
 
   /** When the next date or expiry may fire, counted in parts since the epoch. */
   private long nextPart;
+
+  private long turnsInThisEntry;
 
   PartyTimers(Context context, PartyTable table) {
     this.context = context;
@@ -106,9 +111,10 @@ final class PartyTimers {
       if (rests.isDue(nowMillis) && retrying.allowsStep(nowMillis)) {
         row = table.at(rests.poll());
         retrying.step(nowMillis, table.workOf(row));
-      } else if (timers.isDue(nowMillis) && opensMillis() <= nowMillis) {
+      } else if (timers.isDue(nowMillis) && opensMillis() <= nowMillis && turnsInThisEntry < TURNS_AN_ENTRY) {
         long earliest = timers.nextMillis() * PARTS_A_MILLISECOND - TURNS_AT_ONCE * PARTS_A_TURN;
         row = table.at(timers.poll());
+        turnsInThisEntry += row.weight();
         nextPart = Math.max(nextPart, earliest) + row.weight() * partsATurn();
         if (nowMillis < expiryMillis(row) && table.workOf(row) > row.weight()) {
           // It starts at the pace of retries, since more weight here would put expiries off.
@@ -120,6 +126,10 @@ final class PartyTimers {
       set(row, Timers.NEVER);
       action.accept(row);
     }
+  }
+
+  void endEntry() {
+    turnsInThisEntry = 0;
   }
 
   private long partsATurn() {

@@ -116,8 +116,11 @@ public final class LinkEnds {
     return unacknowledged.cardinality();
   }
 
-  /** Fills an entry from the links in turn, so that no neighbour can crowd out another. */
-  public void contribute(EntryBody body, EntryWeight weight, long nowMillis) {
+  /**
+   * Fills an entry from the links in turn, so that no neighbour can crowd out another. It stops
+   * once it has added {@code enough} messages, and returns how many it has.
+   */
+  public long contribute(EntryBody body, EntryWeight weight, long enough, long nowMillis) {
     // Acknowledgements that will soon need an entry go in this one.
     long soonMillis = nowMillis + LinkEnd.ACK_LOG_DELAY_MILLIS / 2;
     for (int number = 0; number < ends.size(); number++) {
@@ -127,14 +130,18 @@ public final class LinkEnds {
     }
     messagesWaiting = 0;
     int drained = 0;
-    while (drained < ends.size() && !body.isFull() && !weight.isFull()) {
+    long taken = 0;
+    while (drained < ends.size() && taken < enough && !body.isFull() && !weight.isFull()) {
       drained++;
       if (entryMillis[nextToServe] <= soonMillis) {
         LinkEnd end = ends.get(nextToServe);
+        long waiting = end.messagesWaiting();
         drained = end.contribute(body, weight, nowMillis) ? 0 : drained;
+        taken += waiting - end.messagesWaiting();
         entryMillis[nextToServe] = end.entryMillis();
       }
       nextToServe = (nextToServe + 1) % ends.size();
     }
+    return taken;
   }
 }

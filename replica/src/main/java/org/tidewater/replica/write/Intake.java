@@ -1,4 +1,5 @@
 package org.tidewater.replica.write;
+import org.tidewater.replica.wire.PeerSender;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -17,24 +18,32 @@ public final class Intake {
   private static final int REMEMBERED = 65_536;
   private static final int REMEMBERED_MILLIS = 5_000;
 
+  /** Half of a write's time, so that its client hears a refusal and is not left in doubt. */
+  private static final int LONGEST_WAIT_MILLIS = 2_000;
+
+  private record Waiting(int peer, PeerMessage.Forward batch, long untilMillis) {}
+
   /** {@code horizon} is where the horizon must be once this batch is forgotten. */
   private record Seen(long horizon, long atMillis) {}
 
   private final int term;
   private final RequestBacklog backlog;
-  private final ArrayDeque<PeerMessage.Forward> waiting = new ArrayDeque<>();
+  private final WorkBudget.Share share;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final ArrayDeque<PeerMessage.Forward> admitted = new ArrayDeque<>();
   private final SequencedMap<Long, Seen> seen = new LinkedHashMap<>();
 
   /** A batch first sent at or before this index may have been seen and forgotten. */
   private long horizon = -1;
 
-  public Intake(int term, int maxRequests) {
+  public Intake(int term, int maxRequests, WorkBudget.Share share) {
+    this.share = share;
     this.term = term;
     this.backlog = new RequestBacklog(maxRequests);
   }
 
   /** Gives the objection to send back, if there is one. A repeat is ignored. */
-  public @Nullable PeerMessage offer(PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
+  public @Nullable PeerMessage offer(int peer, PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
     if (batch.term() != term || seen.containsKey(batch.id())) {
       return null;
     }
@@ -56,7 +65,7 @@ public final class Intake {
     if (!backlog.tryAdd(batch.requests())) {
       return new PeerMessage.Overloaded(term, batch.id());
     }
-    waiting.add(batch);
+    waiting.add(new Waiting(peer, batch, nowMillis + LONGEST_WAIT_MILLIS));
     return null;
   }
 
@@ -65,12 +74,39 @@ public final class Intake {
   }
 
   public boolean isEmpty() {
-    return waiting.isEmpty();
+    return waiting.isEmpty() && admitted.isEmpty();
   }
 
-  public void contribute(EntryBody body, EntryWeight weight) {
-    while (!waiting.isEmpty() && !body.isFull() && !weight.isFull()) {
-      PeerMessage.Forward batch = waiting.remove();
+  /**
+   * Admits the batches that the host has room for, and refuses those that have waited too long for
+   * it. Returns when the next would be refused.
+   */
+  public long admit(PeerSender peers, long nowMillis) {
+    while (!waiting.isEmpty()) {
+      Waiting first = waiting.element();
+      if (share.admits(first.batch().requests().count(), nowMillis)) {
+        admitted.add(waiting.remove().batch());
+      } else if (nowMillis < first.untilMillis()) {
+        return first.untilMillis();
+      } else {
+        backlog.remove(waiting.remove().batch().requests());
+        peers.send(first.peer(), new PeerMessage.Overloaded(term, first.batch().id()));
+      }
+    }
+    share.leaveLine();
+    return Long.MAX_VALUE;
+  }
+
+  public boolean hasAdmitted() {
+    return !admitted.isEmpty();
+  }
+
+  /** Returns how many requests it has added. */
+  public long contribute(EntryBody body, EntryWeight weight) {
+    long requests = 0;
+    while (!admitted.isEmpty() && !body.isFull() && !weight.isFull()) {
+      PeerMessage.Forward batch = admitted.remove();
+      requests += batch.requests().count();
       backlog.remove(batch.requests());
       if (batch.requests().count() == 0) {
         body.add(new Command.Tick()); // An empty batch asks only that time pass.
@@ -78,5 +114,6 @@ public final class Intake {
       weight.add(batch.requests());
       body.add(batch.id(), batch.requests());
     }
+    return requests;
   }
 }
