@@ -1,5 +1,4 @@
 package org.tidewater.replica;
-import org.tidewater.replica.write.WorkBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -33,6 +32,7 @@ import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Outgoing;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.replica.write.SharedBeat;
+import org.tidewater.replica.write.WorkBudget;
 
 /**
  * One event loop's replicas. It has no thread, clock or I/O of its own, and the same inputs give

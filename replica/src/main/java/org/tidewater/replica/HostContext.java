@@ -1,5 +1,4 @@
 package org.tidewater.replica;
-import org.tidewater.replica.write.WorkBudget;
 
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -11,6 +10,7 @@ import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Outgoing;
 import org.tidewater.replica.write.SharedBeat;
+import org.tidewater.replica.write.WorkBudget;
 
 /**
  * What a host's replicas share.

@@ -1,5 +1,4 @@
 package org.tidewater.replica;
-import org.tidewater.replica.write.WorkBudget;
 
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -52,6 +51,7 @@ import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.write.Intake;
 import org.tidewater.replica.write.Pace;
 import org.tidewater.replica.write.SyncGauge;
+import org.tidewater.replica.write.WorkBudget;
 
 /** All that a replica does as leader of one term. None of it is needed by the next leader. */
 final class Leadership {
@@ -609,7 +609,8 @@ final class Leadership {
    * are overdue, one tick commits while the one before it is applied.
    */
   private long proposeTick(long nowMillis) {
-    boolean catchesUp = entriesInFlight() == 1 && member.nextTimerMillis() < ledger.nowMillis() - OVERDUE_MILLIS;
+    boolean catchesUp =
+        entriesInFlight() == 1 && member.nextTimerMillis() < ledger.nowMillis() - OVERDUE_MILLIS;
     long timerMillis = isIdle() || catchesUp ? member.nextTimerMillis() : Long.MAX_VALUE;
     OptionalLong agreed =
         timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();

@@ -111,7 +111,9 @@ final class PartyTimers {
       if (rests.isDue(nowMillis) && retrying.allowsStep(nowMillis)) {
         row = table.at(rests.poll());
         retrying.step(nowMillis, table.workOf(row));
-      } else if (timers.isDue(nowMillis) && opensMillis() <= nowMillis && turnsInThisEntry < TURNS_AN_ENTRY) {
+      } else if (timers.isDue(nowMillis)
+          && opensMillis() <= nowMillis
+          && turnsInThisEntry < TURNS_AN_ENTRY) {
         long earliest = timers.nextMillis() * PARTS_A_MILLISECOND - TURNS_AT_ONCE * PARTS_A_TURN;
         row = table.at(timers.poll());
         turnsInThisEntry += row.weight();

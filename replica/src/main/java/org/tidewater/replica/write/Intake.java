@@ -1,5 +1,4 @@
 package org.tidewater.replica.write;
-import org.tidewater.replica.wire.PeerSender;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryWeight;
 import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.PeerSender;
 
 /**
  * The batches that one term's leader has yet to propose. It takes each at most once, and each
@@ -43,7 +43,8 @@ public final class Intake {
   }
 
   /** Gives the objection to send back, if there is one. A repeat is ignored. */
-  public @Nullable PeerMessage offer(int peer, PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
+  public @Nullable PeerMessage offer(
+      int peer, PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
     if (batch.term() != term || seen.containsKey(batch.id())) {
       return null;
     }

@@ -1,0 +1,69 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.config.Tuning;
+
+/** Nineteen of the largest batches reach a leader at once. */
+class FloodTest {
+  private static final int BATCHES = 19;
+
+  private final Rig rig = new Rig(1, 3, Tuning.DEFAULT, Rig.CSD).settled();
+  private final Machine leader = rig.leader(Rig.CSD);
+  private final List<Answer<List<Result>>> answers = new ArrayList<>();
+  private final List<Integer> refused = new ArrayList<>();
+
+  @Test
+  void noTurnAppliesMoreThanOne() {
+    flood();
+    while (answers.size() < BATCHES) {
+      int before = answers.size();
+      rig.run(1);
+      assertThat(answers.size() - before).isLessThanOrEqualTo(1);
+    }
+
+    assertThat(answers).allMatch(Answer.Ok.class::isInstance);
+  }
+
+  @Test
+  void thoseThatCannotBeTakenInTimeAreRefusedAndNeverAct() {
+    rig.latencyMillis = 60;
+    flood();
+    rig.run(6_000);
+
+    assertThat(hasActed(0)).isTrue();
+    assertThat(refused).isNotEmpty().noneMatch(this::hasActed);
+    assertThat(answers).filteredOn(Answer.Ok.class::isInstance).hasSize(BATCHES - refused.size());
+  }
+
+  private boolean hasActed(int batch) {
+    return Orders.has(leader.replica().inspect(), batch + "-0");
+  }
+
+  private void flood() {
+    Orders.write(rig, leader, "first", 1);
+    IntStream.range(0, BATCHES).forEach(this::submit);
+  }
+
+  private void submit(int batch) {
+    leader
+        .replica()
+        .submit(
+            IntStream.range(0, 1_000)
+                .mapToObj(n -> Orders.issue(batch + "-" + n, Orders.SHARE))
+                .toList(),
+            answer -> {
+              answers.add(answer);
+              if (answer.equals(Rig.failed(Failure.OVERLOADED))) {
+                refused.add(batch);
+              }
+            });
+  }
+}
