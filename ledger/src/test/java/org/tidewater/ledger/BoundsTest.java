@@ -148,7 +148,8 @@ class BoundsTest {
       buyer.apply(roomy.nowMillis, purchase(again, first));
       buyer.apply(roomy.nowMillis, new Command.Cancel(CLIENT, again));
     }
-    buyer.apply(first.deadline().epochMillis(), new Command.Tick());
+    roomy.nowMillis = first.deadline().epochMillis();
+    roomy.idle("beta", 0);
     assertThat(buyer.outcomeCount()).isEqualTo(2L * count);
   }
 

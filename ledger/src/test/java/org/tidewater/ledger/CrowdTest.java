@@ -99,6 +99,7 @@ class CrowdTest {
 
     // This crowd may take its share of the time between expiry and deadline.
     net.tickAt(expiryMillis + (deadline.epochMillis() - expiryMillis) * CROWD / raised);
+    net.idle("alpha", 0);
     assertThat(net.health("alpha").openInstructions()).isZero();
   }
 
@@ -106,6 +107,7 @@ class CrowdTest {
   void aGapInTheLogDoesNotPutTheOutcomesPastTheDeadline() {
     instructCrowd(0, true);
     net.tickAt(deadline.epochMillis() - 1);
+    net.idle("alpha", 0);
 
     assertThat(net.health("alpha").openInstructions()).isZero();
   }
