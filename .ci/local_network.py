@@ -23,10 +23,11 @@ birch,institution,csd,reserve
 """
 
 
-def await_that(what: str, holds: Callable[[], Any]) -> Any:
+def await_that(what: str, holds: Callable[[], Any], evidence: Callable[[], object] = str) -> Any:
     end = time.monotonic() + 300
     while not (found := holds()):
-        require(time.monotonic() < end, f"it never came about that {what}")
+        if time.monotonic() >= end:
+            require(False, f"it never came about that {what} {evidence()}")
         time.sleep(0.1)
     return found
 

@@ -13,12 +13,12 @@ A tester of the console, in a real browser, at `f7c1955e`. Each fault was seen o
 
 ## Cause
 
-`judge` and `CANCEL.done` in `controls.js`, and `tally` in `upload.js`. The others are not traced.
+The page guessed from the status alone, and neither the answer file nor the listing's counts said more. Two dialogs have two actions in one form, and a browser presses the first. Only one of the three reads before a write said that nothing was sent.
 
 ## Fix
 
-Not made, and not tried.
+Each notice is worded from the state. The answer file has `awaits_approval`, and a listing has `carried`. In every form, Enter presses the button after its field. A search falls back on the record of actions, which has the moves that were rejected or failed.
 
 ## Test
 
-None.
+In a real browser: `ConsoleApprovalsTest`, two cases of `ConsoleControlsTest`, and three of `ConsoleMatchingTest`.

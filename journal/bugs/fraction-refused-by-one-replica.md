@@ -15,8 +15,11 @@ Also, a replica that was cut off before a listing gave that 400 to a copy of a t
 
 ## Fix
 
-Not made, and not tried. A fraction of an ISIN that the replica has not listed should go to the ledger as written, to be refused there for good. That needs a repeat to be recognised whatever its decimals, and the same for the rows of files.
+A replica reads a fraction of an ISIN that it has not listed with the decimals that it needs, for JSON and files alike, and the ledger judges it. An unlisted ISIN is refused for good. One that is listed with other decimals is put off before its reference is looked at, so the next copy is read by the list and known for a repeat.
+Comparing repeats by their shortest decimals would have changed the bytes of tickets and secrets, so that was not tried.
+
+The cost: such a refusal now uses up its reference.
 
 ## Test
 
-`RulebookTest.noCopyOfARefusedIssueIsBookedOnceItsIsinIsListed` is expected to fail.
+`RulebookTest.noCopyOfARefusedIssueIsBookedOnceItsIsinIsListed`, which was an expected failure, and `GazetteTest.aFractionIsJudgedByTheLedgersListWhateverItsReplicaHadHeard`.

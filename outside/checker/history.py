@@ -127,7 +127,9 @@ class Instruction:
         return min(times, default=math.inf)
 
     def saw(self, asked: float, heard: float, state: Json) -> None:
-        self.sightings.append((asked, heard, state["status"]))
+        # A party has its outcome only once both legs are booked.
+        lacks_a_leg = state["status"] == "settled" and "leg_to_come" in state.get("waiting", {})
+        self.sightings.append((asked, heard, "overdue" if lacks_a_leg else state["status"]))
         if "matching" in state:
             self.matchings.append((asked, heard, state["matching"]))
 

@@ -16,11 +16,11 @@ _SWITCH = 2.0
 
 
 def look_ups_are_fresh(evidence: Evidence) -> Cases:
-    """Once one party is told settled, the other's look-up says so, or names an overdue leg to come, or fails"""
+    """Once one party is told settled, the other's look-up says so, or fails"""
     for side, call in _look_ups(evidence):
         if _is_fresh(call) and _other_was_told(side, call) and call.sent < side.told:
             if call.ok:
-                yield None if _shows_settled(call.reply) else f"{call} says {call.reply['status']}"
+                yield None if call.reply["status"] == "settled" else f"{call} says {call.reply['status']}"
             elif call.error == "not_fresh":
                 yield None
 
@@ -81,7 +81,8 @@ def a_booked_leg_is_told(evidence: Evidence) -> Cases:
         if call.ok and call.reply["status"] not in FINAL and booked + _BEHIND < call.sent:
             yield None if _leg_to_come(call.reply) else f"{call} says {call.reply.get('waiting')}"
         elif call.error == "not_fresh" and booked + _BEHIND < call.sent and evidence.at_a_sound_replica(call):
-            yield f"{call} failed, with a leg booked {call.sent - booked:.1f} s before"
+            names_it = list(legs[side.key])[0] == "securities" and "cash leg is still to come" in call.reply["error"].get("message", "")
+            yield None if names_it else f"{call} failed, with a leg booked {call.sent - booked:.1f} s before"
 
 
 def _look_ups(evidence: Evidence) -> Iterator[tuple[Instruction, Call]]:

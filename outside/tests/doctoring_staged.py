@@ -74,6 +74,11 @@ def an_overdue_look_up_does_not_say_that_it_is_decided(record: Evidence) -> None
 
 
 @caught_by(lookups.look_ups_are_fresh)
+def a_settled_trade_is_called_overdue(record: Evidence) -> None:
+    _before_its_own_event(record)[1].reply |= {"status": "overdue", "waiting": {"cause": "network", "leg_to_come": "cash"}}
+
+
+@caught_by(lookups.look_ups_are_fresh)
 def a_look_up_does_not_wait_for_the_leg_to_come(record: Evidence) -> None:
     _, call = _before_its_own_event(record)
     call.done = call.sent + 0.9

@@ -7,6 +7,7 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
@@ -31,7 +33,9 @@ import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tolerance;
 import org.tidewater.protocol.wire.ByteReader;
@@ -247,6 +251,30 @@ class GazetteTest extends NamedDesks {
     assertThat(list(SHARE, true)).isEqualTo(Result.DONE);
     assertThat(list(SHARE, false))
         .isEqualTo(new Result.Refused(Refusal.INSTRUMENT_CONFLICT, Field.KIND));
+  }
+
+  @Test
+  void aFractionIsJudgedByTheLedgersListWhateverItsReplicaHadHeard() {
+    Leg asWritten = new Leg(FUND.withDecimals(1), new Amount(15));
+    Leg asListed = asWritten.rescaled(FUND);
+    BiFunction<String, Leg, Result> issue =
+        (reference, leg) ->
+            net.apply(
+                "M",
+                new Command.Instruct(
+                    new ClientId("issuer"),
+                    new Reference(reference),
+                    new Order.Issue(TestNetwork.MAIN, leg),
+                    null));
+
+    assertThat(issue.apply("early", asWritten))
+        .isEqualTo(new Result.Refused(Refusal.UNLISTED_FRACTION, Field.ASSET));
+    list(FUND, false);
+
+    assertThat(issue.apply("early", asListed)).isInstanceOf(Result.Refused.class);
+    assertThat(issue.apply("later", asListed)).isInstanceOf(Result.Accepted.class);
+    assertThat(issue.apply("later", asWritten))
+        .isEqualTo(new Result.Refused(Refusal.JUST_LISTED, Field.NONE));
   }
 
   @Test

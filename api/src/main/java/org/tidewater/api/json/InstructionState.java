@@ -77,4 +77,33 @@ public record InstructionState(
   public boolean isDecided() {
     return waiting != null && waiting.legToCome() != null;
   }
+
+  public InstructionState withStatus(InstructionStatus other) {
+    return new InstructionState(
+        reference,
+        client,
+        other,
+        cancelRequested,
+        held,
+        holdRevision,
+        priority,
+        priorityRevision,
+        waiting,
+        timeline,
+        ticket,
+        settlesFrom,
+        dueAt,
+        event,
+        finishedAt,
+        instruction,
+        move,
+        issue,
+        redemption,
+        consistency,
+        matching,
+        matchedAmount,
+        counterpartyCancelRequested,
+        nearMiss,
+        businessDay);
+  }
 }

@@ -2,6 +2,7 @@ package org.tidewater.api.text;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
@@ -49,6 +50,13 @@ public final class Decimals {
       throw new IllegalArgumentException(
           "an amount of " + asset + " is at most " + format(asset, Long.MAX_VALUE), e);
     }
+  }
+
+  /** How many decimals it needs, or 0 if it is no amount. */
+  public static int places(@Nullable String text) {
+    return text != null && text.contains(".") && isPlain(text)
+        ? Math.max(0, new BigDecimal(text).stripTrailingZeros().scale())
+        : 0;
   }
 
   /** As JSON spells one. The JDK's parser also takes a plus sign, and any script's digits. */

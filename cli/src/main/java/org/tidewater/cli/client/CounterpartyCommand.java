@@ -20,6 +20,7 @@ import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.api.text.PartyCodes;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.network.client.Introductions;
@@ -52,14 +53,33 @@ public final class CounterpartyCommand {
     private @Nullable String name;
 
     @Option(
-        names = {"--alias", "--bic", "--lei"},
+        names = "--alias",
         paramLabel = "CODE",
         description = "Another name for it. Give it once for each.")
     private List<String> aliases = new ArrayList<>();
 
+    @Option(names = "--bic", paramLabel = "CODE", description = "An alias that must be a BIC.")
+    private List<String> bics = new ArrayList<>();
+
+    @Option(names = "--lei", paramLabel = "CODE", description = "An alias that must be an LEI.")
+    private List<String> leis = new ArrayList<>();
+
     @Override
     protected boolean run(LedgerClient client) {
-      CounterpartyCard card = client.counterparties().card(name, aliases).join();
+      for (String bic : bics) {
+        require(
+            PartyCodes.BIC.matcher(PartyName.key(bic)).matches(),
+            bic
+                + " is not a BIC, which has 8 or 11 letters and digits, and a country as its fifth and sixth");
+      }
+      for (String lei : leis) {
+        require(
+            PartyCodes.isLei(PartyName.key(lei)),
+            lei
+                + " is not an LEI, which has 18 letters and digits, and two check digits that hold");
+      }
+      List<String> all = Stream.of(aliases, bics, leis).flatMap(List::stream).toList();
+      CounterpartyCard card = client.counterparties().card(name, all).join();
       print(card, PublicFiles.toJson(card).strip());
       return true;
     }

@@ -106,6 +106,24 @@ class ByNameTest {
   }
 
   @Test
+  void aCardTakesNoMistypedCode() {
+    String card = "counterparty card --ledger alder ";
+    assertThat(live.run(card + "--bic NOTABIC").toString()).contains("is not a BIC");
+    assertThat(live.run(card + "--lei 506700GE1G29325QX364").toString()).contains("is not an LEI");
+    assertThat(live.succeed(card + "--lei 506700GE1G29325QX363")).contains("QX363");
+  }
+
+  @Test
+  void aFreeDeliveryAgainstATradeIsAdvisedAsSuch() throws InterruptedException {
+    live.succeed(
+        sell("free", 83, "1").replaceAll(" --(currency|amount) \\S+", "") + " --common-id F");
+    live.succeed(buy("free", 83, "8300") + " --common-id F");
+    awaitAdvice(BIRCH, "free", "FRAP");
+    live.succeed("cancel free --ledger alder");
+    live.succeed("cancel free --ledger birch");
+  }
+
+  @Test
   void bothSeeADifferenceUntilOneAmendsIt() throws InterruptedException {
     live.succeed(sell("near", 3, "300") + " --hold");
     live.succeed(buy("near", 3, "350"));

@@ -74,6 +74,43 @@ class ConsoleControlsTest extends ConsoleFixture {
     browser.sees("#detail", "Hold no longer matters: the instruction is cancelled");
   }
 
+  @Test
+  void aCancelInDoubtIsNotSaidToHaveEndedWhatExpired() {
+    desk("expiring");
+    intercept("/cancel", "Promise.reject(new TypeError())");
+    orderSystem("expiring")
+        .instruct(
+            InstructionRequest.receive("brief", Instant.now().plusSeconds(40))
+                .leg(SHARES, 1, "expiring/main")
+                .build())
+        .join();
+    browser.click("#instructions", "brief");
+    browser.sees("#detail", "brief", "Cancel");
+
+    cancel();
+
+    browser.sees("#detail .verdict", "Cancel no longer matters: the instruction is expired");
+  }
+
+  @Test
+  void aPressThatFindsNoMajoritySaysThatNothingWasSent() throws Exception {
+    desk("unsent");
+    startInstruction("Sell", "never-sent", "unsent/main");
+    List<NodeProcess> others = live.network().processesOf(ALDER).subList(1, 3);
+    try {
+      for (NodeProcess process : others) {
+        process.pause();
+      }
+      browser.click("#instruct", "Instruct");
+      browser.sees("#instruct .problem", "Nothing was sent");
+    } finally {
+      for (NodeProcess process : others) {
+        process.resume();
+      }
+      live.awaitWhole();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"Cancel, Cancel had no effect", "Hold, Hold did not stop it"})
   void aControlThatLosesToALockedAttemptIsToldAfterTheUserHasMovedOn(String control, String verdict)

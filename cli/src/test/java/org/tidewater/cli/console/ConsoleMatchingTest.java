@@ -10,11 +10,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.openqa.selenium.Keys;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.cli.live.LiveNetwork;
@@ -56,6 +58,39 @@ class ConsoleMatchingTest extends ConsoleFixture {
     browser.click("#instruct", "Instruct");
     browser.sees("#detail", "Settled", "Matched", "birch");
     browser.eventually(() -> assertThat(browser.find("#allegements").isDisplayed()).isFalse());
+  }
+
+  @Test
+  void anAllegementThatAColleagueHasAcceptedSaysSo() {
+    birchBuys("shared", 3);
+    fund(ALDER, "second/main");
+    signIn(ALDER, live.network().profile(ALDER).token());
+    browser.click("#allegements", "Accept");
+    browser.fill("#instruct", "securities_account", "second/main");
+    // The colleague's request differs only in its account, and comes first.
+    intercept(
+        "/instructions\\?after_refusal",
+        "real(url, {...options, body: options.body.replace('second/main', '%s')}).then(send)"
+            .formatted(LiveNetwork.ACCOUNT));
+
+    browser.click("#instruct", "Instruct");
+
+    browser.sees("#instruct .problem", "This allegement was accepted before");
+  }
+
+  @Test
+  void aCancelInDoubtOfAMatchedTradeSaysThatItMayStillSettle() {
+    birchBuys("doubted", 100);
+    desk("doubting");
+    sellByName("doubted", "doubting/main");
+    browser.find("#instruct [name=hold]").click();
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "Held", "Matched");
+    intercept("/cancel", "send().then(() => Promise.reject(new TypeError()))");
+
+    cancel();
+
+    browser.sees("#detail .verdict", "may still settle until the counterparty cancels too");
   }
 
   @Test
@@ -118,7 +153,7 @@ class ConsoleMatchingTest extends ConsoleFixture {
     browser.sees("#calendar", "The business day is");
     browser.fill("#calendar", "holidays", "2099-12-25");
     browser.photograph("calendar");
-    browser.click("#calendar", "Publish");
+    browser.find("#calendar [name=cut_off]").sendKeys(Keys.ENTER);
     browser.eventually(() -> assertThat(browser.find("#calendar").isDisplayed()).isFalse());
     browser.click("header", "Instruments");
     browser.sees("#instruments", "Nothing is listed");
@@ -140,6 +175,12 @@ class ConsoleMatchingTest extends ConsoleFixture {
     browser.click("header", "Calendar");
     browser.click("#calendar", "Download");
     assertThat(browser.downloaded("fails-alder.csv")).contains("late_instruction");
+
+    browser.click("#calendar", "Close");
+    LocalDate today = SettlementDay.of(Instant.now());
+    live.succeed("calendar --ledger meridian --holidays " + today + "," + today.plusDays(1));
+    browser.sees("#exceptions", "1 carried");
+    assertThat(browser.text("#open")).doesNotContain("scheduled");
   }
 
   @Test

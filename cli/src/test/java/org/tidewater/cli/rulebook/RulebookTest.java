@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.BusinessDay;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
@@ -155,11 +154,10 @@ class RulebookTest {
   }
 
   @Test
-  @ExpectedToFail(value = "fraction-refused-by-one-replica", withExceptions = AssertionError.class)
   void noCopyOfARefusedIssueIsBookedOnceItsIsinIsListed() {
     String issue =
         "issue --ledger meridian --reference early --account issuer/new --asset IE00B4L5Y983 --amount 1.5";
-    var _ = live.run(issue);
+    assertThat(live.fail(issue)).contains("unknown_instrument");
     live.succeed("instruments --ledger meridian IE00B4L5Y983 --kind units --decimals 1");
     assertThat(live.run(issue).exitCode()).isNotZero();
   }

@@ -23,6 +23,9 @@ public interface ApiRules {
    */
   Asset security(String isin);
 
+  /** The same, with the decimals that this quantity needs if it is for the ledger to judge them. */
+  Asset security(String isin, @Nullable String quantity);
+
   /** 0 for a bad code, which gets an error of its own. */
   default int decimalsOf(String isin) {
     try {

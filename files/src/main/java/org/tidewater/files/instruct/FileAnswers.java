@@ -17,6 +17,7 @@ import org.tidewater.api.json.FileReport.Line;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Times;
 import org.tidewater.files.csv.Cells;
 import org.tidewater.files.iso.Market;
@@ -100,35 +101,48 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
       if (all.stream().anyMatch(verdict -> verdict.row().instruction().goesByName())) {
         titles.addAll(MATCHING_COLUMNS);
       }
+      int usual = titles.size();
+      if (all.stream().anyMatch(FileAnswers::awaitsApproval)) {
+        titles.add("awaits_approval");
+      }
       out.writeRecord(titles);
       for (RowVerdict verdict : all) {
         InstructionRequest terms = terms(verdict);
         Line line = line(verdict);
         ApiError error = line.error();
-        out.writeRecord(
-            Arrays.asList(
-                    String.valueOf(line.row()),
-                    Cells.text(line.reference()),
-                    result(verdict),
-                    line.status() == null ? null : Json.name(line.status()),
-                    terms.isin(),
-                    terms.quantity(),
-                    terms.amount(),
-                    terms.currency(),
-                    deadline(terms, line.ticket()),
-                    line.ticket(),
-                    error == null ? null : Json.name(error.code()),
-                    error == null ? null : error.field(),
-                    error == null ? null : error.message(),
-                    line.matching() == null ? null : Json.name(line.matching()),
-                    verdict instanceof RowVerdict.Accepted accepted
-                        ? accepted.state().matchedAmount()
-                        : null)
-                .subList(0, titles.size()));
+        List<@Nullable String> cells =
+            new ArrayList<>(
+                Arrays.asList(
+                        String.valueOf(line.row()),
+                        Cells.text(line.reference()),
+                        result(verdict),
+                        line.status() == null ? null : Json.name(line.status()),
+                        terms.isin(),
+                        terms.quantity(),
+                        terms.amount(),
+                        terms.currency(),
+                        deadline(terms, line.ticket()),
+                        line.ticket(),
+                        error == null ? null : Json.name(error.code()),
+                        error == null ? null : error.field(),
+                        error == null ? null : error.message(),
+                        line.matching() == null ? null : Json.name(line.matching()),
+                        verdict instanceof RowVerdict.Accepted accepted
+                            ? accepted.state().matchedAmount()
+                            : null)
+                    .subList(0, usual));
+        cells.add(awaitsApproval(verdict) ? "true" : null);
+        out.writeRecord(cells.subList(0, titles.size()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static boolean awaitsApproval(RowVerdict verdict) {
+    return verdict instanceof RowVerdict.Accepted accepted
+        && accepted.state().waiting() instanceof Waiting waiting
+        && waiting.cause() == Waiting.Cause.APPROVAL;
   }
 
   /** The status is that of the instruction as it is now, so the terms beside it must be too. */

@@ -151,7 +151,7 @@ final class InstructionDraft {
     check(Column.COMMON_ID, Encoding::refuseGarbled);
     check(Column.TICKET, Ticket::parse);
     check(Column.SETTLEMENT_DATE, SettlementDay::parse);
-    checkLeg(Column.ISIN, rules::security, Column.QUANTITY);
+    checkLeg(Column.ISIN, isin -> rules.security(isin, get(Column.QUANTITY)), Column.QUANTITY);
     checkKindOfQuantity(rules);
     checkLeg(Column.CURRENCY, AssetCodes::currency, Column.AMOUNT);
     if (has(Column.ISIN) || has(Column.QUANTITY)) {

@@ -120,13 +120,18 @@ public final class Sese024 {
       out.group(
           "MtchgSts/Umtchd/Rsn",
           () -> {
-            out.put("Cd/Cd", disagreement(term.field()));
+            out.put("Cd/Cd", disagreement(term));
             out.put("AddtlRsnInf", shortened(term.text()));
           });
     }
   }
 
-  private static String disagreement(String field) {
+  private static String disagreement(NearMiss.Difference difference) {
+    String field = difference.field();
+    if ((field.equals("currency") || field.equals("amount"))
+        && (difference.ours() == null || difference.theirs() == null)) {
+      return "FRAP";
+    }
     return switch (field) {
       case "side" -> "DELN";
       case "trade_date" -> "DTRD";

@@ -58,7 +58,12 @@ final class Operation {
 
   void see(Call call, @Nullable InstructionState state) {
     if (state != null) {
-      see(new Sighting(call.sent(), call.returned(), state.status(), state.event()));
+      // A party has its outcome only once both legs are booked.
+      InstructionStatus status =
+          state.isDecided() && state.status().isFinal()
+              ? InstructionStatus.OVERDUE
+              : state.status();
+      see(new Sighting(call.sent(), call.returned(), status, state.event()));
     }
   }
 

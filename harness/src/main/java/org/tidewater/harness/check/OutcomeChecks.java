@@ -42,12 +42,7 @@ record OutcomeChecks(IndexedHistory facts, Verdict verdict) {
       InstructionState state = query.state();
       if (!query.cancel() && state != null && query.call().sent() > other.told()) {
         verdict.check(
-            Rule.FRESH_STATUS,
-            state.status().isFinal()
-                || (state.status() == InstructionStatus.OVERDUE && state.isDecided()),
-            "%s, and later %s",
-            other,
-            query);
+            Rule.FRESH_STATUS, state.status().isFinal(), "%s, and later %s", other, query);
       }
     }
   }

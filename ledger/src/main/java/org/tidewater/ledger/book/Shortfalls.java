@@ -24,7 +24,7 @@ public record Shortfalls(FreeBalances free) {
 
   public OpenInstructions explain(OpenInstructions page) {
     return new OpenInstructions(
-        List.copyOf(explainEachInTurn(page).rows()), page.counts(), page.next());
+        List.copyOf(explainEachInTurn(page).rows()), page.counts(), page.carried(), page.next());
   }
 
   /** For a whole listing, whose rows are never all in memory. */
@@ -42,7 +42,7 @@ public record Shortfalls(FreeBalances free) {
             return all.rows().size();
           }
         };
-    return new OpenInstructions(rows, all.counts(), all.next());
+    return new OpenInstructions(rows, all.counts(), all.carried(), all.next());
   }
 
   /** Null if every account has its share, which is then kept for other instructions. */

@@ -176,7 +176,9 @@ public enum Refusal {
   SHORT_AFTER_REBUILD(
       "the account's unlocked balance is too small, perhaps because the rebuild books settlements in another order; send this again once the operator has cleared the alarms"),
   MAY_LACK_A_SETTLEMENT(
-      "a settlement of this asset is in suspense or held, and may be this account's; send its instruction again, or have an operator allocate or decide it");
+      "a settlement of this asset is in suspense or held, and may be this account's; send its instruction again, or have an operator allocate or decide it"),
+  UNLISTED_FRACTION(
+      "this ISIN has no decimals until the depository lists it with some, and nothing is rounded");
 
   private final String explanation;
 

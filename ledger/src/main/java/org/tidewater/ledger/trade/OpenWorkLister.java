@@ -51,7 +51,7 @@ public final class OpenWorkLister {
   public Scan<OpenInstructions> open(OpenInstructions.Query query, long wallMillis) {
     PagePicker picker =
         new PagePicker(Objects.requireNonNullElse(query.after(), Cursor.START), query.limit());
-    Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
+    Tally counts = new Tally();
     Rows<PartyDetails> rows = parties.table().rows();
     long lastNumber = parties.arrivals().lastNumber();
     return scan(
@@ -67,7 +67,7 @@ public final class OpenWorkLister {
           }
           return row.weight();
         },
-        () -> picker.page(counts));
+        () -> picker.page(counts.byStage, counts.carried));
   }
 
   /** All that the query matches, as they are now. Any thread may take the answer, once. */
@@ -80,7 +80,7 @@ public final class OpenWorkLister {
     Predicate<PartyRow> isCovered = row -> balances.covers(requireNonNull(row.order().gives()));
     return () -> {
       List<Listed> listed = new ArrayList<>();
-      Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
+      Tally counts = new Tally();
       for (int slot : frozen.slots().toArray()) {
         PartyRow row = new PartyRow(frozen, slot);
         PartyViews.Wait wait = PartyViews.waitOf(row, nowMillis, isCovered);
@@ -90,8 +90,14 @@ public final class OpenWorkLister {
         }
       }
       listed.sort(Comparator.comparing(Listed::urgency));
-      return new OpenInstructions(rowsOf(listed, frozen, nearMisses, query.viewer()), counts, null);
+      return new OpenInstructions(
+          rowsOf(listed, frozen, nearMisses, query.viewer()), counts.byStage, counts.carried, null);
     };
+  }
+
+  private static final class Tally {
+    final Map<Stage, Integer> byStage = new EnumMap<>(Stage.class);
+    int carried;
   }
 
   private record Listed(Urgency urgency, int slot, PartyViews.Wait waits) {}
@@ -121,12 +127,13 @@ public final class OpenWorkLister {
       PartyViews.Wait wait,
       OpenInstructions.Query query,
       long wallMillis,
-      Map<Stage, Integer> counts) {
+      Tally counts) {
     if (!matches(query, row)) {
       return null;
     }
     Stage stage = stage(row, wait.status(), wallMillis);
-    counts.merge(stage, 1, Integer::sum);
+    counts.byStage.merge(stage, 1, Integer::sum);
+    counts.carried += stage == Stage.SCHEDULED && row.failedDay() != 0 ? 1 : 0;
     return query.stages().contains(stage) ? stage : null;
   }
 

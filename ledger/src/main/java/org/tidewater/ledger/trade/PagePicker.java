@@ -50,7 +50,7 @@ final class PagePicker {
   }
 
   /** Call it once, after the last offer. */
-  OpenInstructions page(Map<Stage, Integer> counts) {
+  OpenInstructions page(Map<Stage, Integer> counts, int carried) {
     List<Row> rows = new ArrayList<>();
     Map<Place, Row> rest = byPlace.page();
     int weight = 0;
@@ -75,6 +75,6 @@ final class PagePicker {
       after = row.place();
     }
     rows.sort(Row.ORDER);
-    return new OpenInstructions(rows, counts, next);
+    return new OpenInstructions(rows, counts, carried, next);
   }
 }

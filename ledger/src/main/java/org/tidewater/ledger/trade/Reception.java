@@ -36,10 +36,12 @@ import org.tidewater.ledger.oversight.Sender;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rulebook.InstrumentList;
 
 /** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
 public final class Reception implements Clerk {
   private static final Result OUT_OF_TURN = new Result.Refused(Refusal.OUT_OF_TURN, Field.NONE);
+  private static final Result JUST_LISTED = new Result.Refused(Refusal.JUST_LISTED, Field.NONE);
 
   private final Context context;
   private final Parties parties;
@@ -113,7 +115,7 @@ public final class Reception implements Clerk {
   public Result serve(Command.Request request) {
     MoveList list = oversight.list();
     boolean inList = list.next();
-    Result result = oversee(request);
+    Result result = isMisread(request) ? JUST_LISTED : oversee(request);
     boolean waits = inList && oversight.endTurn(request);
     if (inList && result instanceof Result.Refused refused) {
       if (refused.reason().putsOff()) {
@@ -125,6 +127,17 @@ public final class Reception implements Clerk {
       }
     }
     return result;
+  }
+
+  /** A fraction that was read before its ISIN was listed would not be known for a copy. */
+  private boolean isMisread(Command.Request request) {
+    InstrumentList listed = context.rulebook().instruments();
+    return listed.size() > 0
+        && Access.unsigned(request) instanceof Command.Instruct sent
+        && !sent.order()
+            .equals(
+                sent.order()
+                    .rescaled(asset -> asset.decimals() == 0 ? asset : listed.resolve(asset)));
   }
 
   /** No list runs on into the next entry, so no snapshot need hold one. */

@@ -199,6 +199,9 @@ final class Vetting {
 
   private Optional<Refused> checkListed(Asset asset, Field field) {
     InstrumentList list = context.rulebook().instruments();
+    if (!list.isWhole() && asset.decimals() > 0 && list.find(asset) == null) {
+      return refuse(Refusal.UNLISTED_FRACTION, field);
+    }
     if (!list.isWhole() || asset.tree() == Tree.CASH) {
       return PASSED;
     }

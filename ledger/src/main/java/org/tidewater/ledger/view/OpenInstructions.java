@@ -20,9 +20,11 @@ import org.tidewater.protocol.wire.Sha256;
  * One page of the instructions that have no outcome yet, exceptions first.
  *
  * @param counts of all that the query matches, whichever stages it asks for
+ * @param carried how many of the scheduled ones have missed a cut-off
  * @param next the cursor of the next page, or null on the last
  */
-public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Nullable Cursor next) {
+public record OpenInstructions(
+    List<Row> rows, Map<Stage, Integer> counts, int carried, @Nullable Cursor next) {
   /** Most urgent first. */
   public enum Stage {
     OVERDUE,

@@ -26,6 +26,7 @@ import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Body;
 import org.tidewater.server.http.connection.BoundedDecoder;
 import org.tidewater.server.http.connection.ConnectionRoom;
+import org.tidewater.server.http.connection.HeadRequests;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
@@ -114,6 +115,7 @@ public final class HttpApi {
         new IdleStateHandler(true, QUIET_SECONDS, QUIET_SECONDS, 0, TimeUnit.SECONDS),
         new BoundedDecoder(),
         new HttpResponseEncoder(),
+        new HeadRequests(),
         new RequestReader(this, connection),
         connection);
   }
@@ -217,7 +219,7 @@ public final class HttpApi {
       case ADMIT -> membership.admit(caller, body, reply);
       case PUBLISH_CARD -> membership.publish(body, reply);
       case PEERS -> membership.peers(caller, reply);
-      case LOOK_UP -> new LookUps(request, reply).run(reply::ok);
+      case LOOK_UP -> new LookUps(request, reply).run();
       case EVENTS -> ReadEndpoints.events(request, reply);
       case EVENT_STREAM -> ReadEndpoints.eventStream(request, reply);
       case BALANCES -> ReadEndpoints.balances(request, reply);

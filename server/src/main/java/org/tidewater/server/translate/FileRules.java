@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
+import org.tidewater.api.text.Decimals;
 import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Reference;
@@ -20,6 +21,7 @@ import org.tidewater.protocol.value.Ticket;
 
 /** Holds a file's rows to the same rules as the API's JSON. */
 public final class FileRules implements ApiRules {
+  private final boolean isAtALedger;
   private final InstrumentList listed;
   private final BusinessCalendar calendar;
   private final Predicate<AccountPath> startsAnother;
@@ -38,14 +40,21 @@ public final class FileRules implements ApiRules {
   }
 
   public FileRules(InstrumentList listed, Predicate<AccountPath> startsAnother) {
-    this(listed, BusinessCalendar.ALWAYS_OPEN, startsAnother, () -> new Directory(0, 0, List.of()));
+    this(
+        listed,
+        BusinessCalendar.ALWAYS_OPEN,
+        startsAnother,
+        () -> new Directory(0, 0, List.of()),
+        false);
   }
 
   public FileRules(
       InstrumentList listed,
       BusinessCalendar calendar,
       Predicate<AccountPath> startsAnother,
-      Supplier<Directory> directory) {
+      Supplier<Directory> directory,
+      boolean isAtALedger) {
+    this.isAtALedger = isAtALedger;
     this.directory = directory;
     this.listed = listed;
     this.calendar = calendar;
@@ -66,6 +75,12 @@ public final class FileRules implements ApiRules {
   @Override
   public Asset security(String isin) {
     return listed.resolve(AssetCodes.isin(isin));
+  }
+
+  @Override
+  public Asset security(String isin, @Nullable String quantity) {
+    return Orders.scaled(
+        AssetCodes.isin(isin), listed, isAtALedger ? Decimals.places(quantity) : 0);
   }
 
   @Override

@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.tidewater.api.text.PartyCodes;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.PartyName;
 
 /** Which names a ledger's cards give to which counterparty. */
 public final class KnownParties {
-  private static final List<Pattern> KINDS_OF_CODE = List.of(Orders.BIC, Orders.LEI);
+  private static final List<Pattern> KINDS_OF_CODE = List.of(PartyCodes.BIC, PartyCodes.LEI);
   private static final int BIC_OF_FIRM = 8;
   private static final int BIC_WITH_BRANCH = 11;
 
@@ -46,7 +47,7 @@ public final class KnownParties {
   private boolean lacksCode(Set<String> card, String name) {
     String code = PartyName.key(name);
     return name.chars().allMatch(Character::isLetterOrDigit)
-        && Orders.isCode(code)
+        && PartyCodes.isCode(code)
         && !(code.length() == BIC_WITH_BRANCH && card.contains(code.substring(0, BIC_OF_FIRM)))
         && KINDS_OF_CODE.stream()
             .map(Pattern::asMatchPredicate)

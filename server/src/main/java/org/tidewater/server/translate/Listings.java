@@ -42,6 +42,7 @@ public final class Listings {
         new ConvertedList<>(
             page.rows(), row -> InstructionViews.state(row.client(), row.instruction(), nowMillis)),
         counts,
+        page.carried() == 0 ? null : page.carried(),
         cursor(INSTRUCTION_CURSOR_VERSION, page.next(), Listings::write),
         consistency);
   }

@@ -5,12 +5,8 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -21,6 +17,7 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
+import org.tidewater.api.text.PartyCodes;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -43,6 +40,7 @@ import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
 
 /** Turns a client's request into the ledger's order, or refuses it with an {@link ApiException}. */
 public final class Orders {
@@ -59,10 +57,6 @@ public final class Orders {
           "isin", "quantity", "securities_account", "securities_allocations", AssetCodes::isin);
   private static final LegFields CASH =
       new LegFields("currency", "amount", "cash_account", "cash_allocations", AssetCodes::currency);
-
-  static final Pattern BIC = Pattern.compile("[A-Z0-9]{4}([A-Z]{2})[A-Z0-9]{2}([A-Z0-9]{3})?");
-  static final Pattern LEI = Pattern.compile("[A-Z0-9]{18}[0-9]{2}");
-  private static final Set<String> COUNTRIES = Set.of(Locale.getISOCountries());
 
   private static final List<InstructionField> ONLY_BY_NAME =
       List.copyOf(EnumSet.range(InstructionField.COMMON_ID, InstructionField.AMENDMENT));
@@ -160,7 +154,7 @@ public final class Orders {
     return order.byName() == null
             && order.names().party() == null
             && other != null
-            && (order.holdsSecret() || !isCode(other.value()))
+            && (order.holdsSecret() || !PartyCodes.isCode(other.value()))
             && order.scope().stepsUp() != 0
         ? order.named(new PartyNames(new PartyName(ledger.value()), other))
         : order;
@@ -211,11 +205,6 @@ public final class Orders {
     return name == null || name.isPlaceholder() ? null : name;
   }
 
-  static boolean isCode(String name) {
-    Matcher bic = BIC.matcher(name);
-    return LEI.matcher(name).matches() || (bic.matches() && COUNTRIES.contains(bic.group(1)));
-  }
-
   public static Order.Move move(MoveRequest request, InstrumentList listed) {
     return new Order.Move(
         account("from", request.from()),
@@ -254,8 +243,19 @@ public final class Orders {
   }
 
   private static Leg leg(@Nullable String code, @Nullable String amount, InstrumentList listed) {
-    Asset asset = listed.resolve(Fields.required("asset", code, AssetCodes::parse));
+    Asset asset =
+        scaled(Fields.required("asset", code, AssetCodes::parse), listed, Decimals.places(amount));
     return Fields.required("amount", amount, text -> new Leg(asset, Decimals.parse(asset, text)));
+  }
+
+  /**
+   * This replica's list may be behind, or grow. So only the ledger may refuse a fraction of an ISIN
+   * that is not on it.
+   */
+  static Asset scaled(Asset code, InstrumentList listed, int places) {
+    return places > 0 && code.tree() == Tree.SECURITIES && listed.find(code) == null
+        ? code.withDecimals(Math.min(places, Asset.MOST_DECIMALS))
+        : listed.resolve(code);
   }
 
   private static @Nullable Split split(
@@ -274,7 +274,15 @@ public final class Orders {
       throw new ApiException(
           ErrorCode.MISSING_FIELD, names.asset, "this field is required with " + present);
     }
-    Asset asset = listed.resolve(Fields.required(names.asset, code, names.assets));
+    int places =
+        shares == null
+            ? Decimals.places(total)
+            : shares.stream()
+                .filter(Objects::nonNull)
+                .mapToInt(share -> Decimals.places(share.amount()))
+                .max()
+                .orElse(0);
+    Asset asset = scaled(Fields.required(names.asset, code, names.assets), listed, places);
     if (shares == null) {
       return new Split(
           asset, List.of(allocation(asset, names.account, account, names.amount, total)));

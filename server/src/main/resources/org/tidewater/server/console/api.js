@@ -28,6 +28,10 @@ export class ApiError extends Error {
   }
 }
 
+/** For a read that a write needs first. Its failure leaves nothing in doubt, and answers no earlier copy. */
+export const beforeSending = (read) => read.catch((error) =>
+  Promise.reject(error.field ? error : new ApiError({ code: 'unsent', message: `Nothing was sent. ${error.message}` })));
+
 export const instructionPath = (reference) => `instructions/${encodeURIComponent(reference)}`;
 
 export class Ledger {
@@ -53,9 +57,7 @@ export class Ledger {
 
   /** The parameter that lets instructions take references which refusals have used up until now. */
   async newTry() {
-    const me = await this.get('whoami').catch((error) => {
-      throw error.inDoubt ? new ApiError({ code: 'unsent', message: `Nothing was sent. ${error.message}` }) : error;
-    });
+    const me = await beforeSending(this.get('whoami'));
     return { after_refusal: me.last_refusal };
   }
 

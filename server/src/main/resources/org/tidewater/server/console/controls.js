@@ -17,7 +17,7 @@ export const CANCEL = {
   name: 'Cancel',
   kind: 'cancel',
   path: 'cancel',
-  done: ({ status }) => status === 'cancelled' || status === 'expired',
+  done: ({ status }) => status === 'cancelled',
   taken: (state) => state.cancel_requested,
 };
 const HOLDING = { kind: 'hold', revision: 'hold_revision', stands: ({ held }) => (held ? 'it is on hold' : 'it is not on hold') };
@@ -150,7 +150,7 @@ function judge({ control, seen, error, inDoubt, wasInDoubt, cameTooLate }, state
     return { ended: true, text: `${name} ${lateness(control, cameTooLate, state)}: ${outcome}.` };
   }
   if (isAfter && control.taken?.(state)) {
-    return { text: wasInDoubt || inDoubt ? `${name} was taken, but an attempt that is under way may still settle.` : undefined };
+    return { text: wasInDoubt || inDoubt ? `${name} was taken, but ${remainingRisk(control, state)}.` : undefined };
   }
   if (hasMoved) {
     return { ended: true, text: inDoubt ? `${name} is no longer in doubt: the instruction was changed since, and ${control.stands(state)}.` : undefined };
@@ -158,7 +158,13 @@ function judge({ control, seen, error, inDoubt, wasInDoubt, cameTooLate }, state
   return inDoubt ? { inDoubt, text: `${name} is in doubt, and may still take effect (${error.reason}).` } : {};
 }
 
+function remainingRisk(control, { matching, counterparty_cancel_requested: isAgreed, waiting }) {
+  if (control !== CANCEL || matching !== 'matched' || isAgreed) return 'an attempt that is under way may still settle';
+  return `it is matched, so it ${waiting.cause === 'rejected' ? 'stays open' : 'may still settle'} until the counterparty cancels too`;
+}
+
 function lateness(control, cameTooLate, { status }) {
+  if (control === CANCEL && status === 'expired') return 'no longer matters';
   // A new priority may be the very thing that let it settle, and the answer does not show.
   if (control === CANCEL || (cameTooLate && control.kind === 'hold')) return 'had no effect';
   return control === HOLD && !UNSETTLED.includes(status) ? 'did not stop it' : 'no longer matters';

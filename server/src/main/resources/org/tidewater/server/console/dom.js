@@ -38,6 +38,7 @@ export function say(place, message) {
 
 /** Runs `action` with the form's values, and shows its error at the field. Meanwhile the form is locked, so a result is of what it shows. */
 export function onSubmit(form, action) {
+  form.addEventListener('keydown', pressOwnButton);
   form.addEventListener('submit', async (event) => {
     event.preventDefault();
     if (form.ariaBusy === 'true') return;
@@ -56,6 +57,15 @@ export function onSubmit(form, action) {
       input.focus();
     }
   });
+}
+
+/** A form may have several actions, and Enter would press the first. A field belongs to the button after it. */
+function pressOwnButton(event) {
+  if (event.key !== 'Enter' || event.isComposing || !event.target.matches('input:not([type=file]), select')) return;
+  event.preventDefault();
+  const controls = [...event.currentTarget.elements];
+  const button = controls.slice(controls.indexOf(event.target)).find(({ type }) => type === 'submit');
+  if (button?.checkVisibility()) event.currentTarget.requestSubmit(button);
 }
 
 export const labelOf = (input) => input?.labels?.[0]?.firstChild.textContent.trim();

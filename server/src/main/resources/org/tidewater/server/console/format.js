@@ -65,3 +65,6 @@ export function actionOf({ side, isin, currency }) {
 }
 
 const accountOf = (account, allocations) => account ?? (allocations && `block of ${allocations.length}`);
+
+export const actionTable = (actions) => el('table', { class: 'differences' }, el('tbody', {}, actions.map(({ time, actor, action, detail }) =>
+  el('tr', {}, [clockTime(time), actor, `${action.replace('_', ' ')} ${detail}`].map((text) => el('td', {}, text))))));

@@ -1,6 +1,6 @@
 // The form for one side of a trade or a transfer. The ledger judges the values, and its error names the field.
 
-import { ApiError, instructionPath } from './api.js';
+import { ApiError, beforeSending, instructionPath } from './api.js';
 import { byId, clearProblem, el, onSubmit, quoted, redraw, say } from './dom.js';
 import { Doubts } from './doubts.js';
 import { actionOf, day, UNSETTLED } from './format.js';
@@ -26,7 +26,7 @@ export function offerInstructForm(session) {
     form.reset();
     today = undefined;
     drawn = `web-${day(Date.now()).replaceAll('-', '')}-${crypto.randomUUID().slice(0, 8)}`;
-    form.elements.reference.value = drawn;
+    Object.assign(form.elements.reference, { value: drawn, readOnly: false });
     form.elements.settlement_date.type = 'date';
     say(byId('instruct-title'), 'New instruction');
     fitTo(form);
@@ -48,13 +48,14 @@ export function offerInstructForm(session) {
   ]);
   onSubmit(form, async (typed) => {
     const needsDate = !typed.settlement_date && !typed.deadline && !typed.ticket;
-    today ??= needsDate ? (await session.ledger.get('calendar')).business_day : undefined;
-    const terms = request(needsDate ? { ...typed, settlement_date: today } : typed, await listedDecimals(session.ledger, typed));
+    today ??= needsDate ? (await beforeSending(session.ledger.get('calendar'))).business_day : undefined;
+    const terms = request(needsDate ? { ...typed, settlement_date: today } : typed, await beforeSending(listedDecimals(session.ledger, typed)));
     const { reference } = terms;
     const resent = doubts.has(reference);
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
     const ours = resent || terms.amendment || reference === drawn || await isUnused(session.ledger, reference);
-    const { created, status } = await doubts.during(reference, async () => session.ledger.post('instructions', await session.ledger.newTry(), terms));
+    const { created, status } = await doubts.during(reference, async () => session.ledger.post('instructions', await session.ledger.newTry(), terms))
+      .catch((error) => Promise.reject(terms.allegement ? asAcceptance(error, terms) : error));
     doubts.set(reference, false);
     const isNew = created || (ours && !UNSETTLED.includes(status));
     if (isNew) dialog.close();
@@ -75,6 +76,11 @@ export function offerInstructForm(session) {
   };
 }
 
+/** Every console gives one allegement the same reference. */
+const asAcceptance = (error, { reference, allegement }) => (error.code === 'reference_conflict' && reference === `A-${allegement}`
+  ? new ApiError({ code: error.code, message: `This allegement was accepted before, with other terms, so nothing new was instructed. Find ${reference} to see it.` })
+  : error);
+
 const suggestNames = (ledger) => ledger.get('counterparties').then(
   ({ counterparties }) => redraw(byId('known-names'), counterparties.map(({ name }) => el('option', { value: name }))),
   () => redraw(byId('known-names')));
@@ -90,6 +96,7 @@ function fillIn(form, { side, hold, by_name: _, securities_allocations: securiti
   };
   if (terms.settlement_date?.includes('T')) form.elements.settlement_date.type = 'text';
   for (const [name, value] of Object.entries(values)) form.elements[name].value = value ?? '';
+  form.elements.reference.readOnly = Boolean(terms.amendment);
   form.elements.hold.checked = Boolean(hold);
   form.elements.by_name.checked = true;
   fitTo(form);
@@ -172,6 +179,7 @@ function plain(field, typed, asset, decimals = decimalsOf(asset)) {
   if (/^[1-9]\d{0,2}\.\d{3}$/.test(text) && decimals < 3) {
     throw new ApiError({ field, message: `${text} could be thousands or decimals; write thousands with a comma or with no mark, and no spare decimals` });
   }
+  if (/\d[\s'’]\d/.test(text)) throw new ApiError({ field, message: 'write thousands with a comma or with no mark, as in 1,010.50' });
   if (!text?.includes(',')) return text;
   if (!/^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(text)) {
     throw new ApiError({ field, message: 'a comma may only part thousands, as in 1,010.50' });

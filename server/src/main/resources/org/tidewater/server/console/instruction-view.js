@@ -3,7 +3,7 @@
 import { instructionPath } from './api.js';
 import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
 import { download, el, link, quoted, redraw, say } from './dom.js';
-import { badge, clockTime, day, grouped, leg, shownStatus, summary } from './format.js';
+import { actionTable, badge, clockTime, day, grouped, leg, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
@@ -66,10 +66,8 @@ export class InstructionView {
   /** It is read from the disk, so only when it is asked for. */
   #showHistory() {
     const { client, reference, timeline: steps, finished_at: finishedAt } = this.#state;
-    const row = ({ time, actor, action, detail }) =>
-      el('tr', {}, [clockTime(time), actor, `${action.replace('_', ' ')} ${detail}`].map((text) => el('td', {}, text)));
     this.#session.ledger.get('actions', { client, subject: reference, from: day(steps?.instructed_at ?? finishedAt) }).then(
-      ({ actions }) => redraw(this.#history, el('table', { class: 'differences' }, el('tbody', {}, actions.map(row)))),
+      ({ actions }) => redraw(this.#history, actionTable(actions)),
       (error) => say(this.#problem, error.message));
   }
 

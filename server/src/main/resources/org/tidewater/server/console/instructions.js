@@ -8,7 +8,8 @@ import { Pager } from './pager.js';
 import { Panel } from './panel.js';
 
 const PAGE_SIZE = 50;
-const EXCEPTIONS = ['overdue', 'short', 'held'];
+/** `carried` is no status. It counts the scheduled ones that have missed a cut-off. */
+const EXCEPTIONS = ['overdue', 'short', 'held', 'carried'];
 const ON_COURSE = ['pending', 'locked', 'scheduled'];
 const CAUSES = {
   own_securities: 'Our securities',
@@ -56,10 +57,11 @@ export class Instructions {
     return this.#session.ledger.get('instructions', query);
   }
 
-  #draw({ instructions, counts, next, consistency }) {
+  #draw({ instructions, counts, carried = 0, next, consistency }) {
+    const figures = { ...counts, carried, scheduled: counts.scheduled - carried };
     redraw(byId('instructions-doubt'), doubt({ consistency }));
-    this.#drawCount('exceptions', 'Exceptions', EXCEPTIONS, counts, consistency);
-    this.#drawCount('open', 'On course', ON_COURSE, counts, consistency);
+    this.#drawCount('exceptions', 'Exceptions', EXCEPTIONS, figures, consistency);
+    this.#drawCount('open', 'On course', ON_COURSE, figures, consistency);
     const statuses = [...EXCEPTIONS, ...ON_COURSE].filter((status) => counts[status] > 0 || status === this.#status);
     redraw(byId('filters'),
       this.#account && link('any account', () => this.narrowTo(undefined, this.#status), `Only ${this.#account} ×`),

@@ -21,12 +21,6 @@ export function offerOversight({ ledger, me, changed }) {
     await show().catch((error) => say(form.querySelector('.problem'), error.message));
     dialog.showModal();
   });
-  // Enter would press the form's first button, which sets the rule.
-  form.elements.from.addEventListener('keydown', (event) => {
-    if (event.key !== 'Enter') return;
-    event.preventDefault();
-    form.requestSubmit(form.querySelector('[value=actions]'));
-  });
   onSubmit(form, async (typed, action) => {
     if (action === 'actions') return download(`actions-${me.ledger}.csv`, await ledger.file('actions', { from: typed.from, format: 'csv' }));
     await ledger.post('approvals/rule', { rule_revision: revision }, ruleOf(typed)).finally(changed);

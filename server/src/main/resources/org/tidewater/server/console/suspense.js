@@ -19,11 +19,11 @@ export function watchSuspense(session) {
     redraw(root.querySelector('tbody'), page.held.map(heldRow), page.legs.map(legRow), pages && el('tr', {}, el('td', { colspan: 4 }, pages)));
   });
   onSubmit(root.querySelector('form'), async ({ hash, asset, side, account }) => {
-    await session.ledger.post('suspense/allocate', {}, { hash, asset: asset || undefined, side: side || undefined, account });
+    await session.ledger.post('suspense/allocate', {}, { hash: hash.trim(), asset: asset.trim().toUpperCase() || undefined, side: side || undefined, account: account.trim() });
     session.changed();
   });
   onSubmit(byId('suspense-decide'), async ({ hash, outcome }) => {
-    await session.ledger.post('suspense/decide', {}, { hash, settled: outcome === 'settled' });
+    await session.ledger.post('suspense/decide', {}, { hash: hash.trim(), settled: outcome === 'settled' });
     session.changed();
   });
   return panel;

@@ -15,7 +15,7 @@ export function timeline(state) {
     ['Cut-off', times.cutoff_at, 'the attempt settles or refunds', 'limit'],
     ['Rung', times.rung_at, 'a lock still open is overdue', 'limit'],
     ['Expiry', times.expires_at, 'no attempt starts later', 'limit'],
-    ['Deadline', state.instruction?.deadline, '', 'limit'],
+    ['Deadline', !state.business_day?.failed_on && state.instruction?.deadline, '', 'limit'],
   ].filter(([, time]) => time).map(([name, time, meaning, kind]) => ({ name, at: Date.parse(time), meaning, kind }));
   return [
     el('h3', {}, 'Timeline ', el('span', { class: 'hint' }, 'UTC')),

@@ -80,9 +80,11 @@ function rowsOf(csv) {
 }
 
 function tally(rows, accepted, inDoubt) {
-  const count = (test) => rows.filter(test).length;
+  const rest = rows.filter((row) => !row.awaits_approval);
+  const count = (test) => rest.filter(test).length;
   const ended = count(({ result, status }) => result === 'sent_before' && UNSETTLED.includes(status));
   const others = [
+    [rows.length - rest.length, 'awaiting approval'],
     [count(({ result }) => result === 'sent_before') - ended, 'sent before'],
     [ended, 'sent before and ended unsettled'],
     [inDoubt, 'in doubt'],

@@ -99,9 +99,33 @@ class LookUpTest extends WithClient {
   }
 
   @Test
-  void aTradeWithOneLegBookedIsAnsweredThoughNoParentIs() {
+  void aFreshLookUpWithTheCashToComeFailsAndNamesThatLeg() {
     assertThat(withTheCashStillToCome("GET instructions/sale"))
-        .contains("200 OK", "The trade has settled", "\"status\":\"overdue\"");
+        .contains("not_fresh", "cash leg is still to come");
+  }
+
+  @Test
+  void aFreshLookUpWithTheCashBookedSaysSettledThoughNoParentAnswers() {
+    Ledger seller = sellerThatHasClaimed();
+    hear(seller, BANK, new Message.Settled(Tree.CASH, trade(), Direction.IN, SECOND, ONE));
+    ScriptedReplica replica = new ScriptedReplica(seller, 0);
+    EmbeddedChannel channel = ask(replica, "GET instructions/sale");
+    passTheSecond(replica, channel);
+    assertThat(replies(channel))
+        .contains("200 OK", "\"status\":\"settled\"", "\"leg_to_come\":\"securities\"");
+  }
+
+  @Test
+  void aHeadGetsNoBodyAndLeavesTheReplyBeforeItWhole() {
+    ScriptedReplica replica = new ScriptedReplica(sellerThatHasClaimed(), 0);
+    String path = " instructions/in";
+    EmbeddedChannel channel =
+        rig.connect(replica, head("GET" + path, OPERATOR) + head("HEAD" + path, OPERATOR));
+    replica.turn();
+    replica.turn();
+    assertThat(replies(channel))
+        .containsSubsequence("200 OK", "settled", "200 OK")
+        .endsWith("\r\n\r\n");
   }
 
   @Test
@@ -123,8 +147,7 @@ class LookUpTest extends WithClient {
     ScriptedReplica replica = new ScriptedReplica(seller, 0);
     EmbeddedChannel channel = ask(replica, "GET instructions/sale");
 
-    Attempt trade = new Attempt(SECOND.hash(), new Cutoff(nowMillis + 5_000));
-    hear(seller, BANK, new Message.Settled(Tree.CASH, trade, Direction.IN, SECOND, ONE));
+    hear(seller, BANK, new Message.Settled(Tree.CASH, trade(), Direction.IN, SECOND, ONE));
     passTheSecond(replica, channel);
 
     assertThat(replies(channel)).contains("200 OK", "\"status\":\"settled\"");
@@ -152,8 +175,21 @@ class LookUpTest extends WithClient {
     pass(channel, 2);
   }
 
-  /** It has the name for which the rig has tokens. */
+  private Attempt trade() {
+    return new Attempt(SECOND.hash(), new Cutoff(nowMillis + 5_000));
+  }
+
   private Ledger sellerWithOnlyItsSharesGone() {
+    Ledger seller = sellerThatHasClaimed();
+    hear(
+        seller,
+        CUSTODIAN,
+        new Message.Settled(Tree.SECURITIES, trade(), Direction.OUT, SECOND, new Amount(0)));
+    return seller;
+  }
+
+  /** It has the name for which the rig has tokens. */
+  private Ledger sellerThatHasClaimed() {
     Ledger seller =
         new Ledger(
             new LedgerConfig(
@@ -176,13 +212,8 @@ class LookUpTest extends WithClient {
     hear(
         seller, CUSTODIAN, new Message.Settled(Tree.SECURITIES, funding, Direction.IN, first, ONE));
 
-    Attempt trade = new Attempt(SECOND.hash(), new Cutoff(nowMillis + 5_000));
     instruct(seller, "sale", Side.DELIVER, share, Split.of(Asset.of("EUR"), ONE, ACCOUNT), SECOND);
-    hear(seller, BANK, new Message.Locked(Tree.CASH, trade));
-    hear(
-        seller,
-        CUSTODIAN,
-        new Message.Settled(Tree.SECURITIES, trade, Direction.OUT, SECOND, new Amount(0)));
+    hear(seller, BANK, new Message.Locked(Tree.CASH, trade()));
     return seller;
   }
 

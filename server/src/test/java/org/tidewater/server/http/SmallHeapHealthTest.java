@@ -18,8 +18,12 @@ class SmallHeapHealthTest {
     try (ApiRig rig = new ApiRig(folder, Limits.DEFAULT)) {
       assertThat(rig.send(ApiRig.OPERATOR, "GET", "health", "").statusCode()).isEqualTo(200);
 
+      assertThat(rig.send(ApiRig.OPERATOR, "HEAD", "/v1/live", "").statusCode()).isEqualTo(200);
+      assertThat(rig.send(ApiRig.OPERATOR, "OPTIONS", "/v1/live", "").statusCode()).isEqualTo(200);
+
       MemoryBudget.OWN.noteLimit(RAISED, Integer.MAX_VALUE);
 
+      assertThat(rig.send(ApiRig.OPERATOR, "HEAD", "/v1/ready", "").statusCode()).isEqualTo(503);
       assertThat(rig.send(ApiRig.OPERATOR, "GET", "/v1/ready", "").statusCode()).isEqualTo(503);
       assertThat(rig.send(ApiRig.OPERATOR, "GET", "health", "").body())
           .contains("unavailable", "-Xmx");

@@ -124,7 +124,8 @@ class DatesInZonesTest {
 
   @Test
   void aFileTakesItsTicketsDeadlineOnlyOnItsLocalDay() {
-    FileRules files = new FileRules(InstrumentList.NONE, rules.calendar(), _ -> false, () -> null);
+    FileRules files =
+        new FileRules(InstrumentList.NONE, rules.calendar(), _ -> false, () -> null, true);
     for (int hour = -3; hour < 28; hour++) {
       Ticket ticket = order(receipt(null, at(hour).toString())).ticketFor(HASH);
       assertThat(files.endOfDayUnless(ticket, SettlementDate.ofDay(DAY.toEpochDay())) == null)

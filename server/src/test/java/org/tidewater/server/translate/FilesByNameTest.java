@@ -153,7 +153,8 @@ class FilesByNameTest {
     Directory cards =
         new Directory(1, 1, List.of(entry("birch", "BRCHGB2L"), entry("cedar", "CEDRGB2L")));
     FileRules rules =
-        new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards);
+        new FileRules(
+            InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards, true);
     byte[] file =
         csv(HEADER + ",Counterparty BIC", SALE.replace("Birch", name) + "," + bic).getBytes(UTF_8);
 

@@ -1,5 +1,6 @@
 package org.tidewater.server.http.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -8,9 +9,12 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Waiting;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
@@ -29,12 +33,11 @@ import org.tidewater.server.translate.Refusals;
 /** Looks one instruction up. One that the caller may not see is refused as if it were not there. */
 public final class LookUps {
   private static final ApiError UNKNOWN = Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
+  private static final String AS_IT_STANDS =
+      "; consistency=as_it_stands (--as-it-stands) shows what this ledger knows.";
   private static final ApiError UNSURE =
       ApiError.of(
-          ErrorCode.NOT_FRESH,
-          null,
-          Refusals.of(Failure.NOT_FRESH).message()
-              + "; consistency=as_it_stands (--as-it-stands) shows what this ledger knows.");
+          ErrorCode.NOT_FRESH, null, Refusals.of(Failure.NOT_FRESH).message() + AS_IT_STANDS);
 
   private final Caller caller;
   private final ClientId client;
@@ -54,7 +57,28 @@ public final class LookUps {
     this.reply = reply;
   }
 
-  public void run(Consumer<InstructionState> next) {
+  public void run() {
+    run(state -> reply.ok(consistency == Consistency.FRESH ? asSettled(state) : state));
+  }
+
+  /**
+   * The cash root decides, so a booked cash leg proves that the trade has settled. The securities
+   * alone could be a cheating seller's gift, and the outcome irregular.
+   */
+  private static InstructionState asSettled(InstructionState state) {
+    if (state.status() != InstructionStatus.OVERDUE || !state.isDecided()) {
+      return state;
+    }
+    if (requireNonNull(state.waiting()).legToCome() == Waiting.Leg.CASH) {
+      throw new ApiException(
+          ErrorCode.NOT_FRESH,
+          null,
+          "its securities leg is booked, and its cash leg is still to come" + AS_IT_STANDS);
+    }
+    return state.withStatus(InstructionStatus.SETTLED);
+  }
+
+  void run(Consumer<InstructionState> next) {
     reply.setShort(true);
     ReadEndpoints.fresh(
         caller,

@@ -1,5 +1,6 @@
 package org.tidewater.server.http.route;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +30,13 @@ public final class HealthChecks {
   }
 
   public static boolean isCheck(HttpRequest head) {
-    return head.method().equals(HttpMethod.GET)
+    return (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.OPTIONS))
         && (head.uri().equals(LIVE_PATH) || head.uri().equals(READY_PATH));
   }
 
   /** Any answer shows that the loop is turning, since it is the loop that answers. */
   public static void serve(HttpRequest head, Router router, Reply reply) {
+    reply.headers().set(HttpHeaderNames.ALLOW, "GET, HEAD, OPTIONS");
     answer(
         head.uri().equals(LIVE_PATH)
                 || (!warming && router.isReady() && whyHeapIsTooSmall() == null)
