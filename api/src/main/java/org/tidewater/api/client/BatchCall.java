@@ -1,5 +1,7 @@
 package org.tidewater.api.client;
 
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.json.MoveRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -143,8 +145,12 @@ final class BatchCall<I, T> {
       overloaded.add(place);
     } else if (overload == Overload.RESEND_IN_ORDER
         && !unanswered
-        && result.ok() instanceof Receipt receipt) {
-      after = receipt.reference();
+        && (error == null || error.code() == ErrorCode.AWAITING_APPROVAL)) {
+      after = switch (items.get(place)) {
+        case MoveRequest move -> move.reference();
+        case SupplyRequest supply -> supply.reference();
+        default -> null;
+      };
     }
   }
 

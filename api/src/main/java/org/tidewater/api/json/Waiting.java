@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param pausedUntil only while it sits out the pause that hides which credit funded it: when that
  *     ends. It ends sooner if a more urgent instruction waits behind it.
  * @param shortfall in a look-up or a listing, if an account lacks part of its share
+ * @param rejected only once a second person has rejected it. It ends when the other side cancels
  */
 public record Waiting(
     Cause cause,
@@ -21,7 +22,8 @@ public record Waiting(
     long millisLeft,
     @Nullable Leg legToCome,
     @Nullable Instant pausedUntil,
-    @Nullable Shortfall shortfall) {
+    @Nullable Shortfall shortfall,
+ @Nullable Boolean rejected) {
   /**
    * The first account that cannot pay its share.
    *
@@ -50,8 +52,6 @@ public record Waiting(
      */
     NETWORK,
     /** It may have settled in books that were lost, and will end once that is known. */
-    REBUILD,
-    /** A second person has rejected it. It cannot settle, and ends once the other side cancels. */
-    REJECTED
+    REBUILD
   }
 }

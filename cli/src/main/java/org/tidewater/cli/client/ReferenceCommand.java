@@ -77,7 +77,7 @@ abstract class ReferenceCommand extends LedgerCommand {
     } else if (aim.contains(InstructionStatus.CANCELLED) && needsConsent(state)) {
       Waiting waiting = state.waiting();
       return failure(
-          waiting != null && waiting.cause() == Waiting.Cause.REJECTED
+          waiting != null && waiting.rejected() != null
               ? "It was rejected and cannot settle, but it is matched, so it stays open until the counterparty cancels too."
               : "It is matched, so the request stands, and it may still settle until the counterparty cancels too.");
     }

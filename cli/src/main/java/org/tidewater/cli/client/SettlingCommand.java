@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.json.Json;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -143,6 +144,10 @@ abstract class SettlingCommand extends InstructingCommand {
       if (first != null
           && term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
         return first::toString;
+      }
+      if (earlier.instruction().amendment() != null) {
+        throw new ApiException(ErrorCode.REFERENCE_CONFLICT, "deadline",
+            "this reference was sent before and is %s, so nothing new was instructed; its deadline has been amended, so the first terms cannot be compared".formatted(Json.name(earlier.status())));
       }
       throw new ApiException(
           ErrorCode.REFERENCE_CONFLICT,

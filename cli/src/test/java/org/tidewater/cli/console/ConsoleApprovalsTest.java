@@ -1,5 +1,14 @@
 package org.tidewater.cli.console;
 
+import org.tidewater.api.json.Wire;
+import org.tidewater.api.json.MoveRequest;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.cli.live.LiveNetwork;
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
@@ -18,6 +27,7 @@ import org.tidewater.api.client.ClientProfile;
 
 /** What the one who asked is shown of a request that needs a second person. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleApprovalsTest extends ConsoleFixture {
   @BeforeAll
   static void setTheRule() {
@@ -86,6 +96,16 @@ class ConsoleApprovalsTest extends ConsoleFixture {
     browser.sees("#detail", "unwanted", "reject", "64.00 USD");
     browser.fill("#find", "reference", "unfunded" + Keys.ENTER);
     browser.sees("#detail", "unfunded", "approve", "fail move 8000.00 USD");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aListOfMovesKeepsItsOrderFromOneBatchToTheNext() {
+    List<MoveRequest> moves = IntStream.rangeClosed(0, Wire.MAX_BATCH_ITEMS).mapToObj(i -> MoveRequest.of("m" + i, LiveNetwork.ACCOUNT, "desk/side", LiveNetwork.CASH, i + 1)).toList();
+    live.client(ALDER).move(moves).join();
+
+    String last = live.succeed("approvals --ledger alder").lines().filter(line -> line.contains("move 10.01 USD")).findAny().orElseThrow();
+    assertThat(live.fail("approve --profile " + folder.resolve("otto") + " " + last.substring(0, last.indexOf(' ')))).contains(Refusal.APPROVED_OUT_OF_TURN.explanation());
   }
 
   @Test

@@ -38,7 +38,7 @@ public interface ApiRules {
   boolean isFaceAmount(String isin);
 
   /** Whether the ledger's cards show that these do not name one counterparty. */
-  boolean areTwoParties(String name, String other);
+  boolean areTwoParties(String name, String other, List<String> noCodes);
 
   /** Whether a longer account starts with this one, and its sender could use both. */
   boolean startsAnotherAccount(String account);

@@ -69,6 +69,7 @@ final class ColumnLayout {
   private final int[] faceAmountPositions;
   private final int[] unitsPositions;
   private final int[] otherNamePositions;
+  private final int[] firmNamePositions;
   private final int tradeDatePosition;
 
   ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
@@ -95,6 +96,7 @@ final class ColumnLayout {
     faceAmountPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isFaceAmount(name(at)));
     unitsPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isUnits(name(at)));
     otherNamePositions = positionsOf(Column.COUNTERPARTY, at -> uses.get(at) == Use.ECHO);
+ firmNamePositions = positionsOf(Column.COUNTERPARTY, at -> ColumnSynonyms.isFirmName(name(at)));
 
     lastRead = Collections.max(positions.values());
     tradeDatePosition =
@@ -142,6 +144,11 @@ final class ColumnLayout {
   /** What the row calls its counterparty, besides the name that is read. */
   List<String> otherNames(List<String> cells) {
     return filled(cells, otherNamePositions);
+  }
+
+  /** Those of its names that a title says are no codes. BARCLAYS has the shape of a BIC. */
+  List<String> firmNames(List<String> cells) {
+    return filled(cells, firmNamePositions);
   }
 
   private static List<String> filled(List<String> cells, int[] positions) {

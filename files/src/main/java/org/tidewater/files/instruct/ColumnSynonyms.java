@@ -71,6 +71,10 @@ final class ColumnSynonyms {
     return keys(FACE_AMOUNTS).contains(Titles.key(title));
   }
 
+  static boolean isFirmName(String title) {
+ return Titles.key("counterparty name").equals(Titles.key(title));
+}
+
   static boolean isUnits(String title) {
     return keys(UNITS).contains(Titles.key(title));
   }

@@ -226,7 +226,7 @@ final class CsvInstructions {
           spelling(layout, row, column, draft, reader));
     }
     draft.counts(layout.statesUnits(row), layout.statesFaceAmount(row));
-    draft.alsoCallsCounterparty(layout.otherNames(row));
+    draft.alsoCallsCounterparty(layout.otherNames(row), layout.firmNames(row));
     if (draft.isInBlock()) {
       partiesOfBlocks
           .getOrDefault(layout.text(row, Column.REFERENCE), Map.of())

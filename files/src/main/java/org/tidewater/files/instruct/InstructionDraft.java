@@ -37,6 +37,7 @@ final class InstructionDraft {
   private final Map<Column, String> values = new EnumMap<>(Column.class);
   private final Map<Column, String> faults = new EnumMap<>(Column.class);
   private final List<Problem> otherFaults = new ArrayList<>();
+  private List<String> firmNames = List.of();
   private Runnable whenByName = () -> {};
 
   private List<String> otherNames = List.of();
@@ -99,7 +100,8 @@ final class InstructionDraft {
     countsFaceAmount = faceAmount;
   }
 
-  void alsoCallsCounterparty(List<String> names) {
+  void alsoCallsCounterparty(List<String> names, List<String> noCodes) {
+ firmNames = noCodes;
     otherNames = names;
   }
 
@@ -107,7 +109,7 @@ final class InstructionDraft {
   boolean refuseSecondCounterparty(ApiRules rules) {
     String name = get(Column.COUNTERPARTY);
     for (String other : otherNames) {
-      if (name != null && rules.areTwoParties(name, other)) {
+      if (name != null && rules.areTwoParties(name, other, firmNames)) {
         refuse(
             Column.COUNTERPARTY,
             "is given as both %s and %s, which by this ledger's cards are not one party"

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.api.json.InstructionField;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -89,11 +90,11 @@ public final class FileRules implements ApiRules {
   }
 
   @Override
-  public synchronized boolean areTwoParties(String name, String other) {
+  public synchronized boolean areTwoParties(String name, String other, List<String> noCodes) {
     if (parties == null) {
       parties = new KnownParties(directory.get());
     }
-    return parties.areTwo(name, other);
+    return parties.areTwo(name, other, noCodes);
   }
 
   @Override
@@ -112,6 +113,9 @@ public final class FileRules implements ApiRules {
   public @Nullable Deadline endOfDayUnless(Ticket ticket, SettlementDate date) {
     long dueMillis = ticket.deadline().epochMillis();
     Deadline end = Deadlines.of(null, null, date, calendar);
+    if (ticket.date().isDay() && ticket.deadline().equals(ticket.date().nominalDeadline())) {
+      return null; // It ends with its own date, which the ledger compares with this one.
+    }
     boolean endsThen =
         date instanceof SettlementDate.Moment time
             ? dueMillis > time.epochMillis() && dueMillis <= end.epochMillis()
@@ -121,6 +125,7 @@ public final class FileRules implements ApiRules {
 
   @Override
   public InstructionRequest plainest(InstructionRequest instruction) {
-    return InstructionViews.request(instruction.reference(), Orders.settle(instruction, listed));
+InstructionRequest plain = InstructionViews.request(instruction.reference(), Orders.settle(instruction, listed));
+ return plain.goesByName() == instruction.goesByName() ? plain : plain.with(InstructionField.BY_NAME, instruction.goesByName());
   }
 }

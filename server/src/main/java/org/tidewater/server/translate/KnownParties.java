@@ -35,13 +35,13 @@ public final class KnownParties {
    * Whether they are on two cards, or one is a BIC or an LEI and the other's card lists only other
    * ones. A firm's full name is seldom on its card, and so shows nothing.
    */
-  public boolean areTwo(String name, String other) {
+  public boolean areTwo(String name, String other, List<String> noCodes) {
     Set<String> first = cards.get(PartyName.key(name));
     Set<String> second = cards.get(PartyName.key(other));
     if (first != null && second != null) {
       return !first.equals(second);
     }
-    return first != null ? lacksCode(first, other) : second != null && lacksCode(second, name);
+    return first != null ? !noCodes.contains(other) && lacksCode(first, other) : second != null && !noCodes.contains(name) && lacksCode(second, name);
   }
 
   private boolean lacksCode(Set<String> card, String name) {

@@ -54,7 +54,7 @@ final class WaitingViews {
         leftMillis,
         toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
         pausedUntil(standing),
-        shortfall(order, standing.shortfall()));
+        shortfall(order, standing.shortfall()), standing.cause() == Standing.Cause.REJECTED ? true : null);
   }
 
   private static @Nullable Instant pausedUntil(Standing standing) {
@@ -186,8 +186,7 @@ final class WaitingViews {
     return switch (cause) {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
-      case APPROVAL -> Waiting.Cause.APPROVAL;
-      case REJECTED -> Waiting.Cause.REJECTED;
+      case APPROVAL, REJECTED -> Waiting.Cause.APPROVAL;
       case REBUILD, QUARANTINE, RIVAL -> Waiting.Cause.REBUILD;
       case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;

@@ -160,7 +160,7 @@ function judge({ control, seen, error, inDoubt, wasInDoubt, cameTooLate }, state
 
 function remainingRisk(control, { matching, counterparty_cancel_requested: isAgreed, waiting }) {
   if (control !== CANCEL || matching !== 'matched' || isAgreed) return 'an attempt that is under way may still settle';
-  return `it is matched, so it ${waiting.cause === 'rejected' ? 'stays open' : 'may still settle'} until the counterparty cancels too`;
+  return `it is matched, so it ${waiting.rejected ? 'stays open' : 'may still settle'} until the counterparty cancels too`;
 }
 
 function lateness(control, cameTooLate, { status }) {

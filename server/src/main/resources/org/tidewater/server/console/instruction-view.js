@@ -88,7 +88,7 @@ export class InstructionView {
     const hold = () => this.#hold(held ? RELEASE : HOLD, revision);
     const change = ({ target }) => this.#prioritise(Number(target.value));
     return [
-      !['approval', 'rejected'].includes(waiting?.cause) &&
+      waiting?.cause !== 'approval' &&
         el('button', { 'data-key': 'hold', 'data-revision': revision, 'aria-disabled': String(this.#holdRests), click: hold }, held ? 'Release' : 'Hold'),
       el('label', {}, 'Priority', el('select', { 'data-key': 'priority', change },
         PRIORITIES.map((level) => el('option', { selected: level === (priority ?? 0) }, String(level))))),

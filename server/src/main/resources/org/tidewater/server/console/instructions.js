@@ -16,14 +16,14 @@ const CAUSES = {
   own_cash: 'Our cash',
   hold: 'Release',
   approval: 'A second person',
-  rejected: 'Their cancel; it was rejected',
   settlement_date: 'Its date',
   other_side: 'The other side',
   rebuild: 'A rebuild',
   network: 'The network',
 };
 
-function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, shortfall }) {
+function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, shortfall, rejected }) {
+  if (rejected) return 'Their cancel; it was rejected';
   if (shortfall) return `${CAUSES[cause]}, in ${shortfall.account}`;
   if (pausedUntil) return `Its pause, until ${clockTime(pausedUntil)}`;
   return legToCome ? `Its ${legToCome} leg; it has settled` : CAUSES[cause];

@@ -131,6 +131,8 @@ class DatesInZonesTest {
       assertThat(files.endOfDayUnless(ticket, SettlementDate.ofDay(DAY.toEpochDay())) == null)
           .isEqualTo(hour >= 0 && hour < 24);
     }
+    Ticket dated = order(receipt(DAY.toString(), null)).ticketFor(HASH);
+    assertThat(files.endOfDayUnless(dated, SettlementDay.stated(at(10).toString()))).isNull();
   }
 
   @Test
