@@ -27,8 +27,8 @@ STAGED = Evidence.read(Path(__file__).parent / "staged")
 NAMED = Evidence.read(Path(__file__).parent / "named")
 """Some of the trades by name of a run with every disaster, and all that bears on them."""
 LOSS = Evidence.read(Path(__file__).parent / "loss")
-RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11}
-"""The release that was recorded refused look-ups of trades that it knew to have settled."""
+RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11, lookups.look_ups_are_fresh: 2}
+"""The release that was recorded refused look-ups of trades that it knew to have settled, or called them overdue."""
 SAMPLES = [
     (SAMPLE, doctoring.DOCTORS),
     (STAGED, doctoring_staged.DOCTORS),

@@ -7,20 +7,26 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 
 /** A ledger that is lost with its parent, so that neither knows whose a leg is. */
 class RebuildSearchesTest extends RebuildFixture {
@@ -49,6 +55,37 @@ class RebuildSearchesTest extends RebuildFixture {
     net.restoreTwin("fund1");
     net.release();
     goOn("fund1");
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void norIsADatedOneTooLateAfterItsCutOff() {
+    BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
+    int second = (int) (net.nowMillis % SettlementDate.DAY_MILLIS / 1_000) + 60;
+    publish(
+        new BusinessCalendar(
+            usual.zone(),
+            usual.offsets(),
+            usual.weekdays(),
+            List.of(),
+            new BusinessCalendar.Hours(0, second, second, second)));
+    SettlementDate today = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS);
+    Order sale =
+        new Order.Settle(
+                Side.DELIVER,
+                TestNetwork.split(SHARE, 5),
+                TestNetwork.split(EURO, 50),
+                today.nominalDeadline(),
+                Scope.NETWORK,
+                0,
+                null)
+            .deferred(today, false);
+    Handle purchase = loseAPurchaseWithAFundAndItsInstitution(() -> net.instruct("beta", sale));
+    net.pass(70_000);
+
+    sendAgain(purchase);
+    goOn("fund1");
+
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
   }
 
@@ -118,11 +155,15 @@ class RebuildSearchesTest extends RebuildFixture {
   }
 
   private Handle loseAPurchaseWithAFundAndItsInstitution() {
+    return loseAPurchaseWithAFundAndItsInstitution(() -> net.sell("beta", 5, 50));
+  }
+
+  private Handle loseAPurchaseWithAFundAndItsInstitution(Supplier<Handle> selling) {
     net.fund("fund1", EURO, 50);
     net.fund("beta", SHARE, 5);
     net.acknowledgeAll();
     net.ledgers.forEach((name, ledger) -> backups.put(name, ledger.snapshot()));
-    Handle sale = net.sell("beta", 5, 50);
+    Handle sale = selling.get();
     net.run();
     Handle purchase = net.buy("fund1", sale);
     net.run();

@@ -1,7 +1,5 @@
 package org.tidewater.api.client;
 
-import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.api.json.MoveRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -16,7 +14,8 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
-import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Wire;
 
 /** Sends a list of any length as batches within the server's limits, one after another. */
@@ -146,11 +145,12 @@ final class BatchCall<I, T> {
     } else if (overload == Overload.RESEND_IN_ORDER
         && !unanswered
         && (error == null || error.code() == ErrorCode.AWAITING_APPROVAL)) {
-      after = switch (items.get(place)) {
-        case MoveRequest move -> move.reference();
-        case SupplyRequest supply -> supply.reference();
-        default -> null;
-      };
+      after =
+          switch (items.get(place)) {
+            case MoveRequest move -> move.reference();
+            case SupplyRequest supply -> supply.reference();
+            default -> null;
+          };
     }
   }
 

@@ -23,7 +23,7 @@ public record Waiting(
     @Nullable Leg legToCome,
     @Nullable Instant pausedUntil,
     @Nullable Shortfall shortfall,
- @Nullable Boolean rejected) {
+    @Nullable Boolean rejected) {
   /**
    * The first account that cannot pay its share.
    *

@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.json.Json;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -21,6 +20,7 @@ import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Model.CommandSpec;
@@ -146,8 +146,11 @@ abstract class SettlingCommand extends InstructingCommand {
         return first::toString;
       }
       if (earlier.instruction().amendment() != null) {
-        throw new ApiException(ErrorCode.REFERENCE_CONFLICT, "deadline",
-            "this reference was sent before and is %s, so nothing new was instructed; its deadline has been amended, so the first terms cannot be compared".formatted(Json.name(earlier.status())));
+        throw new ApiException(
+            ErrorCode.REFERENCE_CONFLICT,
+            "deadline",
+            "this reference was sent before and is %s, so nothing new was instructed; its deadline has been amended, so the first terms cannot be compared"
+                .formatted(Json.name(earlier.status())));
       }
       throw new ApiException(
           ErrorCode.REFERENCE_CONFLICT,

@@ -1,14 +1,5 @@
 package org.tidewater.cli.console;
 
-import org.tidewater.api.json.Wire;
-import org.tidewater.api.json.MoveRequest;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.cli.live.LiveNetwork;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
@@ -18,12 +9,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.Wire;
+import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.ledger.command.Refusal;
 
 /** What the one who asked is shown of a request that needs a second person. */
 @Timeout(300)
@@ -101,11 +101,26 @@ class ConsoleApprovalsTest extends ConsoleFixture {
   @Test
   @Order(Integer.MAX_VALUE)
   void aListOfMovesKeepsItsOrderFromOneBatchToTheNext() {
-    List<MoveRequest> moves = IntStream.rangeClosed(0, Wire.MAX_BATCH_ITEMS).mapToObj(i -> MoveRequest.of("m" + i, LiveNetwork.ACCOUNT, "desk/side", LiveNetwork.CASH, i + 1)).toList();
+    List<MoveRequest> moves =
+        IntStream.rangeClosed(0, Wire.MAX_BATCH_ITEMS)
+            .mapToObj(i ->
+                MoveRequest.of("m" + i, LiveNetwork.ACCOUNT, "desk/side", LiveNetwork.CASH, i + 1))
+            .toList();
     live.client(ALDER).move(moves).join();
 
-    String last = live.succeed("approvals --ledger alder").lines().filter(line -> line.contains("move 10.01 USD")).findAny().orElseThrow();
-    assertThat(live.fail("approve --profile " + folder.resolve("otto") + " " + last.substring(0, last.indexOf(' ')))).contains(Refusal.APPROVED_OUT_OF_TURN.explanation());
+    String last =
+        live.succeed("approvals --ledger alder")
+            .lines()
+            .filter(line -> line.contains("move 10.01 USD"))
+            .findAny()
+            .orElseThrow();
+    assertThat(
+            live.fail(
+                "approve --profile "
+                    + folder.resolve("otto")
+                    + " "
+                    + last.substring(0, last.indexOf(' '))))
+        .contains(Refusal.APPROVED_OUT_OF_TURN.explanation());
   }
 
   @Test

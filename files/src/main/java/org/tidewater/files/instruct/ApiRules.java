@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.protocol.value.Asset;

@@ -96,7 +96,7 @@ final class ColumnLayout {
     faceAmountPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isFaceAmount(name(at)));
     unitsPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isUnits(name(at)));
     otherNamePositions = positionsOf(Column.COUNTERPARTY, at -> uses.get(at) == Use.ECHO);
- firmNamePositions = positionsOf(Column.COUNTERPARTY, at -> ColumnSynonyms.isFirmName(name(at)));
+    firmNamePositions = positionsOf(Column.COUNTERPARTY, at -> ColumnSynonyms.isFirmName(name(at)));
 
     lastRead = Collections.max(positions.values());
     tradeDatePosition =

@@ -72,8 +72,8 @@ final class ColumnSynonyms {
   }
 
   static boolean isFirmName(String title) {
- return Titles.key("counterparty name").equals(Titles.key(title));
-}
+    return Titles.key("counterparty name").equals(Titles.key(title));
+  }
 
   static boolean isUnits(String title) {
     return keys(UNITS).contains(Titles.key(title));

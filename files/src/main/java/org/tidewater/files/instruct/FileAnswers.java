@@ -140,8 +140,11 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
   }
 
   private static boolean awaitsApproval(RowVerdict verdict) {
-Waiting waiting = verdict instanceof RowVerdict.Accepted accepted ? accepted.state().waiting() : null;
- return waiting != null && waiting.cause() == Waiting.Cause.APPROVAL && waiting.rejected() == null;
+    Waiting waiting =
+        verdict instanceof RowVerdict.Accepted accepted ? accepted.state().waiting() : null;
+    return waiting != null
+        && waiting.cause() == Waiting.Cause.APPROVAL
+        && waiting.rejected() == null;
   }
 
   /** The status is that of the instruction as it is now, so the terms beside it must be too. */

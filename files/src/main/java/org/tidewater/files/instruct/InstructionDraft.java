@@ -101,7 +101,7 @@ final class InstructionDraft {
   }
 
   void alsoCallsCounterparty(List<String> names, List<String> noCodes) {
- firmNames = noCodes;
+    firmNames = noCodes;
     otherNames = names;
   }
 

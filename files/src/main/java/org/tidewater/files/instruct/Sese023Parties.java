@@ -105,7 +105,7 @@ final class Sese023Parties {
       draft.set(column, name.get(), Words::name);
     }
     if (column == Column.COUNTERPARTY) {
-      draft.alsoCallsCounterparty(parties.getFirst().texts("LEI"));
+      draft.alsoCallsCounterparty(parties.getFirst().texts("LEI"), List.of());
     }
   }
 

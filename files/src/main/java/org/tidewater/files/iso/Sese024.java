@@ -168,7 +168,7 @@ public final class Sese024 {
           switch (waiting.cause()) {
             case OWN_SECURITIES -> "LACK";
             case OWN_CASH -> "MONY";
-            case HOLD, APPROVAL, REJECTED -> "PREA";
+            case HOLD, APPROVAL -> "PREA";
             case SETTLEMENT_DATE -> lastFail == null ? "FUTU" : overnight(lastFail);
             case OTHER_SIDE, NETWORK, REBUILD ->
                 state.settlesFrom() != null && details.isBeforeItsDate(now) ? "FUTU" : OTHER;

@@ -96,7 +96,7 @@ final class Listing extends Row {
   private static final Field OWED = LAYOUT.bits(9);
   private static final Field RETURNED = LAYOUT.flag();
   private static final Field OFFERED = LAYOUT.flag();
-  private static final Field OFFERED_AGAIN = LAYOUT.flag();
+  private static final Field RECALLED = LAYOUT.flag();
   private static final Field PASSED_OVER = LAYOUT.flag();
   private static final Field ISSUER = LAYOUT.flag();
   private static final Field CANCELS = LAYOUT.flag();
@@ -322,12 +322,12 @@ final class Listing extends Row {
   }
 
   /** Whether it is a matched ticket, which is offered again in case its taker has forgotten it. */
-  boolean isOfferedAgain() {
-    return is(OFFERED_AGAIN);
+  boolean wasRecalled() {
+    return is(RECALLED);
   }
 
-  void noteOfferedAgain() {
-    set(OFFERED_AGAIN, true);
+  void noteRecalled() {
+    set(RECALLED, true);
   }
 
   /** Whether it has seen a fit that was only close. */
@@ -403,7 +403,7 @@ final class Listing extends Row {
     out.writeVarint(get(ANSWERS))
         .writeVarint(get(OWED) | (get(RETURNED) << RETURNED_BIT))
         .writeVarint(secondLookMillis());
-    out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(isOfferedAgain());
+    out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(wasRecalled());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
   }
 
@@ -425,7 +425,7 @@ final class Listing extends Row {
     setSecondLook(in.readVarint());
     setTaker(in.readVarint());
     setPassedOver(in.readBoolean());
-    set(OFFERED_AGAIN, in.readBoolean());
+    set(RECALLED, in.readBoolean());
     set(OFFERED, in.readBoolean());
     set(CANCELS, in.readBoolean());
     set(COUNTERPARTY_CANCELS, in.readBoolean());

@@ -246,8 +246,8 @@ public final class Matching {
 
   /** By the confirmation, a taker's ledger tells a trade that it has ended from one it has lost. */
   void remind(Listing matched) {
+    matched.noteRecalled();
     if (matched.isIssuer()) {
-      matched.noteOfferedAgain();
       outgoing.owe(matched, Owed.OFFER);
     }
     outgoing.repeat(matched, matched.isIssuer() ? Owed.CONFIRM : Owed.TAKE);
@@ -281,6 +281,10 @@ public final class Matching {
   public void cancel(long party) {
     Listing own = listings.ofParty(party);
     if (own.state() == State.MATCHED && !own.cancels()) {
+      if (own.wasRecalled()) {
+        // The other side may be gone, and only a reminder is answered then.
+        remind(own);
+      }
       outgoing.owe(own, Owed.CANCEL);
       outgoing.send(own.pair());
     }
@@ -298,7 +302,7 @@ public final class Matching {
       outgoing.setOffered(own, false);
     }
     boolean withdraws =
-        own.isOfferedAgain()
+        own.wasRecalled() && own.isIssuer()
             ? !hasLapsed(own.agreed().deadline())
             : own.state() == State.OPEN && own.isOffered();
     outgoing.drop(own, Owed.OFFER);

@@ -256,6 +256,9 @@ final class Days {
   }
 
   private void recordFail(PartyRow row, int day, boolean cameLater) {
+    if (parties.lostWork().isHalfFound(row)) {
+      return; // It settled in books that were lost.
+    }
     EarlierVersions earlier = row.earlier();
     if (earlier != null && earlier.failedDays().contains(day)) {
       row.noteFail(day, earlier.lastCause());

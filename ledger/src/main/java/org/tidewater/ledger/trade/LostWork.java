@@ -244,7 +244,11 @@ public final class LostWork {
       long asOfMillis =
           request.order() instanceof Order.Settle order && searches.areNeeded()
               ? Math.clamp(
-                  context.headroom().expiryMillis(order.scope(), order.deadline()) - 1,
+                  context
+                          .headroom()
+                          .expiryMillis(
+                              order.scope(), parties.days().timed(order, nowMillis).deadline())
+                      - 1,
                   0,
                   nowMillis)
               : nowMillis;
@@ -263,6 +267,7 @@ public final class LostWork {
             switch (refused.reason()) {
               case OVERLOADED,
                   NOT_A_BUSINESS_DAY,
+                  COUNTERPARTY_REVOKED,
                   UNKNOWN_ALLEGEMENT,
                   ALLEGEMENT_DIFFERS,
                   ALLEGEMENT_DISPUTED ->

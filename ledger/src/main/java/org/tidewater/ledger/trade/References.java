@@ -62,7 +62,10 @@ record References(
         open != null
             ? parties.views().of(open, enough)
             : archive.find(request.client(), request.reference(), enough);
-    if (Amendments.concern(earlier, request.order())) {
+    if (earlier == null && context.isInQuarantine() && !isKnown(request)) {
+      // An amendment is whole, and its first version may be too late to be sent again.
+      return refusals.wasTooLate(request) ? whyNotNow() : whyBarred(request);
+    } else if (Amendments.concern(earlier, request.order())) {
       Result answer = amendments.answer(earlier, open, request.order());
       return answer != null ? answer : whyBarred(request);
     }
@@ -78,8 +81,12 @@ record References(
 
   private @Nullable Result whyBarred(Command.Instruct request) {
     Result.Refused bound = refusals.binding(request);
+    return bound != null ? bound : whyNotNow();
+  }
+
+  private @Nullable Result whyNotNow() {
     Refusal stop = whyStopped();
-    return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
+    return stop == null ? null : new Result.Refused(stop, Field.NONE);
   }
 
   /** A desk that is told only of "a different instruction" would send this one again as new. */

@@ -278,8 +278,9 @@ final class Vetting {
   private Optional<Refused> checkAllegement(
       ClientId client, Order.Settle order, Counterparty other) {
     long allegement = requireNonNull(order.byName()).allegement();
+    // After a loss, the number may be one that the lost books gave.
     List<Field> differences =
-        allegement == 0
+        allegement == 0 || context.isInQuarantine()
             ? List.of()
             : parties
                 .naming()

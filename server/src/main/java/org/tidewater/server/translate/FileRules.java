@@ -1,10 +1,10 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.api.json.InstructionField;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
@@ -125,7 +125,10 @@ public final class FileRules implements ApiRules {
 
   @Override
   public InstructionRequest plainest(InstructionRequest instruction) {
-InstructionRequest plain = InstructionViews.request(instruction.reference(), Orders.settle(instruction, listed));
- return plain.goesByName() == instruction.goesByName() ? plain : plain.with(InstructionField.BY_NAME, instruction.goesByName());
+    InstructionRequest plain =
+        InstructionViews.request(instruction.reference(), Orders.settle(instruction, listed));
+    return plain.goesByName() == instruction.goesByName()
+        ? plain
+        : plain.with(InstructionField.BY_NAME, instruction.goesByName());
   }
 }

@@ -41,7 +41,9 @@ public final class KnownParties {
     if (first != null && second != null) {
       return !first.equals(second);
     }
-    return first != null ? !noCodes.contains(other) && lacksCode(first, other) : second != null && !noCodes.contains(name) && lacksCode(second, name);
+    return first != null
+        ? !noCodes.contains(other) && lacksCode(first, other)
+        : second != null && !noCodes.contains(name) && lacksCode(second, name);
   }
 
   private boolean lacksCode(Set<String> card, String name) {

@@ -54,7 +54,8 @@ final class WaitingViews {
         leftMillis,
         toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
         pausedUntil(standing),
-        shortfall(order, standing.shortfall()), standing.cause() == Standing.Cause.REJECTED ? true : null);
+        shortfall(order, standing.shortfall()),
+        standing.cause() == Standing.Cause.REJECTED ? true : null);
   }
 
   private static @Nullable Instant pausedUntil(Standing standing) {

@@ -120,16 +120,22 @@ class FilesByNameTest {
 
   @Test
   void aRowThatSaysItIsNotByNameStaysSo() {
-    assertThat(read(csv(HEADER + ",by_name", SALE.replace("sell", "buy") + ",false"), false)).containsEntry("by_name", "false");
+    assertThat(read(csv(HEADER + ",by_name", SALE.replace("sell", "buy") + ",false"), false))
+        .containsEntry("by_name", "false");
   }
 
   @Test
   void aFirmsNameIsNotTakenForAnotherBic() {
     Directory cards = new Directory(1, 1, List.of(entry("birch", "BARCGB22")));
-    FileRules rules = new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards, true);
-    byte[] file = csv(HEADER + ",Counterparty Name", SALE.replace("Birch", "BARCGB22") + ",BARCLAYS").getBytes(UTF_8);
+    FileRules rules =
+        new FileRules(
+            InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards, true);
+    byte[] file =
+        csv(HEADER + ",Counterparty Name", SALE.replace("Birch", "BARCGB22") + ",BARCLAYS")
+            .getBytes(UTF_8);
 
-    assertThat(InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1)).hasSize(1);
+    assertThat(InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1))
+        .hasSize(1);
   }
 
   @Test

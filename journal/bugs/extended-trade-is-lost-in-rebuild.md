@@ -1,0 +1,21 @@
+# A trade whose deadline had been extended was lost in a rebuild
+
+## Found by
+
+A tester of the core, on real processes, before it was released.
+
+## How it showed
+
+Its first version was too late to be sent again, so the amendment had nothing to amend.
+
+## Cause
+
+An amendment needed an open first version, unless it had settled.
+
+## Fix
+
+In a quarantine an amendment under an unknown reference is taken whole, and held. If the first version is in the backup and expires, the amendment is still refused, since an outcome never changes. The counterparty can then cancel, and both instruct anew.
+
+## Test
+
+`RebuildOpenMatchesTest.anAmendmentGetsItsMatchBackThoughItsFirstVersionIsTooLate`.

@@ -1,0 +1,176 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.fail.Fail;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
+
+/** A trade by name goes on after a rebuild, whatever has changed since it was first sent. */
+class RebuildOpenMatchesTest extends RebuildFixture {
+  private static final Reference TRADE = new Reference("trade");
+
+  private final Deadline deadline = net.in(600_000);
+
+  @BeforeEach
+  void introduce() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
+    Cards.add(net, "beta", Cards.of("alpha", 1, NamedDesks.bicOf("alpha")));
+    net.pass(3_000);
+    backUp();
+  }
+
+  @Test
+  void anAcceptanceGetsItsMatchBack() {
+    send("alpha", held(side("alpha", deadline, 0, 0)));
+    backUp();
+    long allegement = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
+    Command.Instruct purchase = send("beta", side("beta", deadline, 0, allegement));
+    rebuildTogether(List.of("beta"));
+    net.pass(10_000);
+
+    assertThat(net.apply("beta", purchase)).isInstanceOf(Result.Accepted.class);
+    assertItSettlesOnceReleased("beta");
+  }
+
+  @Test
+  void anAmendmentGetsItsMatchBackThoughItsFirstVersionIsTooLate() {
+    Command.Instruct first = send("alpha", side("alpha", net.in(30_000), 0, 0));
+    Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));
+    send("beta", held(side("beta", deadline, 0, 0)));
+    rebuildTogether(List.of("alpha"));
+    net.pass(30_000);
+
+    net.apply("alpha", first);
+    assertThat(net.apply("alpha", amended)).isInstanceOf(Result.Accepted.class);
+    assertItSettlesOnceReleased("alpha");
+  }
+
+  @Test
+  void aCancelEndsWhatItsCounterpartyHasEndedLongAgo() {
+    send("alpha", held(side("alpha", deadline, 0, 0)));
+    send("beta", side("beta", deadline, 0, 0));
+    backUp();
+    List.of("alpha", "beta").forEach(one -> net.apply(one, new Command.Cancel(CLIENT, TRADE)));
+    net.pass(5_000);
+    rebuildTogether(List.of("beta"));
+    net.pass(10_000);
+
+    net.apply("beta", new Command.Cancel(CLIENT, TRADE));
+    goOn("beta");
+
+    assertThat(status("beta")).isEqualTo(Status.CANCELLED);
+  }
+
+  @Test
+  void aSaleClaimsItsLegsThoughItsBuyerWasRevokedAfterwards() {
+    Command.Instruct sale = send("alpha", side("alpha", deadline, 0, 0));
+    send("beta", side("beta", deadline, 0, 0));
+    rebuild("alpha");
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+
+    assertThat(net.apply("alpha", sale)).isInstanceOf(Result.Accepted.class);
+    goOn("alpha");
+
+    assertThat(status("alpha")).isEqualTo(Status.SETTLED);
+    assertThat(net.ledgers.get("alpha").rebuild().suspense().size()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"settled, in the backup", "settled, sent again", "open, in the backup"})
+  void onlyATradeThatMissedItsCutOffIsAFail(String story) {
+    SettlementDate today = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS);
+    Deadline none = today.nominalDeadline();
+    Command.Instruct sale =
+        new Command.Instruct(
+            CLIENT,
+            TRADE,
+            withAnId(side("alpha", none, 0, 0)).deferred(today, false),
+            net.drawSecret());
+    net.apply("alpha", sale);
+    if (story.endsWith("backup")) {
+      backUp();
+    }
+    send("beta", withAnId(side("beta", none, 0, 0)).deferred(today, story.startsWith("open")));
+    net.nowMillis = none.epochMillis() + 60_000;
+    rebuild("alpha");
+    net.apply("alpha", sale);
+    goOn("alpha");
+
+    assertThat(
+            net.ledgers
+                .get("alpha")
+                .postings()
+                .actions(0, Long.MAX_VALUE)
+                .filter(acted -> Fail.isIn(acted.action())))
+        .hasSize(story.startsWith("open") ? 1 : 0);
+  }
+
+  private void assertItSettlesOnceReleased(String lost) {
+    List.of("alpha", "beta").forEach(one -> net.apply(one, new Control.Hold(CLIENT, TRADE, false)));
+    goOn(lost);
+    net.pass(10_000);
+    assertThat(List.of(status("alpha"), status("beta"))).containsOnly(Status.SETTLED);
+  }
+
+  private Status status(String ledger) {
+    return net.ledgers.get(ledger).lookUp(CLIENT, TRADE).status();
+  }
+
+  private Command.Instruct send(String ledger, Order order) {
+    Command.Instruct request = new Command.Instruct(CLIENT, TRADE, order, net.drawSecret());
+    assertThat(net.apply(ledger, request)).isInstanceOf(Result.Accepted.class);
+    net.pass(5_000);
+    return request;
+  }
+
+  private static Order.Settle withAnId(Order.Settle order) {
+    return order.named(
+        new PartyNames(null, order.names().counterparty(), new ByName(new CommonId("T"), 0, 0, 0)));
+  }
+
+  private static Order held(Order.Settle order) {
+    return order.deferred(order.date(), true);
+  }
+
+  private static Order.Settle side(String ledger, Deadline until, int amendment, long allegement) {
+    boolean sells = ledger.equals("alpha");
+    return new Order.Settle(
+            sells ? Side.DELIVER : Side.RECEIVE,
+            Split.of(SHARE, new Amount(40), MAIN),
+            Split.of(EURO, new Amount(400), MAIN),
+            until,
+            Scope.NETWORK,
+            0,
+            null)
+        .named(
+            new PartyNames(
+                null,
+                new PartyName(sells ? "beta" : "alpha"),
+                new ByName(null, 0, amendment, allegement)));
+  }
+}
