@@ -104,7 +104,9 @@ class OneOrderTest {
   private static Optional<Order.Settle> order(Supplier<InstructionRequest> reading) {
     try {
       return Optional.of(
-          Orders.settle(reading.get(), new LedgerName("alder"), Rulebook.UNPUBLISHED));
+              Orders.settle(reading.get(), new LedgerName("alder"), Rulebook.UNPUBLISHED))
+          // The ledger refuses any fraction of an ISIN that is not listed.
+          .filter(order -> order.securities().asset().decimals() == 0);
     } catch (ApiException | FileException _) {
       return Optional.empty();
     }

@@ -302,7 +302,7 @@ public final class Matching {
       outgoing.setOffered(own, false);
     }
     boolean withdraws =
-        own.wasRecalled() && own.isIssuer()
+        (own.wasRecalled() && own.isIssuer())
             ? !hasLapsed(own.agreed().deadline())
             : own.state() == State.OPEN && own.isOffered();
     outgoing.drop(own, Owed.OFFER);

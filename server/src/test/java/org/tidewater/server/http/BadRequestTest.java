@@ -70,7 +70,7 @@ class BadRequestTest {
           {"isin":null}                           | missing_field | isin
           {"quantity":5}                          | invalid_value | quantity
           {"quantity":"0"}                        | invalid_value | quantity
-          {"quantity":"1.5"}                      | invalid_value | quantity
+          {"quantity":"1.0000000005"}             | invalid_value | quantity
           {"quantity":"9223372036854775808"}      | invalid_value | quantity
           {"amount":"1.00"}                       | missing_field | currency
           {"currency":"USD"}                      | missing_field | amount

@@ -58,7 +58,7 @@ class RefusedMeansNotDoneTest extends WithClient {
       "reference,side,isin,quantity,amount,currency,deadline,securities_account,block\n";
   private static final String MOVE =
       Json.MAPPER.writeValueAsString(MoveRequest.of("m", "a", "b", SHARES, 1));
-  private static final String INVALID_MOVE = MOVE.replace("\"1\"", "\"1.5\"");
+  private static final String INVALID_MOVE = MOVE.replace("\"1\"", "\"1.0000000005\"");
   private static final String NEXT_MOVE = MOVE.replace("\"m\"", "\"n\"");
   private static final String READER = "{\"name\": \"desk\", \"role\": \"reader\"}";
 
