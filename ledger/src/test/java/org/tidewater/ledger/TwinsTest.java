@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -79,19 +80,23 @@ class TwinsTest extends NamedDesks {
         _ -> naivePairs(TWINS));
   }
 
-  @Test
-  @ExpectedToFail(value = "twins-cross-and-never-match", withExceptions = AssertionError.class)
-  void evenFarApartEachFindsItsOwnKind() {
-    run(ordersOf(TWINS), _ -> REST_MILLIS, Detour.NONE, _ -> naivePairs(TWINS));
-  }
+/** No ledger can know that a namesake is yet to come, so some cross. Their other sides do too. */
+@Test
+void theNaiveMatcherLeavesNobodyOver() { assertThat(ordersOf(TWINS)).allSatisfy(order -> assertThat(naivePairs(order)).hasSize(3)); }
 
-  /** It sees both desks at once, and gives each newcomer its own kind, or else the oldest fit. */
+@ParameterizedTest
+@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+void atAnyPaceNobodyIsLeftOver(int seed) {
+Random random = new Random(seed);
+assertThat(play(ordersOf(TWINS), _ -> random.nextInt(9_000), Detour.values()[seed % 4])).allSatisfy(pairs -> assertThat(pairs).hasSize(3).allMatch(pair -> pair.size() == 2)); }
+
+  /** It sees both desks at once, and gives each newcomer its own kind, or else the oldest fit. Last, two whose namesakes have gone to others take each other. */
   private static Set<Set<Twin>> naivePairs(List<Twin> order) {
     List<Twin> open = new ArrayList<>();
     Set<Set<Twin>> pairs = new HashSet<>();
     for (Twin next : order) {
-      Stream.concat(open.stream().filter(next::isKinOf), open.stream().filter(next::fits))
-          .findFirst()
+      Predicate<Twin> isOrphan = twin -> pairs.stream().flatMap(Set::stream).anyMatch(twin::isKinOf);
+Stream.<Predicate<Twin>>of(next::isKinOf, next::fits, other -> other.sells != next.sells && isOrphan.test(other) && isOrphan.test(next)).flatMap(rule -> open.stream().filter(rule)).findFirst()
           .ifPresentOrElse(
               partner -> {
                 open.remove(partner);
@@ -107,7 +112,10 @@ class TwinsTest extends NamedDesks {
       IntToLongFunction gapMillis,
       Detour detour,
       Function<List<Twin>, Set<Set<Twin>>> expected) {
-    net.fund("alpha", TestNetwork.SHARE, 1_000_000);
+List<Set<Set<Twin>>> pairs = play(orders, gapMillis, detour);
+for (int number = 0; number < orders.size(); number++) { assertThat(pairs.get(number)).as("%s", orders.get(number)).isEqualTo(expected.apply(orders.get(number))); } }
+
+private List<Set<Set<Twin>>> play(List<List<Twin>> orders, IntToLongFunction gapMillis, Detour detour) { net.fund("alpha", TestNetwork.SHARE, 1_000_000);
     List<Map<Twin, Handle>> sent =
         orders.stream().<Map<Twin, Handle>>map(_ -> new HashMap<>()).toList();
     for (int step = 0; step < TWINS.size(); step++) {
@@ -120,11 +128,7 @@ class TwinsTest extends NamedDesks {
     }
     net.pass(REST_MILLIS);
 
-    for (int number = 0; number < orders.size(); number++) {
-      assertThat(pairsOf(sent.get(number)))
-          .as("%s", orders.get(number))
-          .isEqualTo(expected.apply(orders.get(number)));
-    }
+    return sent.stream().map(TwinsTest::pairsOf).toList();
   }
 
   private Handle send(Twin twin, int number, Detour detour) {

@@ -89,7 +89,9 @@ public record MatchTerms(
         side, securities, cash, times.deadline(), times.date(), tradeDay, commonId);
   }
 
-  /** As {@link Order#rescaled}. */
+  public MatchTerms withoutCommonId() { return new MatchTerms(side, securities, cash, deadline, date, tradeDay, CommonId.NONE); }
+
+/** As {@link Order#rescaled}. */
   public MatchTerms rescaled(UnaryOperator<Asset> scale) {
     Leg other = securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
     return new MatchTerms(side, other, cash, deadline, date, tradeDay, commonId);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.command.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -23,7 +24,8 @@ record Choices(Context context, Listings listings, Fit fit) {
   private static final long MARGINS_OF_PATIENCE = 20;
 
   boolean mayTake(Listing taker, Listing ticket) {
-    return fit.matches(ticket.terms(), taker.terms(), context.nowMillis())
+    MatchTerms offered = taker.isOrphan() && ticket.isOrphan() ? ticket.terms().withoutCommonId() : ticket.terms();
+return fit.matches(offered, taker.terms(), context.nowMillis())
         && (!ticket.isReserved() || ticket.taker() == taker.offer().word0());
   }
 
@@ -37,11 +39,11 @@ record Choices(Context context, Listings listings, Fit fit) {
     return best(seeker, this::mayTake) != null;
   }
 
-  private @Nullable Listing best(Listing seeker, BiPredicate<Listing, Listing> takes) {
-    return seeker.isIssuer()
-        ? listings.open().best(seeker.pair(), seeker.terms(), one -> takes.test(one, seeker))
-        : listings.alleged().best(seeker.pair(), seeker.terms(), one -> takes.test(seeker, one));
-  }
+private @Nullable Listing best(Listing seeker, BiPredicate<Listing, Listing> takes) {
+TermsIndex others = seeker.isIssuer() ? listings.open() : listings.alleged();
+Predicate<Listing> fits = one -> seeker.isIssuer() ? takes.test(one, seeker) : takes.test(seeker, one);
+Listing found = others.best(seeker.pair(), seeker.terms(), fits);
+return found == null && seeker.isOrphan() ? others.bestOrphan(seeker.pair(), seeker.terms(), fits) : found; }
 
   private boolean areFree(Listing taker, Listing ticket) {
     return !taker.isStrangerTo(ticket)
@@ -53,13 +55,16 @@ record Choices(Context context, Listings listings, Fit fit) {
     return listings.unmatched().stream().anyMatch(own -> hasKin(own, theirs));
   }
 
-  /** A namesake counts even if its terms differ, since one of the two is then to be amended. */
   private boolean hasKin(TermsIndex index, Listing listing) {
     MatchTerms terms = listing.terms();
     return terms.commonId() == CommonId.NONE
         ? index.bestOfItsKind(listing.pair(), terms, fits(terms)) != null
-        : index.hasNamesake(listing.pair(), terms);
-  }
+        : index.namesakes(listing.pair(), terms).stream().anyMatch(one -> mayBeAmendedToFit(one.terms(), terms)); }
+
+/** A repo's two legs, or a basket's trades, can share an id and are no mismatch. */
+private boolean mayBeAmendedToFit(MatchTerms namesake, MatchTerms terms) {
+List<Field> differences = fit.differences(namesake, terms);
+return differences.size() <= 1 || !(differences.contains(Field.SIDE) || differences.contains(Field.ISIN)); }
 
   /** Whether any of these fits those terms, or has their common id. */
   boolean concerns(TermsIndex index, int pair, MatchTerms terms) {
@@ -71,16 +76,8 @@ record Choices(Context context, Listings listings, Fit fit) {
     return one -> fit.matches(one.terms(), terms, context.nowMillis());
   }
 
-  /** From when the two may match. Strangers give their own kind time to be instructed. */
-  long ripeMillis(Listing one, Listing other) {
-    long metMillis = Math.max(one.listedMillis(), other.listedMillis());
-    return one.isStrangerTo(other)
-        ? metMillis
-            + Math.min(
-                patienceMillis(one.deadline(), metMillis),
-                patienceMillis(other.deadline(), metMillis))
-        : 0;
-  }
+/** From when two strangers may match. They give their own kind time to be instructed. */
+long ripeMillis(Listing one, Listing other, long metMillis) { return metMillis + Math.min(patienceMillis(one.deadline(), metMillis), patienceMillis(other.deadline(), metMillis)); }
 
   /** It comes out of the time that an attempt does not need. */
   long patienceMillis(Deadline deadline, long fromMillis) {

@@ -120,6 +120,7 @@ final class Incoming implements Counterparties.Listener {
     int pair = from.number();
     Listing theirs = listings.blank(pair, offer.hash());
     theirs.setTerms(matching.asListed(offer.terms()));
+    theirs.setOrphan(matching.crossings.isOrphan(theirs));
     listings.add(theirs, State.ALLEGED);
     Listing meant = listings.findOpenTaker(pair, offer.answers());
     if (meant != null && matching.choices.mayTake(meant, theirs)) {
@@ -186,7 +187,7 @@ final class Incoming implements Counterparties.Listener {
 
   private void whileTaking(Listing taker, Note note) {
     if (note instanceof Note.Confirm confirm && !principals.hasUsed(confirm.settling())) {
-      listings.change(taker, State.MATCHED, taker.hash());
+      matching.confirmed(taker);
       outgoing.owe(taker, Owed.AGREE);
       principals.matched(taker.party(), confirm.settling(), taker.agreed());
     } else if (note instanceof Note.Withdraw || note instanceof Note.Confirm) {
@@ -221,8 +222,7 @@ final class Incoming implements Counterparties.Listener {
     } else {
       int pair = issuer.pair();
       MatchTerms terms = issuer.terms();
-      matching.close(party);
-      matching.enter(party, pair, terms, false);
+      boolean isAcceptance = issuer.isAcceptance(); matching.close(party); matching.enter(party, pair, terms, false, isAcceptance);
       principals.unpaired(party);
     }
   }

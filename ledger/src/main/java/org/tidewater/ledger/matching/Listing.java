@@ -101,10 +101,16 @@ final class Listing extends Row {
   private static final Field ISSUER = LAYOUT.flag();
   private static final Field CANCELS = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
-  private static final Field SECOND_LOOK = LAYOUT.moment();
+  private static final Field ORPHAN = LAYOUT.flag();
+private static final Field ACCEPTANCE = LAYOUT.flag();
+private static final Field SECOND_LOOK = LAYOUT.moment();
+private static final Field MET = LAYOUT.moment();
 
-  /** Where {@link #RETURNED} is stored, above the notes that it owes. */
-  private static final int RETURNED_BIT = 16;
+  // Flags that are stored above the notes that it owes.
+private static final int RETURNED_BIT = 16;
+private static final int ORPHAN_BIT = 17;
+private static final int ACCEPTANCE_BIT = 18;
+private static final int MET_BIT = 19;
 
   static final int WIDTH = LAYOUT.words();
 
@@ -124,10 +130,21 @@ final class Listing extends Row {
     set(OFFER, offer);
   }
 
-  /** Whether only one of the two has a common id. */
-  boolean isStrangerTo(Listing other) {
-    return is(COMMON_ID) != other.is(COMMON_ID);
-  }
+/** Of two that fit: whether only one has a common id, or both are orphans. */
+boolean isStrangerTo(Listing other) { return get(COMMON_ID) != other.get(COMMON_ID); }
+
+boolean hasCommonId() { return is(COMMON_ID); }
+
+/** As in {@link Crossings}. */
+boolean isOrphan() { return is(ORPHAN); }
+
+/** It must be in no index. */
+void setOrphan(boolean isOrphan) { set(ORPHAN, isOrphan); }
+
+/** Of one with a common id: since when some stranger has been free for it, or 0. */
+long metMillis() { return get(MET); }
+
+void setMet(long millis) { set(MET, millis); }
 
   /** Greater for a younger one. It never leaves the ledger. */
   long number() {
@@ -223,9 +240,9 @@ final class Listing extends Row {
     return is(ISSUER);
   }
 
-  boolean isAcceptance() {
-    return is(ANSWERS);
-  }
+boolean isAcceptance() { return is(ACCEPTANCE); }
+
+void setAcceptance(boolean isAcceptance) { set(ACCEPTANCE, isAcceptance); }
 
   boolean accepts(Listing theirs) {
     return get(ANSWERS) == theirs.hash().word0();
@@ -316,7 +333,7 @@ final class Listing extends Row {
     return is(RETURNED);
   }
 
-  /** Only {@link Listings} calls it. */
+  /** It must be in no index. */
   void setReturned(boolean isReturned) {
     set(RETURNED, isReturned);
   }
@@ -394,14 +411,14 @@ final class Listing extends Row {
 
   void write(ByteWriter out) {
     offer().write(out.writeVarint(number()).writeVarint(pair()));
-    out.writeVarint(listedMillis()).writeVarint(party()).writeVarint(0);
+    out.writeVarint(listedMillis()).writeVarint(party()).writeVarint(metMillis());
     hash().write(out.writeEnum(state()));
     out.writeNullable(hasTerms() ? terms() : null, MatchTerms::write);
     agreed().write(0, out);
     mark().write(out);
     settling().write(out);
     out.writeVarint(get(ANSWERS))
-        .writeVarint(get(OWED) | (get(RETURNED) << RETURNED_BIT))
+        .writeVarint(get(OWED) | (get(RETURNED) << RETURNED_BIT) | (get(ORPHAN) << ORPHAN_BIT) | (get(ACCEPTANCE) << ACCEPTANCE_BIT) | (is(MET) ? 1L << MET_BIT : 0))
         .writeVarint(secondLookMillis());
     out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(wasRecalled());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
@@ -410,7 +427,7 @@ final class Listing extends Row {
   void read(ByteReader in) {
     fill(in.readVarint(), (int) in.readVarint(), HashLock.read(in), in.readVarint());
     setParty(in.readVarint());
-    var _ = in.readVarint(); // Unused.
+    long metMillis = in.readVarint(); // Version 4 had an amount here.
     setState(in.readEnum(STATES), HashLock.read(in));
     if (in.readBoolean()) {
       setTerms(MatchTerms.read(in));
@@ -421,7 +438,7 @@ final class Listing extends Row {
     set(ANSWERS, in.readVarint());
     long owed = in.readVarint();
     set(OWED, owed % (1L << RETURNED_BIT));
-    set(RETURNED, owed >> RETURNED_BIT);
+    set(RETURNED, (owed >> RETURNED_BIT) & 1); set(ORPHAN, (owed >> ORPHAN_BIT) & 1); setAcceptance(((owed >> ACCEPTANCE_BIT) & 1) == 1 || (is(PARTY) && is(ANSWERS))); setMet(((owed >> MET_BIT) & 1) == 1 ? metMillis : 0);
     setSecondLook(in.readVarint());
     setTaker(in.readVarint());
     setPassedOver(in.readBoolean());

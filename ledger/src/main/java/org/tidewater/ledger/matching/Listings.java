@@ -43,7 +43,8 @@ final class Listings {
   private final List<TermsIndex> unmatched = List.of(open, returnedTickets, waiting, guessing);
   private final TermsIndex alleged = new TermsIndex(rows);
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
-  private final Timers timers = new Timers();
+  private final Likenesses likenesses = new Likenesses();
+private final Timers timers = new Timers();
   private final Sweep sweep = new Sweep(slot -> at(slot).number());
 
   /** Of the listings that are each counterparty's doing. */
@@ -79,7 +80,7 @@ final class Listings {
     listing.setState(state, hash);
     listing.setSecondLook(0);
     listing.setPassedOver(false);
-    listing.setReturned(false);
+    listing.setReturned(false); listing.setMet(0);
     fileByState(listing);
   }
 
@@ -98,11 +99,8 @@ final class Listings {
     return !changed.isEmpty();
   }
 
-  void setReturned(Listing own, boolean isReturned) {
-    unfileByState(own);
-    own.setReturned(isReturned);
-    fileByState(own);
-  }
+/** Makes a change that its place in the indexes follows from. */
+void refile(Listing listing, Runnable change) { unfileByState(listing); change.run(); fileByState(listing); }
 
   /** From now on no search by terms finds this allegement. */
   void reserve(Listing ticket, long taker) {
@@ -143,7 +141,7 @@ final class Listings {
   private void fileByState(Listing listing) {
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.add(listing);
+      index.add(listing); likenesses.count(listing, 1);
     } else if (listing.isReserved()) {
       reserved.add(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
@@ -196,7 +194,7 @@ final class Listings {
   private void unfileByState(Listing listing) {
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.remove(listing);
+      index.remove(listing); likenesses.count(listing, -1);
     } else if (listing.isReserved()) {
       reserved.remove(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
@@ -276,7 +274,9 @@ final class Listings {
     return found;
   }
 
-  TermsIndex open() {
+  Likenesses likenesses() { return likenesses; }
+
+TermsIndex open() {
     return open;
   }
 
@@ -333,7 +333,7 @@ final class Listings {
   }
 
   long heapBytes() {
-    return (long) LISTING_BYTES * rows.size();
+    return (long) LISTING_BYTES * rows.size() + likenesses.heapBytes();
   }
 
   /** The allegements as they are now, for any one thread to index later. */

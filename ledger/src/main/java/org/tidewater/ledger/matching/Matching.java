@@ -39,6 +39,7 @@ public final class Matching {
   final Fit fit;
   final Choices choices;
   final Room room;
+final Crossings crossings;
 
   private final Context context;
   private final Counterparties counterparties;
@@ -55,6 +56,7 @@ public final class Matching {
     fit = new Fit(context.ladder(), context::rulebook);
     room = new Room(context, counterparties, listings, outgoing);
     choices = new Choices(context, listings, fit);
+crossings = new Crossings(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -64,10 +66,10 @@ public final class Matching {
   /**
    * Takes note of an instruction at once, so that nothing which is meant for it goes to another.
    */
-  public void enter(long party, int pair, MatchTerms terms, boolean isGuessing) {
+  public void enter(long party, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance) {
     Listing own = listings.blank(pair, Note.NO_HASH);
     own.setParty(party);
-    own.setTerms(asListed(terms));
+    own.setTerms(asListed(terms)); own.setAcceptance(isAcceptance); own.setOrphan(crossings.isOrphan(own));
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
   }
 
@@ -208,22 +210,20 @@ public final class Matching {
     Listing found = choices.bestFor(seeker);
     if (found == null) {
       if (choices.hasAnyFit(seeker)) {
-        lookLater(seeker);
-      }
-      return false;
+        lookLater(seeker); } else { seeker.setMet(0); } return false;
     }
     long laterMillis = Math.min(secondLookMillis(seeker), secondLookMillis(found));
-    long dueMillis =
-        isFirstLook && !Fit.isSure(seeker.terms(), found.terms())
+    long ripeMillis = seeker.isStrangerTo(found) ? meet(seeker, found) : 0;
+long dueMillis = isFirstLook && !Fit.isSure(seeker.terms(), found.terms())
             ? laterMillis
-            : Math.min(laterMillis, choices.ripeMillis(seeker, found));
+            : Math.min(laterMillis, ripeMillis);
     if (context.nowMillis() < dueMillis) {
       lookAt(seeker, dueMillis);
       return false;
     }
     Listing taker = seeker.isIssuer() ? found : seeker;
     boolean mustShowItself = seeker.isStrangerTo(found) && !taker.isOffered();
-    take(taker, seeker.isIssuer() ? seeker : found);
+    Listing ticket = seeker.isIssuer() ? seeker : found; crossings.asks(taker, ticket); take(taker, ticket);
     if (mustShowItself) {
       // It goes ahead of the TAKE, which the issuer turns away if it has a better match for this.
       outgoing.owe(taker, Owed.OFFER);
@@ -231,7 +231,27 @@ public final class Matching {
     return true;
   }
 
-  void take(Listing taker, Listing ticket) {
+  /**
+ * Returns when two strangers may match. The one with an id keeps the time, or a stream of twins
+ * with none would start its wait anew for ever.
+ */
+private long meet(Listing seeker, Listing found) {
+Listing named = seeker.hasCommonId() ? seeker : found;
+if (named.metMillis() == 0) {
+named.setMet(Math.max(seeker.listedMillis(), found.listedMillis()));
+lookLater(named);
+}
+return choices.ripeMillis(seeker, found, named.metMillis()); }
+
+/** A taker is matched. The other side of a stranger may have come since its TAKE left. */
+void confirmed(Listing taker) {
+listings.change(taker, State.MATCHED, taker.hash());
+for (Listing orphan : crossings.confirmed(taker)) {
+listings.refile(orphan, () -> orphan.setOrphan(true));
+if (orphan.state().hasHash()) { lookLater(orphan); }
+} }
+
+void take(Listing taker, Listing ticket) {
     MatchTerms own = taker.terms();
     taker.engage(
         new Engagement(
@@ -266,7 +286,7 @@ public final class Matching {
   void release(Listing taker) {
     outgoing.drop(taker, Owed.OFFER);
     outgoing.drop(taker, Owed.TAKE);
-    taker.engage(Engagement.NONE);
+    taker.engage(Engagement.NONE); crossings.drop(taker);
     listings.change(taker, State.OPEN, taker.offer());
     takeOrOffer(taker);
   }
@@ -298,7 +318,8 @@ public final class Matching {
   public void close(long party) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
-    if (hasLapsed(own.deadline())) {
+    crossings.drop(own);
+if (hasLapsed(own.deadline())) {
       outgoing.setOffered(own, false);
     }
     boolean withdraws =
@@ -337,8 +358,7 @@ public final class Matching {
   }
 
   private boolean resemblesOwn(Listing theirs, int reach) {
-    return listings.unmatched().stream()
-        .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
+    return listings.likenesses().hasAnyLike(theirs) || listings.unmatched().stream().anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
   }
 
   public List<Allegement> allegements(long after, int limit) {
@@ -380,7 +400,7 @@ public final class Matching {
   }
 
   public long heapBytes() {
-    return listings.heapBytes();
+    return listings.heapBytes() + crossings.heapBytes();
   }
 
   /** How long a new instruction's first note would wait for those before it. */
@@ -393,7 +413,7 @@ public final class Matching {
     return List.of(
         section(restored),
         outgoing.section(),
-        room.section(),
+        room.section(), crossings.section(),
         listings.sweep().section("sweep-of-takers"));
   }
 

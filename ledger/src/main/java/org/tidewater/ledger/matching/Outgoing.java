@@ -82,7 +82,7 @@ final class Outgoing {
   void offer(Listing own, boolean isReturned) {
     drop(own, Owed.OFFER);
     setOffered(own, false);
-    listings.setReturned(own, isReturned);
+    listings.refile(own, () -> own.setReturned(isReturned));
     owe(own, Owed.OFFER);
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ import org.tidewater.protocol.value.Leg;
 final class TermsIndex {
   /** One that has a common id is filed under this too. Digests are odd. */
   private static final long ANY_ID = 2;
+
+/** And an orphan under this. */
+private static final long ORPHANS = 4;
 
   /** Of the pairs of dates that otherwise equal trades have. */
   private static final int MOST_DATES = 512;
@@ -174,13 +178,12 @@ final class TermsIndex {
     return (above != null && above.id == middle.id) || (below != null && below.id == middle.id);
   }
 
-  private static List<Key> keysOf(Listing listing) {
-    MatchTerms terms = listing.terms();
-    Key key = Key.of(listing.pair(), terms.commonId(), terms, terms.side(), listing.number());
-    return terms.commonId() == CommonId.NONE
-        ? List.of(key)
-        : List.of(key, Key.of(listing.pair(), ANY_ID, terms, terms.side(), listing.number()));
-  }
+private static List<Key> keysOf(Listing listing) {
+MatchTerms terms = listing.terms();
+LongFunction<Key> under = id -> Key.of(listing.pair(), id, terms, terms.side(), listing.number());
+Key own = under.apply(terms.commonId());
+if (listing.isOrphan()) { return List.of(own, under.apply(ANY_ID), under.apply(ORPHANS)); }
+return listing.hasCommonId() ? List.of(own, under.apply(ANY_ID)) : List.of(own); }
 
   private static Key mirror(int pair, long id, MatchTerms terms) {
     return Key.of(pair, id, terms, terms.side().opposite(), 0);
@@ -201,7 +204,9 @@ final class TermsIndex {
     return bestUnder(pair, terms.commonId(), terms, fits);
   }
 
-  private @Nullable Listing bestUnder(
+  @Nullable Listing bestOrphan(int pair, MatchTerms terms, Predicate<Listing> fits) { return bestUnder(pair, ORPHANS, terms, fits); }
+
+private @Nullable Listing bestUnder(
       int pair, long id, MatchTerms terms, Predicate<Listing> fits) {
     if (!hasAny(pair)) {
       return null;

@@ -83,7 +83,7 @@ public final class Naming implements Principals {
     row.name(other.number(), requireNonNull(request.secret()), order, original);
     MatchTerms terms = MatchTerms.of(order, context.hasher());
     HashLock hash = tryGuess(row, order, other, terms);
-    matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing());
+    enter(row, order, terms);
     return hash != null ? hash : offerOf(row);
   }
 
@@ -140,8 +140,9 @@ public final class Naming implements Principals {
       matching.close(row.number());
     }
     row.become(Pairing.WAITING);
-    matching.enter(table.enrol(row), row.pair(), MatchTerms.of(row.order()), false);
-  }
+    enter(row, row.order(), MatchTerms.of(row.order())); }
+
+private void enter(PartyRow row, Order.Settle order, MatchTerms terms) { matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing(), requireNonNull(order.byName()).allegement() != 0); }
 
   /** It settled under this hash, and for this much, in books that were lost. */
   void found(PartyRow row, HashLock hash, long cashUnits) {
@@ -319,7 +320,7 @@ public final class Naming implements Principals {
         PartyTable.oldestFirst(
             table.rows(),
             one -> one.hasListing() && !one.isFinished() && !matching.knows(one.number()))) {
-      matching.enter(row.number(), row.pair(), MatchTerms.of(row.order()), row.isGuessing());
+      enter(row, row.order(), MatchTerms.of(row.order()));
     }
   }
 }
