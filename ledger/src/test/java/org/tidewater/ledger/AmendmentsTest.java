@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -15,7 +17,10 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** An amendment changes only terms, and obeys its own hold. */
 class AmendmentsTest extends NamedDesks {
@@ -77,11 +82,7 @@ class AmendmentsTest extends NamedDesks {
       second.amend(each, 1);
       sale().amend(each, 2);
     }
-    for (int hour = 0; hour < 30; hour++) {
-      net.tickAt(net.nowMillis + 3_600_000);
-      net.apply("alpha", new Command.Tick());
-    }
-    due(60).send();
+    passHours(30);
     assertThat(sale.now()).as("forgotten").isNull();
 
     Result used = new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE);
@@ -93,10 +94,10 @@ class AmendmentsTest extends NamedDesks {
   @Test
   void theFirstVersionIsARepeatWhereverTheCalendarNowEndsItsDay() {
     Order.Settle first = due(7_200).with(draft -> draft.fromMillis = net.nowMillis).order();
-    Handle sale = net.instruct("alpha", first.endingWithItsDay());
+    Handle sale = net.instruct("alpha", first.ending(new Until.EndOfDay(first.deadline())));
     sale().amend(sale, 1);
 
-    Order copy = first.withDeadline(net.in(3_600_000)).endingWithItsDay();
+    Order copy = first.ending(new Until.EndOfDay(net.in(3_600_000)));
     assertThat(
             net.apply(
                 "alpha",
@@ -104,6 +105,45 @@ class AmendmentsTest extends NamedDesks {
                     TestNetwork.CLIENT, sale.first.reference(), copy, net.drawSecret())))
         .isInstanceOfSatisfying(
             Result.Accepted.class, repeat -> assertThat(repeat.created()).isFalse());
+  }
+
+  /** Books of 0.4.0 lack that section. An outcome with a far deadline is on a tape of its own. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void oneThatEndedBeforeTheUpgradeIsKeptUntilNoVersionCanAct(int hours) {
+    Handle plain = due(60 + 3_600 * hours).send();
+    Handle amended = due(20 * 86_400).send();
+    due(60 + 3_600 * hours).amend(amended, 1);
+    List.of(plain, amended).forEach(Handle::cancel);
+    passHours(hours);
+    List<byte[]> books = net.ledgers.get("alpha").snapshot();
+    net.goBack("alpha", withoutSection(books, "old-amendments"));
+    passHours(19 * 24);
+    assertThat(plain.now()).isNull();
+    assertAll(Status.CANCELLED, amended);
+    passHours(16 * 24);
+    assertThat(amended.now()).isNull();
+  }
+
+  private static List<byte[]> withoutSection(List<byte[]> books, String unwanted) {
+    ByteWriter out = new ByteWriter();
+    ByteReader in = new ByteReader(books.get(1));
+    for (String tag = in.readString(); !tag.isEmpty(); tag = in.readString()) {
+      byte[] piece = in.readBytes();
+      if (!tag.equals(unwanted)) {
+        out.writeString(tag).writeBytes(piece);
+      }
+    }
+    return List.of(books.getFirst(), out.writeString("").toArray());
+  }
+
+  /** A new instruction then makes the ledger forget what it has kept long enough. */
+  private void passHours(int hours) {
+    for (int hour = 0; hour < hours; hour++) {
+      net.tickAt(net.nowMillis + 3_600_000);
+      net.apply("alpha", new Command.Tick());
+    }
+    due(60).send();
   }
 
   private Draft due(int seconds) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
@@ -142,8 +143,7 @@ class BusinessDaysTest extends NamedDesks {
     talk();
     goPast(FRIDAY + 28, 15);
     assertAll(Status.PENDING, alone);
-    assertThat(allegements("alpha").getFirst().terms().statedDeadline())
-        .isEqualTo(SettlementDate.ofDay(FRIDAY).nominalDeadline());
+    assertThat(allegements("alpha").getFirst().terms().statedDeadline()).isNull();
     goPast(FRIDAY + 28, 16);
     assertAll(Status.EXPIRED, alone);
     assertThat(allegements("alpha")).isEmpty();
@@ -446,5 +446,44 @@ class BusinessDaysTest extends NamedDesks {
     assertAll(Status.SETTLED, purchase);
     assertThat(net.balance("beta", SHARE)).isEqualTo(10);
     assertThat(fails("beta")).isEmpty();
+  }
+
+  @Test
+  void aPayerLocksNothingBeforeADateThatOnlyItsTicketHas() {
+    Order.Settle receipt = on(MONDAY, purchase()).cents(0).order().named(PartyNames.NONE);
+    Handle payer = net.buy("alpha", net.instruct("beta", receipt));
+    goPast(MONDAY, 6);
+    assertThat(payer.now().timeline().attempts()).isZero();
+    assertAll(Status.SCHEDULED, payer);
+    goPast(MONDAY, 7);
+    assertAll(Status.SETTLED, payer);
+  }
+
+  @Test
+  void aDayThatIsClosedLaterStopsNoAmendmentOrAcceptance() {
+    Handle sale = on(MONDAY, sale()).shares(11).send();
+    publish(17, MONDAY, MONDAY + 2);
+    assertThat(on(MONDAY + 2, sale()).amend(sale, 1))
+        .isEqualTo(new Result.Refused(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE));
+    assertThat(on(MONDAY, sale()).amend(sale, 2)).isInstanceOf(Result.Accepted.class);
+    talk();
+    Handle purchase =
+        on(MONDAY, purchase())
+            .with(draft -> draft.allegement = allegements("beta").getFirst().id())
+            .send();
+    goPast(MONDAY, 9);
+    assertAll(Status.SCHEDULED, sale, purchase);
+    goPast(MONDAY + 1, 7);
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @Test
+  void aCutOffThatIsMovedIntoThePastLeavesNoCrowdsExpectsOpen() {
+    Order.Settle sale = on(FRIDAY, sale()).order().named(PartyNames.NONE);
+    IntStream.range(0, 3_000).forEach(_ -> net.instruct("alpha", sale));
+    goPast(FRIDAY, 12);
+    publish(12);
+    net.pass(5_000);
+    assertThat(net.health("alpha").expects()).isZero();
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -28,6 +30,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
@@ -45,6 +48,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
 
 /**
  * What one person cannot do alone, and what the ledger records of each. Ann and Amy share a client.
@@ -440,6 +444,28 @@ class FourEyesTest {
     as(olga, off);
     as(otto, new Approving.Decide(waiting(), false));
     assertThat(as(olga, off)).isEqualTo(Refusal.AWAITS_APPROVAL);
+  }
+
+  @Test
+  void aLateCopyOfAnApprovalDoesNotApproveACardThatIsAskedForAgain() {
+    Function<String, Carding.Add> add =
+        bic ->
+            new Carding.Add(
+                Cards.of("alpha", 1, bic),
+                List.of(new PairKey(1, new Secret(1, 0, 0, 0), new Secret(2, 0, 0, 0))),
+                net.drawSecret());
+    List<Approving.Decide> approvals = new ArrayList<>();
+    for (String bic : List.of("ALPHGB2L", "ALPHDEFF")) {
+      as(olga, add.apply(bic));
+      approvals.add(new Approving.Decide(waiting(), true));
+      assertThat(as(otto, approvals.getLast())).isNull();
+    }
+    as(olga, add.apply("ALPHGB2L"));
+    String id = waiting();
+    net.restoreTwin("beta");
+    as(otto, approvals.getFirst());
+    assertThat(as(olga, add.apply("ALPHGB2L"))).isEqualTo(Refusal.AWAITS_APPROVAL);
+    assertThat(waiting()).isEqualTo(id);
   }
 
   private Order purchaseByName(long cents) {

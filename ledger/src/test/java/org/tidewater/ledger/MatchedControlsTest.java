@@ -13,14 +13,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.SettlementDate;
@@ -334,5 +344,35 @@ class MatchedControlsTest extends NamedDesks {
     accepting.allegement = allegements("alpha").getLast().id();
     assertThat(net.submit("alpha", accepting.order()))
         .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
+  }
+
+  @Test
+  void anApprovalDoesNotLiftTheHoldOfACancelThatWaitsForTheLastAnswer() {
+    Grant checker =
+        new Grant(
+            new CredentialName("checker"),
+            new ClientId("checker"),
+            Rights.OPERATOR,
+            Subtree.WHOLE,
+            "1".repeat(64));
+    net.apply("alpha", new Access.Issue(checker));
+    var ceiling = new ApprovalRule.Ceiling(TestNetwork.EURO, new Amount(1));
+    net.apply(
+        "alpha",
+        new Approving.SetRule(
+            new ApprovalRule(true, true, true, List.of(ceiling)), Revision.FIRST));
+    Handle sale = sale().send();
+    talk();
+    Handle purchase = purchase().send();
+    net.hold(hop -> hop.from().equals("beta") && isMatched(purchase));
+    talk();
+    sale.cancel();
+    String id =
+        net.ledgers.get("alpha").proposals().waiting("", net.nowMillis).toList().getFirst().id();
+    assertThat(net.apply("alpha", new Access.Signed(checker, new Approving.Decide(id, true))))
+        .isEqualTo(Result.DONE);
+    net.release();
+    talkLater();
+    assertAll(Status.HELD, sale);
   }
 }

@@ -21,9 +21,12 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Ticket;
 
 /**
  * A network in which alpha has shares, beta and gamma have cash, and alpha has both their cards.
@@ -104,6 +107,7 @@ abstract class NamedDesks {
           new ByName(id == null ? null : new CommonId(id), tradeDay, amendment, allegement);
       return new Order.Settle(side, shares, cash, until, Scope.NETWORK, priority, null)
           .deferred(fromMillis, held)
+          .ending(Until.decode(until, SettlementDate.utc(fromMillis), Ticket.LEVEL))
           .named(new PartyNames(null, new PartyName(counterparty), byName));
     }
 

@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Split;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -18,6 +17,7 @@ import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Deadline;
 
@@ -104,7 +104,13 @@ class NamesakeTest extends NamedDesks {
   void anAcceptanceDoesNotReadEveryGuess() {
     IntStream.range(0, 50).forEach(n -> purchase().shares(1).cents(1_000L * (n + 1)).send());
     talk();
-    IntStream.range(0, 10_000).forEach(n -> sale().id("X" + n).with(draft -> draft.shares = TestNetwork.split(Orders.isin(1), 2_001)).cents(900_000).send());
+    IntStream.range(0, 10_000)
+        .forEach(n ->
+            sale()
+                .id("X" + n)
+                .with(draft -> draft.shares = TestNetwork.split(Orders.isin(1), 2_001))
+                .cents(900_000)
+                .send());
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     long before = threads.getCurrentThreadAllocatedBytes();
@@ -119,57 +125,84 @@ class NamesakeTest extends NamedDesks {
     assertThat((threads.getCurrentThreadAllocatedBytes() - before) / 50).isLessThan(500_000);
   }
 
+  /** The desks' other unmatched instructions lie between the two in every index. */
+  @ParameterizedTest
+  @CsvSource({"0,70,70000", "9,10,70000", "9,70,10000"})
+  void norDoThoseWhoseInstructionsShareOnlyOneTerm(int isin, long shares, long cents) {
+    Consumer<Draft> sellers = draft -> draft.shares = TestNetwork.split(Orders.isin(0), 10);
+    Consumer<Draft> buyers =
+        draft -> draft.cents(cents).shares = TestNetwork.split(Orders.isin(isin), shares);
+    sale().with(sellers).send();
+    purchase().with(buyers).send();
+    talk();
+    for (int n = 0; n < 2_200; n++) {
+      Split other = TestNetwork.split(Orders.isin(4 + n % 2), 1_000L + n);
+      side(n % 2 == 0).cents(900_000L + 1_000L * n).with(draft -> draft.shares = other).send();
+    }
+    for (Draft accepting : List.of(sale().with(buyers), purchase().with(sellers))) {
+      Allegement theirs = allegements(accepting.ledger).getFirst();
+      accepting.allegement = theirs.id();
+      assertThat(net.submit(accepting.ledger, accepting.order()))
+          .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
+      assertThat(theirs.resemblesOwn()).isTrue();
+    }
+  }
 
-/** The desks' other unmatched instructions lie between the two in every index. */
-@ParameterizedTest
-@CsvSource({"0,70,70000", "9,10,70000", "9,70,10000"})
-void norDoThoseWhoseInstructionsShareOnlyOneTerm(int isin, long shares, long cents) {
-Consumer<Draft> sellers = draft -> draft.shares = TestNetwork.split(Orders.isin(0), 10);
-Consumer<Draft> buyers = draft -> draft.cents(cents).shares = TestNetwork.split(Orders.isin(isin), shares);
-sale().with(sellers).send();
-purchase().with(buyers).send();
-talk();
-for (int n = 0; n < 2_200; n++) {
-Split other = TestNetwork.split(Orders.isin(4 + n % 2), 1_000L + n);
-side(n % 2 == 0).cents(900_000L + 1_000L * n).with(draft -> draft.shares = other).send(); }
-for (Draft accepting : List.of(sale().with(buyers), purchase().with(sellers))) {
-Allegement theirs = allegements(accepting.ledger).getFirst();
-accepting.allegement = theirs.id();
-assertThat(net.submit(accepting.ledger, accepting.order())).isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
-assertThat(theirs.resemblesOwn()).isTrue(); } }
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherLegOfADealWithOneIdKeepsNoStrangerOut(boolean sells) {
+    Handle stranger = side(sells).send();
+    side(sells).id("X").cents(10_400).with(draft -> draft.side = draft.side.opposite()).send();
+    side(sells).id("X").with(draft -> draft.shares = TestNetwork.split(Orders.isin(1), 77)).send();
+    Handle other = side(!sells).id("X").send();
+    net.pass(15_000);
+    assertAll(Status.SETTLED, stranger, other);
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void anotherLegOfADealWithOneIdKeepsNoStrangerOut(boolean sells) {
-Handle stranger = side(sells).send();
-side(sells).id("X").cents(10_400).with(draft -> draft.side = draft.side.opposite()).send();
-side(sells).id("X").with(draft -> draft.shares = TestNetwork.split(Orders.isin(1), 77)).send();
-Handle other = side(!sells).id("X").send();
-net.pass(15_000);
-assertAll(Status.SETTLED, stranger, other); }
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStreamOfTwinsWithNoIdDoesNotStarveOneThatHasAnId(boolean sells) {
+    Handle named = side(sells).id("X").send();
+    side(!sells).send();
+    for (int round = 0; round < 10; round++) {
+      side(!sells).send();
+      net.pass(100);
+      side(sells).send();
+      talk();
+    }
+    assertAll(Status.SETTLED, named);
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void aStreamOfTwinsWithNoIdDoesNotStarveOneThatHasAnId(boolean sells) {
-Handle named = side(sells).id("X").send();
-side(!sells).send();
-for (int round = 0; round < 10; round++) {
-side(!sells).send();
-net.pass(100);
-side(sells).send();
-talk(); }
-assertAll(Status.SETTLED, named); }
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneWhoseNamesakeHasGoneToAStrangerTakesNoOtherIdThatIsStillWhole(boolean sells) {
+    Handle stranger = side(sells).send();
+    side(!sells).id("A").send();
+    net.pass(13_000);
+    assertAll(Status.SETTLED, stranger);
+    Handle orphan = side(sells).id("A").send();
+    side(!sells).id("B").send();
+    net.pass(15_000);
+    assertThat(isMatched(orphan)).isFalse();
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void oneWhoseNamesakeHasGoneToAStrangerTakesNoOtherIdThatIsStillWhole(boolean sells) {
-Handle stranger = side(sells).send();
-side(!sells).id("A").send();
-net.pass(13_000);
-assertAll(Status.SETTLED, stranger);
-Handle orphan = side(sells).id("A").send();
-side(!sells).id("B").send();
-net.pass(15_000);
-assertThat(isMatched(orphan)).isFalse(); }
-
+  @ParameterizedTest
+  @CsvSource({"true,0", "true,1", "true,-1", "false,1"})
+  void thoseThatEndTooSoonHideNoFitBehindThem(boolean sells, int centsApart) {
+    Handle fit =
+        side(sells)
+            .cents(10_000 + 41L * centsApart)
+            .with(draft -> draft.until = net.in(58_000))
+            .send();
+    for (int n = 0; n < 40; n++) {
+      side(sells)
+          .cents(10_000 + (long) n * centsApart)
+          .with(draft -> draft.until = net.in(30_000))
+          .send();
+    }
+    talk();
+    Handle dated = side(!sells).with(draft -> draft.fromMillis = net.nowMillis + 35_000).send();
+    talk();
+    assertThat(List.of(fit, dated)).allMatch(NamedDesks::isMatched);
+  }
 }

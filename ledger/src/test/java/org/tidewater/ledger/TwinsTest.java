@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,13 +12,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Deadline;
@@ -80,23 +79,36 @@ class TwinsTest extends NamedDesks {
         _ -> naivePairs(TWINS));
   }
 
-/** No ledger can know that a namesake is yet to come, so some cross. Their other sides do too. */
-@Test
-void theNaiveMatcherLeavesNobodyOver() { assertThat(ordersOf(TWINS)).allSatisfy(order -> assertThat(naivePairs(order)).hasSize(3)); }
+  /** No ledger can know that a namesake is yet to come, so some cross. Their other sides do too. */
+  @Test
+  void theNaiveMatcherLeavesNobodyOver() {
+    assertThat(ordersOf(TWINS)).allSatisfy(order -> assertThat(naivePairs(order)).hasSize(3));
+  }
 
-@ParameterizedTest
-@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-void atAnyPaceNobodyIsLeftOver(int seed) {
-Random random = new Random(seed);
-assertThat(play(ordersOf(TWINS), _ -> random.nextInt(9_000), Detour.values()[seed % 4])).allSatisfy(pairs -> assertThat(pairs).hasSize(3).allMatch(pair -> pair.size() == 2)); }
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void atAnyPaceNobodyIsLeftOver(int seed) {
+    Random random = new Random(seed);
+    assertThat(play(ordersOf(TWINS), _ -> random.nextInt(9_000), Detour.values()[seed % 4]))
+        .allSatisfy(pairs -> assertThat(pairs).hasSize(3).allMatch(pair -> pair.size() == 2));
+  }
 
-  /** It sees both desks at once, and gives each newcomer its own kind, or else the oldest fit. Last, two whose namesakes have gone to others take each other. */
+  /**
+   * It sees both desks at once, and gives each newcomer its own kind, or else the oldest fit. Last,
+   * two whose namesakes have gone to others take each other.
+   */
   private static Set<Set<Twin>> naivePairs(List<Twin> order) {
     List<Twin> open = new ArrayList<>();
     Set<Set<Twin>> pairs = new HashSet<>();
     for (Twin next : order) {
-      Predicate<Twin> isOrphan = twin -> pairs.stream().flatMap(Set::stream).anyMatch(twin::isKinOf);
-Stream.<Predicate<Twin>>of(next::isKinOf, next::fits, other -> other.sells != next.sells && isOrphan.test(other) && isOrphan.test(next)).flatMap(rule -> open.stream().filter(rule)).findFirst()
+      Predicate<Twin> isOrphan =
+          twin -> pairs.stream().flatMap(Set::stream).anyMatch(twin::isKinOf);
+      Stream.<Predicate<Twin>>of(
+              next::isKinOf,
+              next::fits,
+              other -> other.sells != next.sells && isOrphan.test(other) && isOrphan.test(next))
+          .flatMap(rule -> open.stream().filter(rule))
+          .findFirst()
           .ifPresentOrElse(
               partner -> {
                 open.remove(partner);
@@ -112,10 +124,17 @@ Stream.<Predicate<Twin>>of(next::isKinOf, next::fits, other -> other.sells != ne
       IntToLongFunction gapMillis,
       Detour detour,
       Function<List<Twin>, Set<Set<Twin>>> expected) {
-List<Set<Set<Twin>>> pairs = play(orders, gapMillis, detour);
-for (int number = 0; number < orders.size(); number++) { assertThat(pairs.get(number)).as("%s", orders.get(number)).isEqualTo(expected.apply(orders.get(number))); } }
+    List<Set<Set<Twin>>> pairs = play(orders, gapMillis, detour);
+    for (int number = 0; number < orders.size(); number++) {
+      assertThat(pairs.get(number))
+          .as("%s", orders.get(number))
+          .isEqualTo(expected.apply(orders.get(number)));
+    }
+  }
 
-private List<Set<Set<Twin>>> play(List<List<Twin>> orders, IntToLongFunction gapMillis, Detour detour) { net.fund("alpha", TestNetwork.SHARE, 1_000_000);
+  private List<Set<Set<Twin>>> play(
+      List<List<Twin>> orders, IntToLongFunction gapMillis, Detour detour) {
+    net.fund("alpha", TestNetwork.SHARE, 1_000_000);
     List<Map<Twin, Handle>> sent =
         orders.stream().<Map<Twin, Handle>>map(_ -> new HashMap<>()).toList();
     for (int step = 0; step < TWINS.size(); step++) {

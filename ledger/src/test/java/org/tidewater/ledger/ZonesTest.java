@@ -11,6 +11,7 @@ import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.SettlementDate;
@@ -126,8 +127,11 @@ class ZonesTest extends NamedDesks {
         stated.time == null
             ? SettlementDate.ofDay(day)
             : new SettlementDate.Moment(at(stated.time), 60 * zoneHours);
-    draft.until = stated.until == null ? date.nominalDeadline() : new Deadline(at(stated.until));
-    return net.instruct(draft.ledger, draft.order().deferred(date, held));
+    Until until =
+        stated.until == null
+            ? new Until.CutOff(date)
+            : new Until.Stated(new Deadline(at(stated.until)));
+    return net.instruct(draft.ledger, draft.order().deferred(date, held).ending(until));
   }
 
   private long at(int hour) {

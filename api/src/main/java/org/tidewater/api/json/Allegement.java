@@ -21,7 +21,7 @@ public record Allegement(
     @Nullable String currency,
     @Nullable String tradeDate,
     @Nullable String settlementDate,
-    String deadline,
+    @Nullable String deadline,
     boolean hasCommonId,
     Instant receivedAt,
     boolean resemblesOwn) {

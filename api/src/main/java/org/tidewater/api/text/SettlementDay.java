@@ -2,24 +2,17 @@ package org.tidewater.api.text;
 
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** Settlement dates as the API spells them. */
 public final class SettlementDay {
-  private static final LocalTime CUT_OFF = LocalTime.of(23, 59, 59);
 
   private SettlementDay() {}
 
   public static Instant opens(LocalDate day) {
     return day.atStartOfDay().toInstant(ZoneOffset.UTC);
-  }
-
-  /** Beside this day, a deadline that stands for the calendar's cut-off, as no deadline does. */
-  public static Instant cutOff(LocalDate day) {
-    return day.atTime(CUT_OFF).toInstant(ZoneOffset.UTC);
   }
 
   public static LocalDate of(Instant moment) {

@@ -58,7 +58,7 @@ public final class AllegementsCommand extends LedgerCommand {
         one.counterparty(),
         DocumentText.legs(one.acceptance(one.id(), null)),
         Objects.toString(one.settlementDate(), ""),
-        one.deadline(),
+        Objects.toString(one.deadline(), "the cut-off"),
         one.warning());
   }
 }

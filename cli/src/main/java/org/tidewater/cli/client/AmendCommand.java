@@ -14,10 +14,6 @@ import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ListedInstrument;
 import org.tidewater.api.json.Receipt;
-import org.tidewater.api.text.SettlementDay;
-import org.tidewater.api.text.Times;
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.FileRules;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -61,25 +57,12 @@ public final class AmendCommand extends LedgerCommand {
       return false;
     }
     // A second run finds its own change made, and only repeats it.
-    InstructionRequest typed = fromNow(keepingItsDeadline(terms.over(current)));
+    InstructionRequest typed = fromNow(terms.over(current));
     InstructionRequest wanted = rulesFor(typed, client).plainest(typed);
     InstructionRequest request = wanted.equals(current) ? current : state.amendedTo(wanted);
     Receipt receipt = client.instructAfresh(() -> request).join();
     print(receipt, DocumentText.of(receipt));
     return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
-  }
-
-  /** Beside its new date, the deadline that it had stated might read as none. */
-  private InstructionRequest keepingItsDeadline(InstructionRequest request) {
-    if (terms.value(InstructionField.DEADLINE) != null
-        || request.deadline() == null
-        || request.settlementDate() == null) {
-      return request;
-    }
-    SettlementDate date =
-        Fields.required("settlement_date", request.settlementDate(), SettlementDay::stated);
-    return request.with(
-        InstructionField.DEADLINE, Times.format(date.asStated(Times.parse(request.deadline()))));
   }
 
   private InstructionRequest fromNow(InstructionRequest request) {

@@ -189,7 +189,15 @@ class ByNameTest {
     live.succeed(
         sell("evening", 53, "5300") + " --deadline " + day.plusDays(1) + "T18:59:59-05:00");
     live.succeed("amend evening --ledger alder --settlement-date " + day.plusDays(1));
-    assertThat(termsOf("evening").deadline()).isEqualTo(day.plusDays(1) + "T23:59:58.999Z");
+    assertThat(termsOf("evening").deadline()).isEqualTo(day.plusDays(1) + "T23:59:59Z");
+    assertThat(live.client(ALDER).lookUp("evening").join().businessDay()).isNull();
+
+    LocalDate last = day.plusDays(6);
+    live.succeed(
+        sell("late", 54, "5400")
+            + " --settlement-date %s --deadline %sT23:59:59Z".formatted(day.plusDays(5), last));
+    correctInWorksheet("," + day.plusDays(5) + ",", "," + last + ",");
+    assertThat(termsOf("late").deadline()).isEqualTo(last + "T23:59:59Z");
 
     live.succeed(sell("dated", 52, "5200") + " --settlement-date " + day);
     correctInWorksheet("," + day + ",", "," + day.minusDays(1) + ",");
@@ -230,7 +238,8 @@ class ByNameTest {
 
   @Test
   void aDryRunRefusesTheSecondAcceptanceOfOneAllegement() throws Exception {
-    live.succeed(buy("once", 8001, "81.81"));
+    // The other cases leave unmatched sales in the usual ISIN.
+    live.succeed(buy("once", 8001, "81.81").replace(LiveNetwork.SHARES.code(), "US0378331005"));
     String id = awaitAllegement(ALDER, "81.81").id();
     Path sheet = folder.resolve("alleged.csv");
     live.succeed("allegements --ledger alder --out " + sheet);

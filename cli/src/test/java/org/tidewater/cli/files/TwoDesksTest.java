@@ -81,8 +81,8 @@ class TwoDesksTest {
         await("unmatched", "birch", 60, 40).stream().filter(TwoDesksTest::isDisputed).toList();
     disputed.forEach(TwoDesksTest::correct);
     send("birch", csv(disputed));
-    // Five are within a tenth of one of its own, and no two common ids tell them apart.
-    assertThat(instructWhatItMissed("birch")).as("accepted as allegements").isEqualTo(15);
+    // It has unmatched trades of its own in that ISIN, with no ids to tell them apart.
+    assertThat(instructWhatItMissed("birch")).as("accepted as allegements").isZero();
     await("unmatched", "alder", 0, 0);
     assertThat(instructWhatItMissed("alder")).as("accepted as allegements").isEqualTo(20);
 

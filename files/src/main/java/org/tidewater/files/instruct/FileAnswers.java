@@ -154,11 +154,15 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     return now != null && now.amendment() != null ? now : verdict.row().instruction();
   }
 
-  /** A ticket has one though its issuer stated none, and the other side's file may need it. */
+  /** A ticket with a time has one though its issuer stated none, and the other side may need it. */
   private static @Nullable String deadline(InstructionRequest terms, @Nullable String issued) {
-    return issued == null || terms.deadline() != null
-        ? terms.deadline()
-        : Times.format(Ticket.parse(issued).deadline());
+    if (issued == null || terms.deadline() != null) {
+      return terms.deadline();
+    }
+    Ticket ticket = Ticket.parse(issued);
+    return ticket.date().isDayThatEndsAt(ticket.deadline().epochMillis())
+        ? null
+        : Times.format(ticket.deadline());
   }
 
   private static String result(RowVerdict verdict) {

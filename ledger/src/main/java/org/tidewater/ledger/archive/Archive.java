@@ -32,12 +32,17 @@ import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** Every client's finished instructions, which are its events. */
 public final class Archive {
+  /** So long after an amendment, every version that it replaced is past its deadline. */
+  public static final long ANY_VERSION_MILLIS = Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS;
+
   private final Context context;
   private final ByteWriter scratch = new ByteWriter();
   private final Keys keys = new Keys();
@@ -49,6 +54,8 @@ public final class Archive {
   /** Second copies, so that one far deadline does not keep all the outcomes after it. */
   private final Outcomes lasting;
 
+  private final OldAmendments amendedRecently;
+  private final OldAmendments amendedLasting;
   private final Register register;
   private final Indexes indexes;
 
@@ -70,6 +77,8 @@ public final class Archive {
     trails = new OutcomeTrails(book, outcomes);
     recent = new Outcomes(outcomes, trails::append, indexes.add(OUTCOMES), clock, scratch);
     lasting = new Outcomes(copies, copies::append, indexes.add(LASTING), clock, scratch);
+    amendedRecently = new OldAmendments(outcomes);
+    amendedLasting = new OldAmendments(copies);
     register = new Register(tape.apply(REGISTER), indexes.add(REGISTER), keys, scratch);
     events = new EventLog(clients, recent, keys, pageBytes);
   }
@@ -286,7 +295,21 @@ public final class Archive {
 
   /** Forgets what has been kept long enough, and returns the weight of what remains. */
   public long trim() {
-    return recent.trim() + lasting.trim();
+    return amendedLasting.readOn(context.nowMillis(), this::outlastAnyVersion)
+            && amendedRecently.readOn(context.nowMillis(), this::outlastAnyVersion)
+        ? recent.trim() + lasting.trim()
+        : keptWeight();
+  }
+
+  private void outlastAnyVersion(StoredOutcome amended, byte[] record) {
+    Instruction done = amended.instruction();
+    long leftMillis = done.finishedMillis() + ANY_VERSION_MILLIS - context.nowMillis();
+    long page =
+        lasting.addCopy(
+            record,
+            done.order().weight(),
+            clock.keptUntil(clock.millis() + Math.max(0, leftMillis)));
+    indexTrade(lasting, digestOf(amended, clients.all()), amended.usedHash(), page);
   }
 
   /** What {@link #trim} would return. */
@@ -365,7 +388,17 @@ public final class Archive {
     return List.of(
         Section.flat("archive", this::write, this::restore),
         Section.flat("indexes", this::writeIndexes, this::restoreIndexes),
-        trails.section());
+        trails.section(),
+        Section.flat(
+            "old-amendments",
+            out -> {
+              amendedRecently.write(out);
+              amendedLasting.write(out);
+            },
+            in -> {
+              amendedRecently.restore(in);
+              amendedLasting.restore(in);
+            }));
   }
 
   private void write(ByteWriter out) {
@@ -380,6 +413,8 @@ public final class Archive {
     clients.restore(in);
     recent.restore(in);
     lasting.restore(in);
+    amendedRecently.tapeRestored();
+    amendedLasting.tapeRestored();
 
     resuming = in.readBoolean();
     events.goOnAfter(in.readLong());

@@ -62,9 +62,9 @@ public record MatchTerms(
         byName.commonId() == null ? CommonId.NONE : byName.commonId().digest(hasher));
   }
 
-  /** The deadline that its instruction has. */
-  public Deadline statedDeadline() {
-    return isByTheDay() ? date.nominalDeadline() : deadline;
+  /** Null if it ends with a cut-off. */
+  public @Nullable Deadline statedDeadline() {
+    return isByTheDay() ? null : date.asWritten(deadline);
   }
 
   /** Whether it names a day and no deadline, and so settles only in business hours. */
@@ -89,9 +89,11 @@ public record MatchTerms(
         side, securities, cash, times.deadline(), times.date(), tradeDay, commonId);
   }
 
-  public MatchTerms withoutCommonId() { return new MatchTerms(side, securities, cash, deadline, date, tradeDay, CommonId.NONE); }
+  public MatchTerms withoutCommonId() {
+    return new MatchTerms(side, securities, cash, deadline, date, tradeDay, CommonId.NONE);
+  }
 
-/** As {@link Order#rescaled}. */
+  /** As {@link Order#rescaled}. */
   public MatchTerms rescaled(UnaryOperator<Asset> scale) {
     Leg other = securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
     return new MatchTerms(side, other, cash, deadline, date, tradeDay, commonId);

@@ -52,14 +52,12 @@ public sealed interface Order {
    *     changes
    * @param accruedUnits the part of a trade's cash that is accrued interest, or 0. It stays in this
    *     ledger
-   * @param endsWithItsDay whether it states a settlement time and no deadline, and so was given the
-   *     end of that day by the calendar
    */
   record Settle(
       Side side,
       @Nullable Split securities,
       @Nullable Split cash,
-      Deadline deadline,
+      Until until,
       Scope scope,
       int priority,
       @Nullable Ticket ticket,
@@ -67,8 +65,7 @@ public sealed interface Order {
       boolean held,
       PartyNames names,
       int level,
-      long accruedUnits,
-      boolean endsWithItsDay)
+      long accruedUnits)
       implements Order {
     /** No calendar carries an unmatched instruction further past its date. */
     public static final int MOST_DAYS_LATE = 180;
@@ -101,7 +98,7 @@ public sealed interface Order {
       }
     }
 
-    /** One with no accrued interest. */
+    /** One with no accrued interest, and a deadline as {@link Until#decode} reads it. */
     public Settle(
         Side side,
         @Nullable Split securities,
@@ -118,7 +115,7 @@ public sealed interface Order {
           side,
           securities,
           cash,
-          deadline,
+          Until.decode(deadline, ticket == null ? date : ticket.date(), level),
           scope,
           priority,
           ticket,
@@ -126,8 +123,7 @@ public sealed interface Order {
           held,
           names,
           level,
-          0,
-          false);
+          0);
     }
 
     /** One that is to settle as soon as it can. */
@@ -158,9 +154,9 @@ public sealed interface Order {
       return deferred(SettlementDate.utc(untilMillis), onHold);
     }
 
-    public Settle deferred(SettlementDate until, boolean onHold) {
+    public Settle deferred(SettlementDate from, boolean onHold) {
       return with(copy -> {
-        copy.date = until;
+        copy.date = from;
         copy.held = onHold;
       });
     }
@@ -170,30 +166,30 @@ public sealed interface Order {
     }
 
     public Settle withDeadline(Deadline other) {
-      return ending(other, false);
+      return ending(new Until.Stated(other));
     }
 
-    /** Its deadline is one that it did not state, but the end of its settlement time's day. */
-    public Settle endingWithItsDay() {
-      return ending(deadline, true);
+    public Settle ending(Until other) {
+      return with(copy -> copy.until = other);
     }
 
-    private Settle ending(Deadline other, boolean withItsDay) {
-      return with(copy -> {
-        copy.deadline = other;
-        copy.endsWithItsDay = withItsDay;
-      });
+    /** As {@link Until#deadline}. */
+    public Deadline deadline() {
+      return until.deadline();
     }
 
-    /** Null if it leaves its end to the calendar. */
+    /** As its client wrote it. Null if it leaves its end to the calendar. */
     public @Nullable Deadline statedDeadline() {
-      return endsWithItsDay || isByTheDay() ? null : deadline;
+      return until instanceof Until.Stated ? dayOfItsEnd().asWritten(deadline()) : null;
+    }
+
+    private SettlementDate dayOfItsEnd() {
+      return ticket == null ? date : ticket.date();
     }
 
     /** Whether its deadline is the calendar's cut-off on the day that it or its ticket names. */
     public boolean isByTheDay() {
-      return (ticket == null ? date : ticket.date()).isDayThatEndsAt(deadline.epochMillis())
-          && level > 0;
+      return until instanceof Until.CutOff;
     }
 
     /** Whether it is carried over to the next business day if it fails. */
@@ -203,7 +199,7 @@ public sealed interface Order {
 
     /** By which it has matched or ended, under any calendar. */
     public Deadline latestDeadline() {
-      return isByTheDay() ? new Deadline(deadline.epochMillis() + MOST_LATE_MILLIS) : deadline;
+      return isByTheDay() ? new Deadline(deadline().epochMillis() + MOST_LATE_MILLIS) : deadline();
     }
 
     public Settle named(PartyNames parties) {
@@ -225,7 +221,7 @@ public sealed interface Order {
       }
       Settle respelt =
           again
-              .ending(deadline, endsWithItsDay)
+              .ending(until)
               .deferred(date, again.held)
               .named(asStored(again.names).between(names.ledgers()).reachedBy(names.replyKey()));
       return level > 0
@@ -236,11 +232,12 @@ public sealed interface Order {
     /** The calendar may have moved the end of the day since, or an earlier release stored this. */
     private boolean hasTimesOf(Settle again) {
       if (date.meansTheSameAs(again.date)
-          && (deadline.equals(again.deadline) || (endsWithItsDay && again.endsWithItsDay))) {
+          && (deadline().equals(again.deadline())
+              || (until instanceof Until.EndOfDay && again.until instanceof Until.EndOfDay))) {
         return true;
       }
       Settle plain = again.withUtcTimes();
-      return date.meansTheSameAs(plain.date) && deadline.equals(plain.deadline);
+      return date.meansTheSameAs(plain.date) && deadline().equals(plain.deadline());
     }
 
     /**
@@ -250,11 +247,12 @@ public sealed interface Order {
     public Settle withUtcTimes() {
       if (date instanceof SettlementDate.Moment time) {
         return deferred(SettlementDate.decode(time.statedMillis(), time.offsetMinutes()), held)
-            .withDeadline(endsWithItsDay ? BusinessCalendar.ALWAYS_OPEN.endOfDay(time) : deadline);
+            .withDeadline(
+                until instanceof Until.EndOfDay
+                    ? BusinessCalendar.ALWAYS_OPEN.endOfDay(time)
+                    : dayOfItsEnd().asWritten(deadline()));
       }
-      return date.isDayThatEndsAt(deadline.epochMillis() + 1)
-          ? withDeadline(date.nominalDeadline())
-          : this;
+      return withDeadline(dayOfItsEnd().asWritten(deadline()));
     }
 
     /** Also the same before and after its ledger has added its route's level. */
@@ -373,7 +371,7 @@ public sealed interface Order {
           scope.isInternal(),
           securities == null ? null : securities.leg().simplified(),
           cash == null ? null : cash.leg(),
-          deadline,
+          deadline(),
           level == 0 ? SettlementDate.NONE : date,
           holdsSecret() ? own : other,
           holdsSecret() ? other : own,

@@ -130,7 +130,7 @@ public final class OrderCodec {
               var side,
               var securities,
               var cash,
-              var deadline,
+              var until,
               var scope,
               var priority,
               var ticket,
@@ -138,10 +138,11 @@ public final class OrderCodec {
               var held,
               var names,
               var level,
-              var accruedUnits,
-              var endsWithItsDay) -> {
+              var accruedUnits) -> {
+        Deadline deadline = until.deadline();
         Options options =
-            new Options(scope, priority, held, date, names, accruedUnits, endsWithItsDay);
+            new Options(
+                scope, priority, held, date, names, accruedUnits, until instanceof Until.EndOfDay);
         int flags =
             SETTLE
                 | (side == Side.RECEIVE ? RECEIVES : 0)
@@ -238,7 +239,9 @@ public final class OrderCodec {
             side,
             securities,
             cash,
-            deadline,
+            options.endsWithItsDay
+                ? new Until.EndOfDay(deadline)
+                : Until.decode(deadline, other == null ? options.date : other.date(), level),
             options.scope,
             options.priority,
             other,
@@ -246,8 +249,7 @@ public final class OrderCodec {
             options.held,
             options.names,
             level,
-            options.accruedUnits,
-            options.endsWithItsDay);
+            options.accruedUnits);
     return has(flags, MATCHING_TICKET)
         ? order.withTicket(order.ticketFor(HashLock.read(in)))
         : order;

@@ -53,7 +53,7 @@ public enum Refusal {
   UNKNOWN_ALLEGEMENT(
       "this counterparty has no such allegement now; it may have been matched or withdrawn"),
   ALLEGEMENT_DISPUTED(
-      "an unmatched instruction here has the same common id or nearly these terms, so to accept this could trade twice; amend or cancel that one, or if this is another trade, instruct its terms by name, with no allegement"),
+      "an unmatched instruction here has the same common id, ISIN, quantity or amount, so to accept this could trade twice; amend or cancel that one, or if this is another trade, instruct its terms by name, with no allegement"),
   ALLEGEMENT_FORBIDDEN(
       "only a credential for the whole ledger may name an allegement; instruct its terms by name, with no allegement"),
   ALLEGEMENT_DIFFERS("this term does not match the allegement's"),

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.command;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
 
@@ -9,26 +8,24 @@ import org.tidewater.protocol.value.Ticket;
 final class SettleCopy {
   private final Order.Settle original;
   @Nullable Split securities;
-  Deadline deadline;
+  Until until;
   @Nullable Ticket ticket;
   SettlementDate date;
   boolean held;
   PartyNames names;
   int level;
   long accruedUnits;
-  boolean endsWithItsDay;
 
   SettleCopy(Order.Settle original) {
     this.original = original;
     securities = original.securities();
-    deadline = original.deadline();
+    until = original.until();
     ticket = original.ticket();
     date = original.date();
     held = original.held();
     names = original.names();
     level = original.level();
     accruedUnits = original.accruedUnits();
-    endsWithItsDay = original.endsWithItsDay();
   }
 
   Order.Settle toOrder() {
@@ -36,7 +33,7 @@ final class SettleCopy {
         original.side(),
         securities,
         original.cash(),
-        deadline,
+        until,
         original.scope(),
         original.priority(),
         ticket,
@@ -44,7 +41,6 @@ final class SettleCopy {
         held,
         names,
         level,
-        accruedUnits,
-        endsWithItsDay);
+        accruedUnits);
   }
 }

@@ -1,12 +1,12 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.command.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.ladder.Ladder;
@@ -24,8 +24,9 @@ record Choices(Context context, Listings listings, Fit fit) {
   private static final long MARGINS_OF_PATIENCE = 20;
 
   boolean mayTake(Listing taker, Listing ticket) {
-    MatchTerms offered = taker.isOrphan() && ticket.isOrphan() ? ticket.terms().withoutCommonId() : ticket.terms();
-return fit.matches(offered, taker.terms(), context.nowMillis())
+    MatchTerms offered =
+        taker.isOrphan() && ticket.isOrphan() ? ticket.terms().withoutCommonId() : ticket.terms();
+    return fit.matches(offered, taker.terms(), context.nowMillis())
         && (!ticket.isReserved() || ticket.taker() == taker.offer().word0());
   }
 
@@ -39,11 +40,15 @@ return fit.matches(offered, taker.terms(), context.nowMillis())
     return best(seeker, this::mayTake) != null;
   }
 
-private @Nullable Listing best(Listing seeker, BiPredicate<Listing, Listing> takes) {
-TermsIndex others = seeker.isIssuer() ? listings.open() : listings.alleged();
-Predicate<Listing> fits = one -> seeker.isIssuer() ? takes.test(one, seeker) : takes.test(seeker, one);
-Listing found = others.best(seeker.pair(), seeker.terms(), fits);
-return found == null && seeker.isOrphan() ? others.bestOrphan(seeker.pair(), seeker.terms(), fits) : found; }
+  private @Nullable Listing best(Listing seeker, BiPredicate<Listing, Listing> takes) {
+    TermsIndex others = seeker.isIssuer() ? listings.open() : listings.alleged();
+    Predicate<Listing> fits =
+        one -> seeker.isIssuer() ? takes.test(one, seeker) : takes.test(seeker, one);
+    Listing found = others.best(seeker.pair(), seeker.terms(), fits);
+    return found == null && seeker.isOrphan()
+        ? others.bestOrphan(seeker.pair(), seeker.terms(), fits)
+        : found;
+  }
 
   private boolean areFree(Listing taker, Listing ticket) {
     return !taker.isStrangerTo(ticket)
@@ -59,12 +64,16 @@ return found == null && seeker.isOrphan() ? others.bestOrphan(seeker.pair(), see
     MatchTerms terms = listing.terms();
     return terms.commonId() == CommonId.NONE
         ? index.bestOfItsKind(listing.pair(), terms, fits(terms)) != null
-        : index.namesakes(listing.pair(), terms).stream().anyMatch(one -> mayBeAmendedToFit(one.terms(), terms)); }
+        : index.namesakes(listing.pair(), terms).stream()
+            .anyMatch(one -> mayBeAmendedToFit(one.terms(), terms));
+  }
 
-/** A repo's two legs, or a basket's trades, can share an id and are no mismatch. */
-private boolean mayBeAmendedToFit(MatchTerms namesake, MatchTerms terms) {
-List<Field> differences = fit.differences(namesake, terms);
-return differences.size() <= 1 || !(differences.contains(Field.SIDE) || differences.contains(Field.ISIN)); }
+  /** A repo's two legs, or a basket's trades, can share an id and are no mismatch. */
+  private boolean mayBeAmendedToFit(MatchTerms namesake, MatchTerms terms) {
+    List<Field> differences = fit.differences(namesake, terms);
+    return differences.size() <= 1
+        || !(differences.contains(Field.SIDE) || differences.contains(Field.ISIN));
+  }
 
   /** Whether any of these fits those terms, or has their common id. */
   boolean concerns(TermsIndex index, int pair, MatchTerms terms) {
@@ -76,8 +85,12 @@ return differences.size() <= 1 || !(differences.contains(Field.SIDE) || differen
     return one -> fit.matches(one.terms(), terms, context.nowMillis());
   }
 
-/** From when two strangers may match. They give their own kind time to be instructed. */
-long ripeMillis(Listing one, Listing other, long metMillis) { return metMillis + Math.min(patienceMillis(one.deadline(), metMillis), patienceMillis(other.deadline(), metMillis)); }
+  /** From when two strangers may match. They give their own kind time to be instructed. */
+  long ripeMillis(Listing one, Listing other, long metMillis) {
+    return metMillis
+        + Math.min(
+            patienceMillis(one.deadline(), metMillis), patienceMillis(other.deadline(), metMillis));
+  }
 
   /** It comes out of the time that an attempt does not need. */
   long patienceMillis(Deadline deadline, long fromMillis) {

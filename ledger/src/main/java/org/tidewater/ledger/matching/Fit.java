@@ -42,6 +42,15 @@ record Fit(Ladder ladder, Supplier<Rulebook> rulebook) {
     return overlap(one, other, nowMillis) && differences(one, other).isEmpty();
   }
 
+  boolean tolerates(MatchTerms terms, long cashUnits) {
+    return cashUnits == terms.cashUnits()
+        || (terms.cash() != null
+            && rulebook
+                .get()
+                .toleranceOf(terms.cash().asset())
+                .allows(terms.cashUnits(), cashUnits));
+  }
+
   /** Whether there is a moment from now on at which both would settle. */
   private boolean overlap(MatchTerms one, MatchTerms other, long nowMillis) {
     BusinessCalendar calendar = rulebook.get().calendar();

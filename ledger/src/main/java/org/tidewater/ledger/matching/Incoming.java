@@ -222,7 +222,9 @@ final class Incoming implements Counterparties.Listener {
     } else {
       int pair = issuer.pair();
       MatchTerms terms = issuer.terms();
-      boolean isAcceptance = issuer.isAcceptance(); matching.close(party); matching.enter(party, pair, terms, false, isAcceptance);
+      boolean isAcceptance = issuer.isAcceptance();
+      matching.close(party);
+      matching.enter(party, pair, terms, false, isAcceptance);
       principals.unpaired(party);
     }
   }

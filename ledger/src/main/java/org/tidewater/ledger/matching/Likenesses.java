@@ -1,47 +1,62 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.command.Field;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.command.MatchTerms;
 import java.util.ArrayList;
-import java.util.List;
-import org.tidewater.ledger.command.Side;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.protocol.value.Leg;
+
 /**
  * Counts this ledger's unmatched instructions by ISIN, by quantity and by amount. One that shares
  * any of those with an allegement may be its mistyped other side, however many others there are.
  */
 final class Likenesses {
-private static final int COUNT_BYTES = 96;
+  private static final int COUNT_BYTES = 96;
 
-private record Trait(int pair, Side side, boolean hasCommonId, Field term, long value) {}
+  private record Trait(int pair, Side side, boolean hasCommonId, Field term, long value) {}
 
-private final Map<Trait, Integer> counts = new LinkedHashMap<>();
+  private final Map<Trait, Integer> counts = new LinkedHashMap<>();
 
-/** An acceptance is the other side of its own allegement, and of no other. */
-void count(Listing listing, int change) {
-if (listing.party() != 0 && !listing.isAcceptance()) {
-MatchTerms terms = listing.terms();
-for (Trait trait : traitsOf(listing.pair(), terms.side(), listing.hasCommonId(), terms)) {
-counts.merge(trait, change, (one, other) -> one + other == 0 ? null : one + other); } } }
+  /** An acceptance is the other side of its own allegement, and of no other. */
+  void count(Listing listing, int change) {
+    if (listing.party() != 0 && !listing.isAcceptance()) {
+      MatchTerms terms = listing.terms();
+      for (Trait trait : traitsOf(listing.pair(), terms.side(), listing.hasCommonId(), terms)) {
+        counts.merge(trait, change, (one, other) -> one + other == 0 ? null : one + other);
+      }
+    }
+  }
 
-/** Two that both have common ids are known by those. */
-boolean hasAnyLike(Listing theirs) { return hasAnyLike(theirs, false) || (!theirs.hasCommonId() && hasAnyLike(theirs, true)); }
+  /** Two that both have common ids are known by those. */
+  boolean hasAnyLike(Listing theirs) {
+    return hasAnyLike(theirs, false) || (!theirs.hasCommonId() && hasAnyLike(theirs, true));
+  }
 
-private boolean hasAnyLike(Listing theirs, boolean withCommonId) {
-MatchTerms terms = theirs.terms();
-return traitsOf(theirs.pair(), terms.side().opposite(), withCommonId, terms).stream().anyMatch(counts::containsKey); }
+  private boolean hasAnyLike(Listing theirs, boolean withCommonId) {
+    MatchTerms terms = theirs.terms();
+    return traitsOf(theirs.pair(), terms.side().opposite(), withCommonId, terms).stream()
+        .anyMatch(counts::containsKey);
+  }
 
-private static List<Trait> traitsOf(int pair, Side side, boolean hasCommonId, MatchTerms terms) {
-List<Trait> traits = new ArrayList<>(3);
-if (terms.securities() != null) {
-Leg securities = terms.securities().simplified();
-traits.add(new Trait(pair, side, hasCommonId, Field.ISIN, securities.asset().inWholeUnits().packed()));
-traits.add(new Trait(pair, side, hasCommonId, Field.QUANTITY, securities.amount().units()));
-}
-if (terms.cash() != null) { traits.add(new Trait(pair, side, hasCommonId, Field.AMOUNT, terms.cashUnits())); }
-return traits; }
+  private static List<Trait> traitsOf(int pair, Side side, boolean hasCommonId, MatchTerms terms) {
+    List<Trait> traits = new ArrayList<>(3);
+    if (terms.securities() != null) {
+      Leg securities = terms.securities().simplified();
+      traits.add(
+          new Trait(
+              pair, side, hasCommonId, Field.ISIN, securities.asset().inWholeUnits().packed()));
+      traits.add(new Trait(pair, side, hasCommonId, Field.QUANTITY, securities.amount().units()));
+    }
+    if (terms.cash() != null) {
+      traits.add(new Trait(pair, side, hasCommonId, Field.AMOUNT, terms.cashUnits()));
+    }
+    return traits;
+  }
 
-long heapBytes() { return (long) COUNT_BYTES * counts.size(); }
+  long heapBytes() {
+    return (long) COUNT_BYTES * counts.size();
+  }
 }

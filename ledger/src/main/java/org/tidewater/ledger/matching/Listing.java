@@ -102,15 +102,15 @@ final class Listing extends Row {
   private static final Field CANCELS = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
   private static final Field ORPHAN = LAYOUT.flag();
-private static final Field ACCEPTANCE = LAYOUT.flag();
-private static final Field SECOND_LOOK = LAYOUT.moment();
-private static final Field MET = LAYOUT.moment();
+  private static final Field ACCEPTANCE = LAYOUT.flag();
+  private static final Field SECOND_LOOK = LAYOUT.moment();
+  private static final Field MET = LAYOUT.moment();
 
   // Flags that are stored above the notes that it owes.
-private static final int RETURNED_BIT = 16;
-private static final int ORPHAN_BIT = 17;
-private static final int ACCEPTANCE_BIT = 18;
-private static final int MET_BIT = 19;
+  private static final int RETURNED_BIT = 16;
+  private static final int ORPHAN_BIT = 17;
+  private static final int ACCEPTANCE_BIT = 18;
+  private static final int MET_BIT = 19;
 
   static final int WIDTH = LAYOUT.words();
 
@@ -130,21 +130,33 @@ private static final int MET_BIT = 19;
     set(OFFER, offer);
   }
 
-/** Of two that fit: whether only one has a common id, or both are orphans. */
-boolean isStrangerTo(Listing other) { return get(COMMON_ID) != other.get(COMMON_ID); }
+  /** Of two that fit: whether only one has a common id, or both are orphans. */
+  boolean isStrangerTo(Listing other) {
+    return get(COMMON_ID) != other.get(COMMON_ID);
+  }
 
-boolean hasCommonId() { return is(COMMON_ID); }
+  boolean hasCommonId() {
+    return is(COMMON_ID);
+  }
 
-/** As in {@link Crossings}. */
-boolean isOrphan() { return is(ORPHAN); }
+  /** As in {@link Crossings}. */
+  boolean isOrphan() {
+    return is(ORPHAN);
+  }
 
-/** It must be in no index. */
-void setOrphan(boolean isOrphan) { set(ORPHAN, isOrphan); }
+  /** It must be in no index. */
+  void setOrphan(boolean isOrphan) {
+    set(ORPHAN, isOrphan);
+  }
 
-/** Of one with a common id: since when some stranger has been free for it, or 0. */
-long metMillis() { return get(MET); }
+  /** Of one with a common id: since when some stranger has been free for it, or 0. */
+  long metMillis() {
+    return get(MET);
+  }
 
-void setMet(long millis) { set(MET, millis); }
+  void setMet(long millis) {
+    set(MET, millis);
+  }
 
   /** Greater for a younger one. It never leaves the ledger. */
   long number() {
@@ -240,9 +252,13 @@ void setMet(long millis) { set(MET, millis); }
     return is(ISSUER);
   }
 
-boolean isAcceptance() { return is(ACCEPTANCE); }
+  boolean isAcceptance() {
+    return is(ACCEPTANCE);
+  }
 
-void setAcceptance(boolean isAcceptance) { set(ACCEPTANCE, isAcceptance); }
+  void setAcceptance(boolean isAcceptance) {
+    set(ACCEPTANCE, isAcceptance);
+  }
 
   boolean accepts(Listing theirs) {
     return get(ANSWERS) == theirs.hash().word0();
@@ -418,7 +434,12 @@ void setAcceptance(boolean isAcceptance) { set(ACCEPTANCE, isAcceptance); }
     mark().write(out);
     settling().write(out);
     out.writeVarint(get(ANSWERS))
-        .writeVarint(get(OWED) | (get(RETURNED) << RETURNED_BIT) | (get(ORPHAN) << ORPHAN_BIT) | (get(ACCEPTANCE) << ACCEPTANCE_BIT) | (is(MET) ? 1L << MET_BIT : 0))
+        .writeVarint(
+            get(OWED)
+                | (get(RETURNED) << RETURNED_BIT)
+                | (get(ORPHAN) << ORPHAN_BIT)
+                | (get(ACCEPTANCE) << ACCEPTANCE_BIT)
+                | (is(MET) ? 1L << MET_BIT : 0))
         .writeVarint(secondLookMillis());
     out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(wasRecalled());
     out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
@@ -438,7 +459,10 @@ void setAcceptance(boolean isAcceptance) { set(ACCEPTANCE, isAcceptance); }
     set(ANSWERS, in.readVarint());
     long owed = in.readVarint();
     set(OWED, owed % (1L << RETURNED_BIT));
-    set(RETURNED, (owed >> RETURNED_BIT) & 1); set(ORPHAN, (owed >> ORPHAN_BIT) & 1); setAcceptance(((owed >> ACCEPTANCE_BIT) & 1) == 1 || (is(PARTY) && is(ANSWERS))); setMet(((owed >> MET_BIT) & 1) == 1 ? metMillis : 0);
+    set(RETURNED, (owed >> RETURNED_BIT) & 1);
+    set(ORPHAN, (owed >> ORPHAN_BIT) & 1);
+    setAcceptance(((owed >> ACCEPTANCE_BIT) & 1) == 1 || (is(PARTY) && is(ANSWERS)));
+    setMet(((owed >> MET_BIT) & 1) == 1 ? metMillis : 0);
     setSecondLook(in.readVarint());
     setTaker(in.readVarint());
     setPassedOver(in.readBoolean());

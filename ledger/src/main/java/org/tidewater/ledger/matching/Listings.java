@@ -32,19 +32,20 @@ final class Listings {
   static final int LISTING_BYTES = 820;
 
   private final Context context;
+  private final Fit fit;
   private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
   private final Index byHash = new Index();
   private final Index byParty = new Index();
   private final Index reserved = new Index();
-  private final TermsIndex guessing = new TermsIndex(rows);
-  private final TermsIndex waiting = new TermsIndex(rows);
-  private final TermsIndex open = new TermsIndex(rows);
-  private final TermsIndex returnedTickets = new TermsIndex(rows);
-  private final List<TermsIndex> unmatched = List.of(open, returnedTickets, waiting, guessing);
-  private final TermsIndex alleged = new TermsIndex(rows);
+  private final TermsIndex guessing;
+  private final TermsIndex waiting;
+  private final TermsIndex open;
+  private final TermsIndex returnedTickets;
+  private final List<TermsIndex> unmatched;
+  private final TermsIndex alleged;
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
   private final Likenesses likenesses = new Likenesses();
-private final Timers timers = new Timers();
+  private final Timers timers = new Timers();
   private final Sweep sweep = new Sweep(slot -> at(slot).number());
 
   /** Of the listings that are each counterparty's doing. */
@@ -55,8 +56,15 @@ private final Timers timers = new Timers();
 
   private long lastNumber;
 
-  Listings(Context context) {
+  Listings(Context context, Fit fit) {
     this.context = context;
+    this.fit = fit;
+    guessing = new TermsIndex(rows, fit);
+    waiting = new TermsIndex(rows, fit);
+    open = new TermsIndex(rows, fit);
+    returnedTickets = new TermsIndex(rows, fit);
+    alleged = new TermsIndex(rows, fit);
+    unmatched = List.of(open, returnedTickets, waiting, guessing);
   }
 
   Listing at(int slot) {
@@ -80,7 +88,8 @@ private final Timers timers = new Timers();
     listing.setState(state, hash);
     listing.setSecondLook(0);
     listing.setPassedOver(false);
-    listing.setReturned(false); listing.setMet(0);
+    listing.setReturned(false);
+    listing.setMet(0);
     fileByState(listing);
   }
 
@@ -99,8 +108,12 @@ private final Timers timers = new Timers();
     return !changed.isEmpty();
   }
 
-/** Makes a change that its place in the indexes follows from. */
-void refile(Listing listing, Runnable change) { unfileByState(listing); change.run(); fileByState(listing); }
+  /** Makes a change that its place in the indexes follows from. */
+  void refile(Listing listing, Runnable change) {
+    unfileByState(listing);
+    change.run();
+    fileByState(listing);
+  }
 
   /** From now on no search by terms finds this allegement. */
   void reserve(Listing ticket, long taker) {
@@ -141,7 +154,8 @@ void refile(Listing listing, Runnable change) { unfileByState(listing); change.r
   private void fileByState(Listing listing) {
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.add(listing); likenesses.count(listing, 1);
+      index.add(listing);
+      likenesses.count(listing, 1);
     } else if (listing.isReserved()) {
       reserved.add(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
@@ -194,7 +208,8 @@ void refile(Listing listing, Runnable change) { unfileByState(listing); change.r
   private void unfileByState(Listing listing) {
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.remove(listing); likenesses.count(listing, -1);
+      index.remove(listing);
+      likenesses.count(listing, -1);
     } else if (listing.isReserved()) {
       reserved.remove(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
@@ -274,9 +289,11 @@ void refile(Listing listing, Runnable change) { unfileByState(listing); change.r
     return found;
   }
 
-  Likenesses likenesses() { return likenesses; }
+  Likenesses likenesses() {
+    return likenesses;
+  }
 
-TermsIndex open() {
+  TermsIndex open() {
     return open;
   }
 
@@ -340,7 +357,7 @@ TermsIndex open() {
   Supplier<TermsIndex> freezeAlleged() {
     Rows<Void> frozen = rows.freeze();
     return () -> {
-      TermsIndex index = new TermsIndex(frozen);
+      TermsIndex index = new TermsIndex(frozen, fit);
       frozen
           .slots()
           .mapToObj(slot -> new Listing(frozen, slot))

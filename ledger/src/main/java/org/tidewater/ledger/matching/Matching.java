@@ -16,6 +16,7 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.SettlementDate;
 
 /**
  * Matching, as this ledger's own instructions use it. Each side offers its terms. Only the taker's
@@ -39,7 +40,7 @@ public final class Matching {
   final Fit fit;
   final Choices choices;
   final Room room;
-final Crossings crossings;
+  final Crossings crossings;
 
   private final Context context;
   private final Counterparties counterparties;
@@ -51,12 +52,12 @@ final Crossings crossings;
     this.context = context;
     this.counterparties = counterparties;
     this.principals = principals;
-    listings = new Listings(context);
-    outgoing = new Outgoing(context, counterparties, listings);
     fit = new Fit(context.ladder(), context::rulebook);
+    listings = new Listings(context, fit);
+    outgoing = new Outgoing(context, counterparties, listings);
     room = new Room(context, counterparties, listings, outgoing);
     choices = new Choices(context, listings, fit);
-crossings = new Crossings(context, listings, fit);
+    crossings = new Crossings(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     counterparties.listen(new Incoming(context, this, principals));
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -66,10 +67,13 @@ crossings = new Crossings(context, listings, fit);
   /**
    * Takes note of an instruction at once, so that nothing which is meant for it goes to another.
    */
-  public void enter(long party, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance) {
+  public void enter(
+      long party, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance) {
     Listing own = listings.blank(pair, Note.NO_HASH);
     own.setParty(party);
-    own.setTerms(asListed(terms)); own.setAcceptance(isAcceptance); own.setOrphan(crossings.isOrphan(own));
+    own.setTerms(asListed(terms));
+    own.setAcceptance(isAcceptance);
+    own.setOrphan(crossings.isOrphan(own));
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
   }
 
@@ -210,11 +214,16 @@ crossings = new Crossings(context, listings, fit);
     Listing found = choices.bestFor(seeker);
     if (found == null) {
       if (choices.hasAnyFit(seeker)) {
-        lookLater(seeker); } else { seeker.setMet(0); } return false;
+        lookLater(seeker);
+      } else {
+        seeker.setMet(0);
+      }
+      return false;
     }
     long laterMillis = Math.min(secondLookMillis(seeker), secondLookMillis(found));
     long ripeMillis = seeker.isStrangerTo(found) ? meet(seeker, found) : 0;
-long dueMillis = isFirstLook && !Fit.isSure(seeker.terms(), found.terms())
+    long dueMillis =
+        isFirstLook && !Fit.isSure(seeker.terms(), found.terms())
             ? laterMillis
             : Math.min(laterMillis, ripeMillis);
     if (context.nowMillis() < dueMillis) {
@@ -223,7 +232,9 @@ long dueMillis = isFirstLook && !Fit.isSure(seeker.terms(), found.terms())
     }
     Listing taker = seeker.isIssuer() ? found : seeker;
     boolean mustShowItself = seeker.isStrangerTo(found) && !taker.isOffered();
-    Listing ticket = seeker.isIssuer() ? seeker : found; crossings.asks(taker, ticket); take(taker, ticket);
+    Listing ticket = seeker.isIssuer() ? seeker : found;
+    crossings.asks(taker, ticket);
+    take(taker, ticket);
     if (mustShowItself) {
       // It goes ahead of the TAKE, which the issuer turns away if it has a better match for this.
       outgoing.owe(taker, Owed.OFFER);
@@ -232,26 +243,30 @@ long dueMillis = isFirstLook && !Fit.isSure(seeker.terms(), found.terms())
   }
 
   /**
- * Returns when two strangers may match. The one with an id keeps the time, or a stream of twins
- * with none would start its wait anew for ever.
- */
-private long meet(Listing seeker, Listing found) {
-Listing named = seeker.hasCommonId() ? seeker : found;
-if (named.metMillis() == 0) {
-named.setMet(Math.max(seeker.listedMillis(), found.listedMillis()));
-lookLater(named);
-}
-return choices.ripeMillis(seeker, found, named.metMillis()); }
+   * Returns when two strangers may match. The one with an id keeps the time, or a stream of twins
+   * with none would start its wait anew for ever.
+   */
+  private long meet(Listing seeker, Listing found) {
+    Listing named = seeker.hasCommonId() ? seeker : found;
+    if (named.metMillis() == 0) {
+      named.setMet(Math.max(seeker.listedMillis(), found.listedMillis()));
+      lookLater(named);
+    }
+    return choices.ripeMillis(seeker, found, named.metMillis());
+  }
 
-/** A taker is matched. The other side of a stranger may have come since its TAKE left. */
-void confirmed(Listing taker) {
-listings.change(taker, State.MATCHED, taker.hash());
-for (Listing orphan : crossings.confirmed(taker)) {
-listings.refile(orphan, () -> orphan.setOrphan(true));
-if (orphan.state().hasHash()) { lookLater(orphan); }
-} }
+  /** A taker is matched. The other side of a stranger may have come since its TAKE left. */
+  void confirmed(Listing taker) {
+    listings.change(taker, State.MATCHED, taker.hash());
+    for (Listing orphan : crossings.confirmed(taker)) {
+      listings.refile(orphan, () -> orphan.setOrphan(true));
+      if (orphan.state().hasHash()) {
+        lookLater(orphan);
+      }
+    }
+  }
 
-void take(Listing taker, Listing ticket) {
+  void take(Listing taker, Listing ticket) {
     MatchTerms own = taker.terms();
     taker.engage(
         new Engagement(
@@ -286,7 +301,8 @@ void take(Listing taker, Listing ticket) {
   void release(Listing taker) {
     outgoing.drop(taker, Owed.OFFER);
     outgoing.drop(taker, Owed.TAKE);
-    taker.engage(Engagement.NONE); crossings.drop(taker);
+    taker.engage(Engagement.NONE);
+    crossings.drop(taker);
     listings.change(taker, State.OPEN, taker.offer());
     takeOrOffer(taker);
   }
@@ -319,7 +335,7 @@ void take(Listing taker, Listing ticket) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
     crossings.drop(own);
-if (hasLapsed(own.deadline())) {
+    if (hasLapsed(own.deadline())) {
       outgoing.setOffered(own, false);
     }
     boolean withdraws =
@@ -357,8 +373,15 @@ if (hasLapsed(own.deadline())) {
     return theirs != null && resemblesOwn(theirs, NEIGHBOURS_OF_AN_ACCEPTANCE);
   }
 
+  public SettlementDate dateOf(int pair, long allegement) {
+    Listing theirs = listings.allegement(pair, allegement);
+    return theirs == null ? SettlementDate.NONE : theirs.terms().date();
+  }
+
   private boolean resemblesOwn(Listing theirs, int reach) {
-    return listings.likenesses().hasAnyLike(theirs) || listings.unmatched().stream().anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
+    return listings.likenesses().hasAnyLike(theirs)
+        || listings.unmatched().stream()
+            .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
   }
 
   public List<Allegement> allegements(long after, int limit) {
@@ -413,7 +436,8 @@ if (hasLapsed(own.deadline())) {
     return List.of(
         section(restored),
         outgoing.section(),
-        room.section(), crossings.section(),
+        room.section(),
+        crossings.section(),
         listings.sweep().section("sweep-of-takers"));
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CommonId;
@@ -29,13 +30,16 @@ final class TermsIndex {
   /** One that has a common id is filed under this too. Digests are odd. */
   private static final long ANY_ID = 2;
 
-/** And an orphan under this. */
-private static final long ORPHANS = 4;
+  /** And an orphan under this. */
+  private static final long ORPHANS = 4;
 
   /** Of the pairs of dates that otherwise equal trades have. */
   private static final int MOST_DATES = 512;
 
-  /** Of those with the best amount, which only a near deadline can make unfit. */
+  /** Of the amounts within the tolerance that turn out to have no fit. */
+  private static final int MOST_VAIN_AMOUNTS = 512;
+
+  /** From each end of those with one amount, which a near deadline can make unfit. */
   private static final int MOST_TRIES = 16;
 
   static final int NEIGHBOURS = 16;
@@ -89,6 +93,10 @@ private static final long ORPHANS = 4;
       return at(day, otherAmount, 0);
     }
 
+    Key lastOfItsAmount() {
+      return at(day, amount, Long.MAX_VALUE);
+    }
+
     Key lastOfItsDates() {
       return at(day, Long.MAX_VALUE, Long.MAX_VALUE);
     }
@@ -133,7 +141,10 @@ private static final long ORPHANS = 4;
   /** Of those pairs. It is all that most instructions read. */
   private final BitSet occupied = new BitSet();
 
-  TermsIndex(Rows<?> rows) {
+  private final Fit fit;
+
+  TermsIndex(Rows<?> rows, Fit fit) {
+    this.fit = fit;
     this.rows = rows;
   }
 
@@ -178,12 +189,16 @@ private static final long ORPHANS = 4;
     return (above != null && above.id == middle.id) || (below != null && below.id == middle.id);
   }
 
-private static List<Key> keysOf(Listing listing) {
-MatchTerms terms = listing.terms();
-LongFunction<Key> under = id -> Key.of(listing.pair(), id, terms, terms.side(), listing.number());
-Key own = under.apply(terms.commonId());
-if (listing.isOrphan()) { return List.of(own, under.apply(ANY_ID), under.apply(ORPHANS)); }
-return listing.hasCommonId() ? List.of(own, under.apply(ANY_ID)) : List.of(own); }
+  private static List<Key> keysOf(Listing listing) {
+    MatchTerms terms = listing.terms();
+    LongFunction<Key> under =
+        id -> Key.of(listing.pair(), id, terms, terms.side(), listing.number());
+    Key own = under.apply(terms.commonId());
+    if (listing.isOrphan()) {
+      return List.of(own, under.apply(ANY_ID), under.apply(ORPHANS));
+    }
+    return listing.hasCommonId() ? List.of(own, under.apply(ANY_ID)) : List.of(own);
+  }
 
   private static Key mirror(int pair, long id, MatchTerms terms) {
     return Key.of(pair, id, terms, terms.side().opposite(), 0);
@@ -204,15 +219,17 @@ return listing.hasCommonId() ? List.of(own, under.apply(ANY_ID)) : List.of(own);
     return bestUnder(pair, terms.commonId(), terms, fits);
   }
 
-  @Nullable Listing bestOrphan(int pair, MatchTerms terms, Predicate<Listing> fits) { return bestUnder(pair, ORPHANS, terms, fits); }
+  @Nullable Listing bestOrphan(int pair, MatchTerms terms, Predicate<Listing> fits) {
+    return bestUnder(pair, ORPHANS, terms, fits);
+  }
 
-private @Nullable Listing bestUnder(
+  private @Nullable Listing bestUnder(
       int pair, long id, MatchTerms terms, Predicate<Listing> fits) {
     if (!hasAny(pair)) {
       return null;
     }
     List<Listing> found = new ArrayList<>();
-    collect(mirror(pair, id, terms), fits, found);
+    collect(mirror(pair, id, terms), amount -> fit.tolerates(terms, amount), fits, found);
     if (found.size() > 1) {
       found.sort(closestTo(terms));
     }
@@ -229,40 +246,57 @@ private @Nullable Listing bestUnder(
         .thenComparingLong(Listing::number);
   }
 
-  /** For each pair of dates, the closest amount from above and from below. */
-  private void collect(Key wanted, Predicate<Listing> fits, List<Listing> found) {
+  /** For each pair of dates, the closest amount that has a fit, from above and from below. */
+  private void collect(
+      Key wanted, LongPredicate tolerates, Predicate<Listing> fits, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
     Key first = slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0));
+    int vainLeft = MOST_VAIN_AMOUNTS;
     for (int left = MOST_DATES;
         left > 0 && first != null && first.compareGoods(wanted) == 0;
         left--) {
+      Key last = first.lastOfItsDates();
       if (first.mayHaveDatesOf(wanted)) {
         Key middle = first.firstWith(wanted.amount);
-        Key last = first.lastOfItsDates();
-        for (Key closest : Arrays.asList(slots.ceilingKey(middle), slots.lowerKey(middle))) {
-          if (closest != null && closest.lastOfItsDates().equals(last)) {
-            collect(closest.firstWith(closest.amount), last, fits, found);
-            collect(closest.at(closest.day, closest.amount, wanted.deadline), last, fits, found);
+        for (Key next : Arrays.asList(slots.ceilingKey(middle), slots.lowerKey(middle))) {
+          while (next != null
+              && next.lastOfItsDates().equals(last)
+              && tolerates.test(next.amount)
+              && !collectWithAmountOf(next, wanted.deadline, fits, found)
+              && vainLeft-- > 0) {
+            next =
+                next.amount < wanted.amount
+                    ? slots.lowerKey(next.firstWith(next.amount))
+                    : slots.higherKey(next.lastOfItsAmount());
           }
         }
       }
-      first = slots.higherKey(first.lastOfItsDates());
+      first = slots.higherKey(last);
     }
   }
 
-  private void collect(Key from, Key until, Predicate<Listing> fits, List<Listing> found) {
-    Iterator<Integer> candidates = slotsOf(from.pair).subMap(from, until).values().iterator();
+  private boolean collectWithAmountOf(
+      Key key, long deadline, Predicate<Listing> fits, List<Listing> found) {
+    NavigableMap<Key, Integer> alike =
+        slotsOf(key.pair).subMap(key.firstWith(key.amount), true, key.lastOfItsAmount(), true);
+    boolean hasEarly = collectFirst(alike, fits, found);
+    return collectFirst(alike.tailMap(key.at(key.day, key.amount, deadline)), fits, found)
+        || hasEarly
+        || collectFirst(alike.reversed(), fits, found);
+  }
+
+  private boolean collectFirst(
+      Map<Key, Integer> slots, Predicate<Listing> fits, List<Listing> found) {
+    Iterator<Integer> candidates = slots.values().iterator();
     for (int left = MOST_TRIES; left > 0 && candidates.hasNext(); left--) {
-      int slot = candidates.next();
-      if (!found.isEmpty() && found.getLast().slot() == slot) {
-        return;
-      }
-      Listing candidate = new Listing(rows, slot);
-      if (fits.test(candidate)) {
-        found.add(candidate);
-        return;
+      Listing candidate = new Listing(rows, candidates.next());
+      if (!found.isEmpty() && found.getLast().slot() == candidate.slot()) {
+        return true;
+      } else if (fits.test(candidate)) {
+        return found.add(candidate);
       }
     }
+    return false;
   }
 
   /** Some of those with the same common id, whatever their other terms. */

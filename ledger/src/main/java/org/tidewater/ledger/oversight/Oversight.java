@@ -109,7 +109,7 @@ public final class Oversight {
     if (isOvertaken(earlier)) {
       return null;
     }
-    boolean isCopy = earlier.id().equals(Proposal.idOf(request));
+    boolean isCopy = earlier.isAskedBy(request);
     return switch (earlier.state()) {
       case WAITING ->
           isCopy ? AWAITS : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
@@ -134,7 +134,7 @@ public final class Oversight {
     if (earlier != null
         && earlier.state() == Proposal.State.WAITING
         && earlier.maker().isRevoked(credentials)
-        && earlier.id().equals(Proposal.idOf(request))) {
+        && earlier.isAskedBy(request)) {
       ask(earlier.with(sender, earlier.place()));
     }
   }
@@ -294,7 +294,11 @@ public final class Oversight {
     } else if (request instanceof Command.Instruct && !context.memory().hasRoomForInstruction()) {
       return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
     }
-    ask(Proposal.idOf(request), sender, request, context.nowMillis() + LAPSE_MILLIS);
+    ask(
+        proposals.newIdFor(request, context.nowMillis()),
+        sender,
+        request,
+        context.nowMillis() + LAPSE_MILLIS);
     return AWAITS;
   }
 

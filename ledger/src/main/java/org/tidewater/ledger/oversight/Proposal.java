@@ -3,6 +3,7 @@ package org.tidewater.ledger.oversight;
 import java.util.Comparator;
 import java.util.HexFormat;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
@@ -78,6 +79,15 @@ public record Proposal(
     return request instanceof Command.Instruct || request instanceof Access.Issue;
   }
 
+  /** Such a request has a new id each time that it waits, or an old approval would serve again. */
+  static boolean canBeAskedAgain(Command.Request request) {
+    return request instanceof Carding.Add || request instanceof Approving.SetRule;
+  }
+
+  boolean isAskedBy(Command.Request other) {
+    return (canBeAskedAgain(request) ? idOf(request) : id).equals(idOf(other));
+  }
+
   Proposal in(State next, long atMostUntilMillis) {
     return new Proposal(
         id, maker, request, madeMillis, Math.min(lapsesMillis, atMostUntilMillis), next, place);
@@ -100,6 +110,10 @@ public record Proposal(
       case Carding.Add add -> add.card().write(out.writeByte(3));
       default -> CommandCodec.write(request, out.writeByte(4));
     }
+    return digestOf(out);
+  }
+
+  static String digestOf(ByteWriter out) {
     return HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray()), 0, 16);
   }
 

@@ -24,6 +24,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
 /** A ledger's rule for approvals, and the proposals that it has brought about. */
@@ -45,6 +46,7 @@ public final class Proposals {
   private final Map<Command.Cancel, Proposal> moves = new TreeMap<>(byInstruction.comparator());
   private final NavigableMap<String, Proposal> waitingByCursor = new TreeMap<>();
   private final NavigableMap<Proposal.Place, Proposal> waitingByPlace = new TreeMap<>();
+  private final Map<String, Proposal> waitingByRequest = new TreeMap<>();
   private final NavigableSet<Proposal> approved = new TreeSet<>(byLapse.comparator());
 
   /**
@@ -119,7 +121,8 @@ public final class Proposals {
     return switch (request) {
       case Command.Instruct sent -> move(sent.client(), sent.reference());
       case Command.Invalid item -> move(item.client(), item.reference());
-      case Access.Issue _, Carding.Add _, Approving.SetRule _ -> byId.get(Proposal.idOf(request));
+      case Access.Issue _ -> byId.get(Proposal.idOf(request));
+      case Carding.Add _, Approving.SetRule _ -> waitingByRequest.get(Proposal.idOf(request));
       default -> null;
     };
   }
@@ -127,6 +130,16 @@ public final class Proposals {
   /** The move, issue or redemption under this reference, in any state. It may have lapsed. */
   @Nullable Proposal move(ClientId client, Reference reference) {
     return moves.isEmpty() ? null : moves.get(new Command.Cancel(client, reference));
+  }
+
+  String newIdFor(Command.Request request, long nowMillis) {
+    String id = Proposal.idOf(request);
+    if (Proposal.canBeAskedAgain(request)) {
+      do {
+        id = Proposal.digestOf(new ByteWriter().writeString(id).writeLong(nowMillis));
+      } while (byId.containsKey(id));
+    }
+    return id;
   }
 
   @Nullable Proposal find(String id, long nowMillis) {
@@ -181,6 +194,9 @@ public final class Proposals {
     if (proposal.state() == Proposal.State.WAITING) {
       waitingByCursor.put(proposal.cursor(), proposal);
       waitingByPlace.put(proposal.place(), proposal);
+      if (Proposal.canBeAskedAgain(proposal.request())) {
+        waitingByRequest.put(Proposal.idOf(proposal.request()), proposal);
+      }
     }
     byId.put(proposal.id(), proposal);
     byLapse.add(proposal);
@@ -198,6 +214,8 @@ public final class Proposals {
         byInstruction.remove(instruction, proposal);
       } else if (proposal.request() instanceof Command.Instruct move) {
         moves.remove(keyOf(move), proposal);
+      } else {
+        waitingByRequest.remove(Proposal.idOf(proposal.request()), proposal);
       }
     }
   }

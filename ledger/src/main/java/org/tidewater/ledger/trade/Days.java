@@ -5,9 +5,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Schedule;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
@@ -73,6 +75,14 @@ final class Days {
         && !calendar().isOpen((int) order.date().epochDay());
   }
 
+  /** Whether the version that it amends, or the allegement that it accepts, has its day already. */
+  boolean inheritsItsDay(ClientId client, Reference reference, Order.Settle order) {
+    PartyRow amended = order.amendment() == 0 ? null : parties.table().find(client, reference);
+    long day = order.date().epochDay();
+    return (amended != null && amended.order(Abridgement.BRIEF).date().epochDay() == day)
+        || parties.naming().allegedDate(order).epochDay() == day;
+  }
+
   /** A new order, with the times that it would start with. */
   Order.Settle timed(Order.Settle order, long nowMillis) {
     if (dayOf(order) == 0) {
@@ -87,9 +97,9 @@ final class Days {
   private Window firstWindow(Order.Settle order, long nowMillis) {
     int dueDay = firstDueDay(order, nowMillis);
     long opensMillis =
-        order.date().isDay()
+        startOf(order).isDay()
             ? calendar().opensMillis(dueDay)
-            : calendar().opensMillis(order.date());
+            : calendar().opensMillis(startOf(order));
     return order.isByTheDay()
         ? new Window(dueDay, opensMillis, cutOff(dueDay, cutOffSecond(order)))
         : new Window(0, opensMillis, order.deadline());
@@ -105,9 +115,14 @@ final class Days {
     return calendar().hours().cutOff(order.securities() != null, order.cash() != null);
   }
 
+  /** A payer asks by locking its funds, so it waits even for a date that only its ticket has. */
+  private static SettlementDate startOf(Order.Settle order) {
+    return order.gets() == null ? order.settlesFrom() : order.date();
+  }
+
   private static int dayOf(Order.Settle order) {
     SettlementDate date =
-        order.isByTheDay() && order.ticket() != null ? order.ticket().date() : order.date();
+        order.isByTheDay() && order.ticket() != null ? order.ticket().date() : startOf(order);
     return order.level() > 0 && date.isDay() ? (int) date.epochDay() : 0;
   }
 
@@ -119,11 +134,11 @@ final class Days {
       row.setTimes(
           order.level() == 0
               ? BusinessCalendar.ALWAYS_OPEN.opensMillis(order.date())
-              : opensMillis(order.date()),
+              : opensMillis(startOf(order)),
           order.deadline());
       return;
     }
-    row.setOpensWithItsDay(order.date().isDay());
+    row.setOpensWithItsDay(startOf(order).isDay());
     row.setKeepsBusinessHours(order.isRecycled());
     firstWindow(order, context.nowMillis()).giveTo(row);
   }
@@ -324,7 +339,7 @@ final class Days {
       parties.setTimer(row, context.nowMillis());
     } else if (row.notBeforeMillis() != 0) {
       Order.Settle order = row.order(Abridgement.BRIEF);
-      long opensMillis = opensMillis(row.isByName() ? row.jointDate() : order.date());
+      long opensMillis = opensMillis(row.isByName() ? row.jointDate() : startOf(order));
       if (order.level() > 0 && opensMillis != row.notBeforeMillis()) {
         parties.setTimer(row, Timers.NEVER);
         row.setTimes(opensMillis, row.deadline());

@@ -49,6 +49,10 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return heldBy(Subtree.WHOLE, Cause.LOOK_ALIKE);
   }
 
+  boolean outlastsAnApproval() {
+    return isHeld() && cause != Cause.APPROVAL;
+  }
+
   boolean isHeld() {
     return placedBy != null;
   }

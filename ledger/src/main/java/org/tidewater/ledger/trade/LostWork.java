@@ -252,17 +252,11 @@ public final class LostWork {
                   0,
                   nowMillis)
               : nowMillis;
-      return vetting
-          .check(request.client(), request.order(), drawn, asOfMillis)
-          .map(this::provisionalIfShort);
+      return vetting.check(request, drawn, asOfMillis).map(this::provisionalIfShort);
     }
     long thenMillis = settled.cutoff().epochMillis() - context.ladder().furthestCutoffMillis();
     return vetting
-        .check(
-            request.client(),
-            request.order(),
-            drawn,
-            settled.isWhole() || searches.areNeeded() ? thenMillis : nowMillis)
+        .check(request, drawn, settled.isWhole() || searches.areNeeded() ? thenMillis : nowMillis)
         .map(refused ->
             switch (refused.reason()) {
               case OVERLOADED,

@@ -32,6 +32,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.SettlementDate;
 
 /**
  * Takes an instruction by name from its guess, through {@link Matching}, to a hash that it can
@@ -74,6 +75,15 @@ public final class Naming implements Principals {
   @Nullable Counterparty counterpartyOf(Order.Settle order) {
     PartyName name = order.names().counterparty();
     return name == null ? null : counterparties.find(name);
+  }
+
+  /** That of the allegement which it accepts, if there is one. */
+  SettlementDate allegedDate(Order.Settle order) {
+    Counterparty other = counterpartyOf(order);
+    ByName byName = order.byName();
+    return other == null || byName == null
+        ? SettlementDate.NONE
+        : matching.dateOf(other.number(), byName.allegement());
   }
 
   /** For a new row. Returns the hash that it starts with. */
@@ -140,9 +150,17 @@ public final class Naming implements Principals {
       matching.close(row.number());
     }
     row.become(Pairing.WAITING);
-    enter(row, row.order(), MatchTerms.of(row.order())); }
+    enter(row, row.order(), MatchTerms.of(row.order()));
+  }
 
-private void enter(PartyRow row, Order.Settle order, MatchTerms terms) { matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing(), requireNonNull(order.byName()).allegement() != 0); }
+  private void enter(PartyRow row, Order.Settle order, MatchTerms terms) {
+    matching.enter(
+        table.enrol(row),
+        row.pair(),
+        terms,
+        row.isGuessing(),
+        requireNonNull(order.byName()).allegement() != 0);
+  }
 
   /** It settled under this hash, and for this much, in books that were lost. */
   void found(PartyRow row, HashLock hash, long cashUnits) {

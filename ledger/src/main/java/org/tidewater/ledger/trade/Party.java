@@ -336,7 +336,7 @@ final class Party implements Holder.Owner {
     if (row.hasListing()) {
       row.askToCancel();
       parties.naming().matching().cancel(row.number());
-      if (!row.isMatched() && row.isOpen() && !row.hold().isHeld()) {
+      if (!row.isMatched() && row.isOpen() && !row.hold().outlastsAnApproval()) {
         setHold(row.hold().heldBy(sender));
       }
     } else {

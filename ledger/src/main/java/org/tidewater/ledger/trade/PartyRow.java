@@ -1,6 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -11,11 +12,9 @@ import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.SettlementDate;
 
 /** One open instruction, and how far it has come. {@link Party} is what it does. */
 final class PartyRow extends NamedRow {
@@ -463,7 +462,7 @@ final class PartyRow extends NamedRow {
   private long copiesUntilMillis() {
     boolean hasUnknownVersions = isByName() && original() != 0 && earlier() == null;
     return hasUnknownVersions
-        ? instructedMillis() + Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS
+        ? instructedMillis() + Archive.ANY_VERSION_MILLIS
         : instructedDeadlineMillis();
   }
 }

@@ -142,9 +142,9 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
     parties.readiness().forget(row);
     parties.setTimer(row, Timers.NEVER);
     long untilMillis = context.headroom().expiryMillis(row.scope(), next.deadline());
+    party.withdrawUnlessItLapses();
     if (row.getting() == Getting.EXPECTING && context.nowMillis() < untilMillis) {
       parties.setTimer(row, untilMillis);
-      party.withdrawUnlessItLapses();
       return Phase.CHANGING_DAY;
     }
     parties.gate().answered(row);

@@ -14,9 +14,11 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
@@ -86,9 +88,10 @@ final class Vetting {
   }
 
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
-  Optional<Refused> check(ClientId client, Order order, @Nullable HashLock drawn, long nowMillis) {
-    return switch (order) {
-      case Order.Settle settle -> checkSettle(client, settle, drawn, nowMillis);
+  Optional<Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
+    return switch (request.order()) {
+      case Order.Settle settle ->
+          checkSettle(request.client(), request.reference(), settle, drawn, nowMillis);
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -110,7 +113,11 @@ final class Vetting {
   }
 
   private Optional<Refused> checkSettle(
-      ClientId client, Order.Settle order, @Nullable HashLock drawn, long nowMillis) {
+      ClientId client,
+      Reference reference,
+      Order.Settle order,
+      @Nullable HashLock drawn,
+      long nowMillis) {
     Optional<Refused> first = checkSplit(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT);
     first =
         first.isPresent() ? first : checkSplit(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT);
@@ -123,7 +130,8 @@ final class Vetting {
     first = first.isPresent() ? first : checkRoutes(order);
     if (first.isPresent()) {
       return first;
-    } else if (parties.days().namesAClosedDay(order)) {
+    } else if (parties.days().namesAClosedDay(order)
+        && !parties.days().inheritsItsDay(client, reference, order)) {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
     }
     return checkTimes(parties.days().timed(order, nowMillis), nowMillis)

@@ -134,6 +134,11 @@ public sealed interface SettlementDate {
         : deadline;
   }
 
+  /** Undoes {@link #asStated}. */
+  default Deadline asWritten(Deadline stated) {
+    return isDayThatEndsAt(stated.epochMillis() + 1) ? nominalDeadline() : stated;
+  }
+
   /** Whether they differ at most in the offset that a time was written with. */
   default boolean meansTheSameAs(SettlementDate other) {
     return isDay() == other.isDay() && instantOf(this) == instantOf(other);

@@ -12,6 +12,7 @@ import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.view.Directory;
@@ -112,8 +113,8 @@ public final class FileRules implements ApiRules {
   @Override
   public @Nullable Deadline endOfDayUnless(Ticket ticket, SettlementDate date) {
     long dueMillis = ticket.deadline().epochMillis();
-    Deadline end = Deadlines.of(null, null, date, calendar);
-    if (ticket.date().isDay() && ticket.deadline().equals(ticket.date().nominalDeadline())) {
+    Deadline end = Deadlines.of(null, null, date, calendar).deadline();
+    if (Until.of(ticket) instanceof Until.CutOff) {
       return null; // It ends with its own date, which the ledger compares with this one.
     }
     boolean endsThen =

@@ -28,6 +28,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Notices.Notice;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
@@ -109,7 +110,8 @@ public final class InstructionViews {
 
   /** The request that would make this order, with every value in its plainest spelling. */
   public static InstructionRequest request(String reference, Order.Settle order) {
-    Instant deadline = Instant.ofEpochMilli(order.deadline().epochMillis());
+    Deadline stated = order.statedDeadline();
+    Instant deadline = Instant.ofEpochMilli(stated == null ? 0 : stated.epochMillis());
     InstructionRequest.Builder request =
         order.side() == Side.DELIVER
             ? InstructionRequest.deliver(reference, deadline)
@@ -138,7 +140,7 @@ public final class InstructionViews {
             .party(Objects.toString(order.names().party(), null))
             .counterparty(Objects.toString(order.names().counterparty(), null))
             .build();
-    return order.statedDeadline() == null ? built.with(InstructionField.DEADLINE, null) : built;
+    return stated == null ? built.with(InstructionField.DEADLINE, null) : built;
   }
 
   static @Nullable String date(SettlementDate date) {

@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Standing;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.SettlementDate;
 
@@ -43,6 +44,7 @@ public final class MatchViews {
 
   private static Allegement allegement(org.tidewater.ledger.command.Allegement theirs) {
     MatchTerms terms = theirs.terms();
+    Deadline deadline = terms.statedDeadline();
     return new Allegement(
         Long.toString(theirs.id()),
         theirs.counterparty().value(),
@@ -55,7 +57,7 @@ public final class MatchViews {
         code(terms.cash()),
         tradeDate(terms.tradeDay()),
         InstructionViews.date(terms.date()),
-        Times.format(terms.statedDeadline()),
+        deadline == null ? null : Times.format(deadline),
         terms.commonId() != CommonId.NONE,
         Instant.ofEpochMilli(theirs.receivedMillis()),
         theirs.resemblesOwn());

@@ -28,12 +28,12 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
@@ -111,7 +111,7 @@ public final class Orders {
             Fields.optional("settlement_date", request.settlementDate(), SettlementDay::stated),
             SettlementDate.NONE);
     Ticket ticket = Fields.optional("ticket", request.ticket(), Ticket::parse);
-    Deadline deadline = Deadlines.of(request.deadline(), ticket, date, calendar);
+    Until until = Deadlines.of(request.deadline(), ticket, date, calendar);
     Scope scope =
         Objects.requireNonNullElse(
             Fields.optional("internal", request.internal(), Scope::internal), Scope.NETWORK);
@@ -123,12 +123,11 @@ public final class Orders {
                 "priority",
                 Objects.requireNonNullElse(request.priority(), 0),
                 priority ->
-                    new Order.Settle(side, securities, cash, deadline, scope, priority, ticket))
+                    new Order.Settle(
+                        side, securities, cash, until.deadline(), scope, priority, ticket))
+            .ending(until)
             .deferred(date, Objects.requireNonNullElse(request.hold(), false))
             .named(names);
-    if (request.deadline() == null && ticket == null && !date.isDay()) {
-      order = order.endingWithItsDay();
-    }
     return request.accruedInterest() == null ? order : accruing(order, request.accruedInterest());
   }
 

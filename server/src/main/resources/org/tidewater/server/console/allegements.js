@@ -27,6 +27,6 @@ function row(session, { id, has_common_id: _, received_at: __, resembles_own: is
     el('td', {}, actionOf(terms), isLikeOwn && el('div', { class: 'hint' }, 'Like one of yours: amend that, if it is this trade')),
     el('td', { class: 'number' }, leg(terms.isin && { asset: terms.isin, amount: terms.quantity })),
     el('td', { class: 'number' }, leg(terms.currency && { asset: terms.currency, amount: terms.amount })),
-    el('td', {}, clockTime(terms.deadline)),
+    el('td', {}, terms.deadline ? clockTime(terms.deadline) : 'the cut-off'),
     el('td', { class: 'number' }, session.mayTrade && el('button', { 'data-key': id, click: accept }, 'Accept')));
 }

@@ -84,7 +84,10 @@ class DatesInZonesTest {
     for (int hour = 8; hour < 24; hour++) {
       String stated = at(hour).minusSeconds(1).toString();
       Order.Settle order = order(receipt(DAY.toString(), stated));
-      assertThat(millis(hour) - order.statedDeadline().epochMillis()).isBetween(1_000L, 1_001L);
+      assertThat(order.statedDeadline().epochMillis()).isEqualTo(millis(hour) - 1_000);
+      assertThat(order(receipt(DAY.toString(), at(hour).minusSeconds(1).toInstant().toString())))
+          .as("written in UTC")
+          .isEqualTo(order);
       assertThat(order(InstructionViews.request("r", order))).isEqualTo(order);
 
       InstructionRequest taker =
@@ -106,11 +109,10 @@ class DatesInZonesTest {
                       millis(hour), utcDay.equals(DAY) ? 0 : zone.getTotalSeconds() / 60),
                   false)
               .withDeadline(
-                  new Deadline(
-                      SettlementDay.cutOff(utcDay.isAfter(DAY) ? utcDay : DAY).toEpochMilli())));
+                  new Deadline(lastSecond(utcDay.isAfter(DAY) ? utcDay : DAY).toEpochMilli())));
     }
     assertIsCopyOf(
-        order(receipt(DAY.toString(), SettlementDay.cutOff(DAY).atOffset(zone).toString())),
+        order(receipt(DAY.toString(), lastSecond(DAY).atOffset(zone).toString())),
         order(receipt(DAY.toString(), null)));
   }
 
@@ -180,5 +182,9 @@ class DatesInZonesTest {
         .settlementDate(date)
         .build()
         .with(InstructionField.DEADLINE, deadline);
+  }
+
+  private static Instant lastSecond(LocalDate day) {
+    return Instant.parse(day + "T23:59:59Z");
   }
 }

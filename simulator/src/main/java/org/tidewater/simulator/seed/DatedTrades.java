@@ -33,6 +33,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.JournalLine;
@@ -191,6 +192,7 @@ final class DatedTrades {
       Order.Settle order =
           orderOf(half, side, cash, date.nominalDeadline())
               .deferred(date, dice.percent(25))
+              .ending(new Until.CutOff(date))
               .named(
                   new PartyNames(
                       null,
