@@ -1,5 +1,12 @@
 package org.tidewater.ledger;
 
+import com.sun.management.ThreadMXBean;
+import java.util.stream.IntStream;
+import java.lang.management.ManagementFactory;
+import java.util.function.IntFunction;
+import java.util.function.Consumer;
+import org.tidewater.protocol.value.Asset;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -83,15 +90,65 @@ class FullTablesTest extends NamedDesks {
     assertThat(allegements("beta")).hasSize(sales.size() - 17_001);
   }
 
-  @Test
-  @ExpectedToFail(value = "one-entry-walks-a-table", withExceptions = AssertionError.class)
-  void aRevocationDoesNotVisitEveryInstructionInOneEntry() {
-    LongStream.range(0, 5_000).forEach(n -> sale().id("X" + n).send());
-    Link toBank = net.ledgers.get("alpha").links().get(new LedgerName("bank1"));
-    long before = toBank.sent();
+@Test
+void aRevocationHoldsAllAtOnceAndVisitsOnlySomeInOneEntry() {
+List<Handle> sales = LongStream.range(0, 5_000).mapToObj(n -> sale().id("X" + n).send()).toList();
+net.run();
+Link toBank = net.ledgers.get("alpha").links().get(new LedgerName("bank1"));
+long before = toBank.sent();
+net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+assertThat(toBank.sent() - before).as("EXPECTs withdrawn").isLessThan(2_500);
 
-    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+assertThat(sales).extracting(Handle::status).containsOnly(Status.HELD);
+net.restoreTwin("alpha");
+purchase().id("X4999").send();
+net.run();
+Cards.rotate(net, "beta");
+Cards.add(net, "alpha", Cards.newest(net, "beta"));
+Handle released = sales.get(4_998);
+hold(released, false);
+sale().id("Y").amend(sales.get(4_997), 1);
+talk();
+assertThat(sales).filteredOn(sale -> sale.status() != Status.HELD).containsExactly(released);
+assertThat(sales.getLast().now().standing()).isEqualTo(sales.getFirst().now().standing()); }
 
-    assertThat(toBank.sent() - before).as("EXPECTs withdrawn").isLessThan(2_500);
-  }
+@Test
+void aNewEpochTakesSeveralEntriesAndLosesNothingThatComesMeanwhile() {
+held("alpha", Side.DELIVER, 11, 9_000);
+net.pass(10_000);
+long before = net.ledgers.get("beta").usedBytes();
+net.withTwin("beta").forEach(copy -> copy.counterparties().rebuilt());
+net.apply("beta", new Command.Tick());
+assertThat(before - net.ledgers.get("beta").usedBytes()).as("bytes of allegements dropped").isLessThan(2_500 * 820);
+assertThat(allegements("beta")).isEmpty();
+net.pass(10_000);
+
+// Now the sender starts over, and its offers come while the old ones are being dropped.
+net.withTwin("alpha").forEach(copy -> copy.counterparties().rebuilt());
+net.apply("alpha", new Command.Tick());
+while (!net.ledgers.get("beta").allegements(0, 1).isEmpty()) { net.pass(1); }
+Handle purchase = held("beta", Side.RECEIVE, 9_010);
+talk();
+net.pass(10_000);
+assertThat(isMatched(purchase)).isTrue();
+assertThat(allegements("beta")).hasSize(8_999); }
+
+/** Each row that is counted anew is decoded, so the bytes tell how many an entry has visited. */
+@Test
+void newDecimalsTakeSeveralEntries() {
+Asset fund = Asset.of("XS0000000017");
+IntFunction<Consumer<Draft>> whole = units -> draft -> draft.shares = TestNetwork.split(fund, units);
+IntStream.rangeClosed(1, 20_000).forEach(n -> sale().held().with(whole.apply(n)).send());
+net.pass(10_000);
+net.acknowledgeAll();
+ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+List<Long> marks = new ArrayList<>(List.of(threads.getCurrentThreadAllocatedBytes()));
+net.afterEach = _ -> marks.add(threads.getCurrentThreadAllocatedBytes());
+net.apply("M", new Command.Publish(new Bulletin.Listed(List.of(new Instrument(fund.withDecimals(2), false)), true), Revision.ANY));
+net.pass(100);
+net.afterEach = _ -> {};
+assertThat(IntStream.range(1, marks.size()).mapToLong(n -> marks.get(n) - marks.get(n - 1)).max().orElseThrow()).isLessThan((marks.getLast() - marks.getFirst()) / 8);
+Handle purchase = purchase().with(draft -> draft.shares = TestNetwork.split(fund.withDecimals(2), 2_000_000)).send();
+talk();
+assertThat(isMatched(purchase)).isTrue(); }
 }

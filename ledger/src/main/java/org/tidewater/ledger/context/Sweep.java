@@ -14,8 +14,7 @@ import org.tidewater.ledger.table.Timers;
 public final class Sweep {
   static final int ROWS_A_MILLISECOND = 2_000;
 
-  /** {@code nextNumber} is that of the row to visit next, or 0 if there is none. */
-  private record Stored(long nextNumber, long nextMillis) {}
+  
 
   private final IntToLongFunction numbers;
   private int[] older = {};
@@ -63,7 +62,10 @@ public final class Sweep {
     next = oldest;
   }
 
-  public boolean isUnderWay() {
+  /** That of the row which it visits next, or 0 if there is none. */
+public long nextNumber() { return isUnderWay() ? numbers.applyAsLong(next) : 0; }
+
+public boolean isUnderWay() {
     return next != Rows.NONE;
   }
 
@@ -82,18 +84,9 @@ public final class Sweep {
     return isUnderWay() ? nextMillis : Timers.NEVER;
   }
 
-  /** It must follow the section of its table. */
-  public Section section(String tag) {
-    return Section.ofRecord(
-        tag,
-        Stored.class,
-        () -> new Stored(isUnderWay() ? numbers.applyAsLong(next) : 0, nextMillis),
-        stored -> {
-          nextMillis = stored.nextMillis();
-          next = stored.nextNumber() == 0 ? Rows.NONE : oldest;
-          while (isUnderWay() && numbers.applyAsLong(next) < stored.nextNumber()) {
-            next = younger[next];
-          }
-        });
-  }
+/** It must follow the section of its table. */
+public Section section(String tag) { return Section.flat(tag, out -> out.writeVarint(nextNumber()).writeVarint(nextMillis), in -> {
+long number = in.readVarint(); nextMillis = in.readVarint();
+next = number == 0 ? Rows.NONE : oldest;
+while (isUnderWay() && nextNumber() < number) { next = younger[next]; } }); }
 }

@@ -1,5 +1,10 @@
 package org.tidewater.ledger.fail;
 
+import java.util.function.Supplier;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import java.time.LocalDate;
@@ -35,10 +40,26 @@ public record Fail(
     String counterparty,
     Subtree accounts) {
   private static final Actor NOBODY = new Actor("", false);
-  private static final String NO_LEG = "-";
+  private static final String WITHDRAWN = "withdrawn ";
+private static final String NO_LEG = "-";
   private static final String UNDER = "under:";
 
-  public Action toAction() {
+  public Action toAction() { return toAction(""); }
+
+/** For one whose day has been extended since. */
+public Action withdrawal() { return toAction(WITHDRAWN); }
+
+/** Those that have not been withdrawn. It reads the actions twice. */
+public static Stream<Action> standing(Supplier<Stream<Action>> actions) {
+Map<Key, Long> withdrawn = actions.get().filter(Fail::isWithdrawal).collect(Collectors.groupingBy(Key::of, LinkedHashMap::new, Collectors.counting()));
+return actions.get().filter(action -> isIn(action) && !isWithdrawal(action))
+.filter(action -> withdrawn.computeIfPresent(Key.of(action), (_, left) -> left == 0 ? null : left - 1) == null); }
+
+private record Key(ClientId client, String reference, int day) { static Key of(Action action) { Fail fail = Fail.of(action); return new Key(fail.client, fail.reference, fail.day); } }
+
+private static boolean isWithdrawal(Action action) { return isIn(action) && action.detail().startsWith(WITHDRAWN); }
+
+private Action toAction(String prefix) {
     String detail =
         String.join(
             " ",
@@ -50,7 +71,7 @@ public record Fail(
             text(cash),
             counterparty);
     String under = accounts.isWhole() ? "" : UNDER + accounts.top() + " ";
-    return new Action(NOBODY, Action.Verb.MISS_CUT_OFF, client, reference, under + detail);
+    return new Action(NOBODY, Action.Verb.MISS_CUT_OFF, client, reference, prefix + under + detail);
   }
 
   public static boolean isIn(Action action) {
@@ -58,7 +79,7 @@ public record Fail(
   }
 
   public static Fail of(Action action) {
-    String detail = action.detail();
+    String detail = action.detail().substring(isWithdrawal(action) ? WITHDRAWN.length() : 0);
     int start = detail.startsWith(UNDER) ? detail.indexOf(' ') + 1 : 0;
     String[] words = detail.substring(start).split(" ", 7);
     return new Fail(

@@ -33,6 +33,9 @@ final class Incoming implements Counterparties.Listener {
   @Override
   public void received(Counterparty from, ByteReader body) {
     Note note = Note.read(body);
+if (!matching.epochs.putsOff(from.number(), note)) { hear(from, note); } }
+
+void hear(Counterparty from, Note note) {
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
       onStrayConfirm(from.number(), known, confirm);
@@ -266,21 +269,8 @@ final class Incoming implements Counterparties.Listener {
     outgoing.send(to.number());
   }
 
-  @Override
-  public void restarted(Counterparty with) {
-    for (Listing listing : listings.allOf(with.number())) {
-      outgoing.setOffered(listing, false);
-      switch (listing.state()) {
-        case ALLEGED -> listings.remove(listing);
-        case OPEN -> outgoing.offer(listing, false);
-        case TAKING -> outgoing.owe(listing, Owed.TAKE);
-        case CONFIRMING -> outgoing.owe(listing, Owed.CONFIRM);
-        case MATCHED -> matching.remind(listing);
-        case CLOSED, GUESSING, WAITING -> {}
-      }
-    }
-    outgoing.send(with.number());
-  }
+@Override
+public void restarted(Counterparty with) { matching.epochs.begin(with.number()); }
 
   @Override
   public void revoked(Counterparty whose) {

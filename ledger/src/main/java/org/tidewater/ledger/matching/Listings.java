@@ -47,12 +47,12 @@ final class Listings {
   private final Likenesses likenesses = new Likenesses();
   private final Timers timers = new Timers();
   private final Sweep sweep = new Sweep(slot -> at(slot).number());
+private final Sweep epochSweep = new Sweep(slot -> at(slot).number());
 
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
 
-  /** Each slot's counterparty, or 0. A rebuild searches it once for each. */
-  private short[] pairs = {};
+  
 
   private long lastNumber;
 
@@ -93,20 +93,7 @@ final class Listings {
     fileByState(listing);
   }
 
-  /** Says whether any listing's terms changed. */
-  boolean restate(UnaryOperator<MatchTerms> change) {
-    List<Listing> changed =
-        rows.slots()
-            .mapToObj(this::at)
-            .filter(one -> one.hasSecurities() && !change.apply(one.terms()).equals(one.terms()))
-            .toList();
-    for (Listing listing : changed) {
-      unfileByState(listing);
-      listing.setTerms(change.apply(listing.terms()));
-      fileByState(listing);
-    }
-    return !changed.isEmpty();
-  }
+
 
   /** Makes a change that its place in the indexes follows from. */
   void refile(Listing listing, Runnable change) {
@@ -138,10 +125,7 @@ final class Listings {
   }
 
   private void file(Listing listing) {
-    if (listing.slot() >= pairs.length) {
-      pairs = Arrays.copyOf(pairs, 2 * listing.slot() + 1);
-    }
-    pairs[listing.slot()] = (short) listing.pair();
+    epochSweep.add(listing.slot());
     sweep.add(listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), 1);
@@ -200,7 +184,7 @@ final class Listings {
     } else {
       byParty.remove(digestOfParty(listing.party()), listing.slot());
     }
-    pairs[listing.slot()] = 0;
+    epochSweep.remove(listing.slot());
     sweep.remove(listing.slot());
     unfileByState(listing);
   }
@@ -227,7 +211,9 @@ final class Listings {
     return listing.state() == State.OPEN && !listing.isIssuer();
   }
 
-  Sweep sweep() {
+  Sweep epochSweep() { return epochSweep; }
+
+Sweep sweep() {
     return sweep;
   }
 
@@ -335,14 +321,7 @@ final class Listings {
     return theirs.of(pair);
   }
 
-  /** Oldest first. */
-  List<Listing> allOf(int pair) {
-    return IntStream.range(0, pairs.length)
-        .filter(slot -> pairs[slot] == pair)
-        .mapToObj(this::at)
-        .sorted(Comparator.comparingLong(Listing::number))
-        .toList();
-  }
+
 
   /** For each second look, and for when an allegement has no time left to settle. */
   Timers timers() {

@@ -39,7 +39,7 @@ public final class Matching {
   final Outgoing outgoing;
   final Fit fit;
   final Choices choices;
-  final Room room;
+  final Room room; final Epochs epochs;
   final Crossings crossings;
 
   private final Context context;
@@ -54,12 +54,12 @@ public final class Matching {
     this.principals = principals;
     fit = new Fit(context.ladder(), context::rulebook);
     listings = new Listings(context, fit);
-    outgoing = new Outgoing(context, counterparties, listings);
+    outgoing = new Outgoing(context, counterparties, listings, this::isChangingEpoch);
     room = new Room(context, counterparties, listings, outgoing);
     choices = new Choices(context, listings, fit);
     crossings = new Crossings(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
-    counterparties.listen(new Incoming(context, this, principals));
+    Incoming incoming = new Incoming(context, this, principals); epochs = new Epochs(context, this, (note, pair) -> incoming.hear(counterparties.get(pair), note)); counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
     context.whenTheCalendarChanges(this::lookAgainSoon);
   }
@@ -124,7 +124,7 @@ public final class Matching {
     int pair = own.pair();
     own.setOffer(hash);
     listings.change(own, State.OPEN, hash);
-    Listing accepted = listings.allegement(pair, allegement);
+    Listing accepted = allegement(pair, allegement);
     if (accepted != null && !own.isIssuer() && choices.mayTake(own, accepted)) {
       take(own, accepted);
     } else {
@@ -161,35 +161,24 @@ public final class Matching {
     return Math.min(secondLookMillis(), context.nowMillis() + Math.max(1, leftMillis / 4));
   }
 
-  /** A wider tolerance or a longer day may let an open taker have a ticket that it had to leave. */
-  private void lookAgainSoon() {
+  /** A wider tolerance, a longer day or new decimals may let a taker have a ticket that it left. */
+public void lookAgainSoon() {
     listings.sweep().start();
     sweep();
   }
 
-  private void sweep() {
-    listings
-        .sweep()
-        .run(
-            context.nowMillis(),
-            slot -> {
-              if (Listings.isOpenTaker(listings.at(slot))) {
-                lookAt(listings.at(slot), secondLookMillis());
-              }
-            });
-  }
+private void sweep() { listings.sweep().run(context.nowMillis(), slot -> review(listings.at(slot))); }
+
+private void review(Listing listing) {
+if (listing.hasSecurities() && !asListed(listing.terms()).equals(listing.terms())) { listings.refile(listing, () -> listing.setTerms(asListed(listing.terms()))); }
+if (Listings.isOpenTaker(listing)) { lookLater(listing); } }
 
   /** The counterparty may not have heard of a listing yet. */
   MatchTerms asListed(MatchTerms terms) {
     return terms.rescaled(context.rulebook().instruments()::resolve);
   }
 
-  /** Instruments have been listed, perhaps with decimals. */
-  public void rescale() {
-    if (listings.restate(this::asListed)) {
-      lookAgainSoon();
-    }
-  }
+
 
   private void lookAgain(Listing seeker) {
     int pair = seeker.pair();
@@ -211,7 +200,7 @@ public final class Matching {
    * One that is only close is passed over at first, since the exact one may be on its way.
    */
   boolean seek(Listing seeker, boolean isFirstLook) {
-    Listing found = choices.bestFor(seeker);
+    Listing found = isChangingEpoch(seeker.pair()) ? null : choices.bestFor(seeker);
     if (found == null) {
       if (choices.hasAnyFit(seeker)) {
         lookLater(seeker);
@@ -361,7 +350,7 @@ public final class Matching {
 
   /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
   public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
-    Listing theirs = listings.allegement(pair, allegement);
+    Listing theirs = allegement(pair, allegement);
     return theirs == null || theirs.isReserved() || listings.isOpen(theirs.acceptor())
         ? null
         : fit.differences(terms, theirs.terms());
@@ -369,16 +358,20 @@ public final class Matching {
 
   /** Whether an unmatched instruction here may be meant as that allegement's other side. */
   public boolean isDisputed(int pair, long allegement) {
-    Listing theirs = listings.allegement(pair, allegement);
+    Listing theirs = allegement(pair, allegement);
     return theirs != null && resemblesOwn(theirs, NEIGHBOURS_OF_AN_ACCEPTANCE);
   }
 
   public SettlementDate dateOf(int pair, long allegement) {
-    Listing theirs = listings.allegement(pair, allegement);
+    Listing theirs = allegement(pair, allegement);
     return theirs == null ? SettlementDate.NONE : theirs.terms().date();
   }
 
-  private boolean resemblesOwn(Listing theirs, int reach) {
+  private @Nullable Listing allegement(int pair, long number) { return isChangingEpoch(pair) ? null : listings.allegement(pair, number); }
+
+private boolean isChangingEpoch(int pair) { return epochs.isChanging(pair); }
+
+private boolean resemblesOwn(Listing theirs, int reach) {
     return listings.likenesses().hasAnyLike(theirs)
         || listings.unmatched().stream()
             .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
@@ -386,7 +379,7 @@ public final class Matching {
 
   public List<Allegement> allegements(long after, int limit) {
     return listings
-        .allegementsAfter(after)
+        .allegementsAfter(after).filter(one -> !isChangingEpoch(one.pair()))
         .limit(limit)
         .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
         .toList();
@@ -404,7 +397,7 @@ public final class Matching {
 
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
-    room.runTimers();
+    epochs.runTimers(); room.runTimers();
     sweep();
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
@@ -418,7 +411,7 @@ public final class Matching {
 
   public long nextTimerMillis() {
     return Math.min(
-        Math.min(room.nextTimerMillis(), listings.sweep().nextMillis()),
+        Math.min(Math.min(room.nextTimerMillis(), epochs.nextTimerMillis()), listings.sweep().nextMillis()),
         pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
   }
 
@@ -437,7 +430,7 @@ public final class Matching {
         section(restored),
         outgoing.section(),
         room.section(),
-        crossings.section(),
+        crossings.section(), epochs.section(), listings.epochSweep().section("sweep-by-epoch"),
         listings.sweep().section("sweep-of-takers"));
   }
 

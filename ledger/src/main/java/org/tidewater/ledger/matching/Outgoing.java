@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,9 @@ final class Outgoing {
   private final NoteQueue owing;
   private final NoteRates rates;
 
-  Outgoing(Context context, Counterparties counterparties, Listings listings) {
+  private final IntPredicate mustWait;
+
+Outgoing(Context context, Counterparties counterparties, Listings listings, IntPredicate mustWait) { this.mustWait = mustWait;
     this.owing = new NoteQueue(listings);
     this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
@@ -97,7 +100,7 @@ final class Outgoing {
   }
 
   /** A listing that is closed goes with its last note. */
-  void send(int pair) {
+  void send(int pair) { if (mustWait.test(pair)) { return; }
     Counterparty to = counterparties.get(pair);
     for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());

@@ -59,7 +59,8 @@ record Amendments(Parties parties, PastRefusals refusals) {
   PartyRow replace(Command.Instruct request, Subtree sender, boolean needsApproval) {
     Order.Settle order = (Order.Settle) request.order();
     PartyRow old = requireNonNull(parties.table().find(request.client(), request.reference()));
-    Order.Settle before = old.order();
+    parties.revocations().placeHolds(old);
+Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
     Inheritance inheritance =

@@ -99,7 +99,6 @@ final class Arrivals {
   private void add(PartyRow row, Reference reference) {
     table.index(row, reference);
     wakeups.add(row);
-    parties.rescaling().review(row);
     footprint.add(row);
     if (!row.isFinished()) {
       parties.dues().opened(row);

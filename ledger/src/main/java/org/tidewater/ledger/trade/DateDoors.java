@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.NavigableMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -62,12 +63,15 @@ final class DateDoors implements Mailbox.Owner {
   private final PartyTable table;
   private final Replies replies;
   private final TidyingPace pace = new TidyingPace();
-  private final Map<Long, Door> byParty = new TreeMap<>();
+  private final NavigableMap<Long, Door> byParty = new TreeMap<>();
   private final Map<Long, Door> byAddress = new TreeMap<>();
   private final NavigableSet<Door> byTime =
       new TreeSet<>(Comparator.comparingLong(Door::opensMillis).thenComparingLong(Door::party));
 
-  DateDoors(Context context, PartyTable table, Replies replies) {
+  /** The first party whose door may be lost and not yet due to open again, or 0. */
+private long reopensFrom;
+
+DateDoors(Context context, PartyTable table, Replies replies) {
     this.context = context;
     this.table = table;
     this.replies = replies;
@@ -142,10 +146,14 @@ final class DateDoors implements Mailbox.Owner {
     }
   }
 
-  @Override
-  public void lostAll() {
-    List.copyOf(byAddress.values()).forEach(door -> put(door.openingAt(context.nowMillis() + 1)));
-  }
+@Override
+public void lostAll() { reopensFrom = byAddress.isEmpty() ? 0 : 1; }
+
+private void reopenSome() {
+while (reopensFrom != 0 && pace.step(context.nowMillis())) {
+Map.Entry<Long, Door> next = byParty.ceilingEntry(reopensFrom);
+reopensFrom = next == null ? 0 : next.getKey() + 1;
+if (next != null && next.getValue().address != null) { put(next.getValue().openingAt(context.nowMillis())); } } }
 
   private ReplyKey keyOf(Door door) {
     return requireNonNull(table.get(door.party).order(Abridgement.BRIEF).names().replyKey());
@@ -164,7 +172,7 @@ final class DateDoors implements Mailbox.Owner {
     }
   }
 
-  void runTimers() {
+  void runTimers() { reopenSome();
     while (dueMillis() <= context.nowMillis() && pace.step(context.nowMillis())) {
       Door door = byTime.first();
       if (context.closures().isDraining()) {
@@ -183,16 +191,14 @@ final class DateDoors implements Mailbox.Owner {
   }
 
   long nextTimerMillis() {
-    return pace.nextMillis(dueMillis(), context.nowMillis());
+    return pace.nextMillis(reopensFrom == 0 ? dueMillis() : context.nowMillis() + 1, context.nowMillis());
   }
 
   long heapBytes() {
     return (long) DOOR_BYTES * byParty.size();
   }
 
-  Section section() {
-    return new Section("date-doors", this::freeze, this::restore);
-  }
+List<Section> sections() { return List.of(new Section("date-doors", this::freeze, this::restore), Section.flat("lost-doors", out -> out.writeVarint(reopensFrom), in -> reopensFrom = in.readVarint())); }
 
   private Frozen freeze() {
     List<Door> all = List.copyOf(byParty.values());

@@ -173,7 +173,8 @@ final class Days {
       return new Window(row.day(), opensMillis, cutOff(row.day(), second));
     }
     int dueDay = dueDay(row.day(), second, () -> mayBeMatched(row), context.nowMillis());
-    // Days that it has left behind were judged by the calendar of their time.
+    if (row.failedDay() == dueDay && !isOver(dueDay, second, context.nowMillis())) { withdrawFail(row); }
+// Days that it has left behind were judged by the calendar of their time.
     int firstDay = context.nowMillis() == row.instructedMillis() ? row.day() : row.dueDay();
     for (int day = calendar().after(Math.max(firstDay - 1, row.failedDay()), 1);
         day <= dueDay && isOver(day, second, context.nowMillis());
@@ -279,22 +280,27 @@ final class Days {
       row.noteFail(day, earlier.lastCause());
       return;
     }
-    Order.Settle order = row.order();
-
     row.noteFail(day, cameLater ? FailCause.LATE_INSTRUCTION : causeOf(row));
-    journal.record(
-        new Fail(
-                row.client(),
-                row.reference().value(),
-                day,
+journal.record(lastFailOf(row).toAction()); }
+
+/** Its day has been extended, so it may yet settle on that day. */
+private void withdrawFail(PartyRow row) {
+int day = row.failedDay();
+journal.record(lastFailOf(row).withdrawal());
+EarlierVersions earlier = row.earlier();
+if (earlier != null) { row.follow(earlier.without(day)); }
+row.withdrawFail(IntStream.range(row.day(), day).filter(calendar()::isOpen).max().orElse(0)); }
+
+private static Fail lastFailOf(PartyRow row) {
+Order.Settle order = row.order();
+return new Fail(row.client(), row.reference().value(), row.failedDay(),
                 row.day(),
                 row.failCause(),
                 order.side(),
                 legIn(Tree.SECURITIES, row),
                 legIn(Tree.CASH, row),
                 String.valueOf(order.names().counterparty()),
-                Subtree.around(order))
-            .toAction());
+                Subtree.around(order));
   }
 
   private FailCause causeOf(PartyRow row) {

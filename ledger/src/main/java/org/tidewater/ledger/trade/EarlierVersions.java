@@ -39,7 +39,9 @@ record EarlierVersions(
         days.higher(row.failedDay()) == null ? row.failCause() : before.lastCause);
   }
 
-  void write(ByteWriter out) {
+  EarlierVersions without(int failedDay) { return new EarlierVersions(firstDeadlineMillis, replacedMillis, failedDays.stream().filter(day -> day != failedDay).toList(), lastCause); }
+
+void write(ByteWriter out) {
     out.writeVarint(firstDeadlineMillis).writeVarint(replacedMillis);
     out.writeList(failedDays, (day, to) -> to.writeInt(day)).writeEnum(lastCause);
   }

@@ -325,7 +325,7 @@ public final class Naming implements Principals {
 
   @Override
   public void holdAllWith(Counterparty counterparty) {
-    parties.holdAll(row -> row.pair() == counterparty.number(), HoldState::heldBy);
+    parties.revocations().holdAllWith(counterparty.number());
   }
 
   List<Section> sections() {

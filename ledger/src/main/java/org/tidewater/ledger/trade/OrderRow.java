@@ -56,10 +56,10 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
   private static final Field STEPS_UP = LAYOUT.bits(3);
   private static final Field HOLDS_SECRET = LAYOUT.flag();
   private static final Field HAS_REPLY_KEY = LAYOUT.flag();
-  private static final Field AWAITS_RESCALING = LAYOUT.flag();
   private static final LegFields GIVES = LegFields.next();
   private static final LegFields GETS = LegFields.next();
   private static final Field WEIGHT = LAYOUT.bits(16);
+private static final Field SCALED_FOR = LAYOUT.bits(31);
   private static final Field REFERENCE_DIGEST = LAYOUT.word();
   private static final Field ARCHIVE_KEY = LAYOUT.word();
 
@@ -119,14 +119,10 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
     replace(details().giving(fill(GIVES, split, book)));
   }
 
-  /** Whether its ISIN is listed with other decimals than it has. A restore works that out anew. */
-  boolean awaitsRescaling() {
-    return is(AWAITS_RESCALING);
-  }
+/** Whether its decimals are known to be right while so many are listed. It only saves looking. */
+boolean isScaledFor(int instruments) { return get(SCALED_FOR) == instruments; }
 
-  void setAwaitsRescaling(boolean awaits) {
-    set(AWAITS_RESCALING, awaits);
-  }
+void noteScaledFor(int instruments) { set(SCALED_FOR, instruments); }
 
   /** Takes an order that differs only in its securities' decimals. */
   void rescale(Order.Settle order, Book book) {

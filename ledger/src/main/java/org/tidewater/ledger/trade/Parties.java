@@ -46,7 +46,7 @@ public final class Parties {
   private final Days days;
   private final DateDoors dateDoors;
   private final DateNotes dateNotes;
-  private final Rescaling rescaling;
+  private final Rescaling rescaling; private final Revocations revocations;
 
   private final PartyTimers timers;
   private final Wakeups wakeups;
@@ -81,7 +81,7 @@ public final class Parties {
             counterparties.replies(),
             dateDoors,
             () -> parents.relay(Tree.SECURITIES).isParentCongested());
-    this.rescaling = new Rescaling(context, this);
+    this.rescaling = new Rescaling(context, this, wakeups.newSweep("sweep-by-decimals")); this.revocations = new Revocations(context, this, wakeups.newSweep("sweep-by-card"));
     this.dues = new Dues(table, book);
     this.allocator =
         new Allocator(context, book, new PartyClaimants(context, table, this::party), hasDesks);
@@ -181,7 +181,9 @@ public final class Parties {
     return dateNotes;
   }
 
-  Days days() {
+  Revocations revocations() { return revocations; }
+
+Days days() {
     return days;
   }
 
@@ -279,7 +281,7 @@ public final class Parties {
   }
 
   public void runTimers() {
-    wakeups.runTimers();
+    wakeups.runTimers(); rescaling.runTimers(); revocations.runTimers();
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();
@@ -309,13 +311,13 @@ public final class Parties {
     sections.add(arrivals.section());
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
-    sections.addAll(wakeups.sections());
+    sections.addAll(wakeups.sections()); sections.add(revocations.section());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.addAll(naming.sections());
     sections.add(naming.guesses().section());
-    sections.add(dateDoors.section());
+    sections.addAll(dateDoors.sections());
     sections.add(dateNotes.section());
     return sections;
   }

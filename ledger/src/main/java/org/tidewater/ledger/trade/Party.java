@@ -102,7 +102,7 @@ final class Party implements Holder.Owner {
   }
 
   @Override
-  public void tell(Message.Down message) {
+  public void tell(Message.Down message) { parties.revocations().placeHolds(row);
     switch (message) {
       case Message.Ready ready -> onReady(ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(locked);
@@ -378,7 +378,7 @@ final class Party implements Holder.Owner {
     advance();
   }
 
-  Result changeHold(Control.Hold change, Subtree sender) {
+  Result changeHold(Control.Hold change, Subtree sender) { if (parties.revocations().placeHolds(row)) { parties.setTimer(row, context.nowMillis()); }
     return !change.held() && parties.naming().isRevoked(row)
         ? new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE)
         : row.hold().change(change, sender, this::setHold);

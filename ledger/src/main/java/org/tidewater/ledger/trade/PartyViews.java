@@ -23,10 +23,12 @@ import org.tidewater.protocol.value.Tree;
 /** A party that has no outcome yet, as its client sees it. */
 final class PartyViews {
   /** What a view needs besides the row. */
-  record Wait(Status status, Standing.Cause cause, long pausedUntilMillis) {
-    Wait(Status status, Standing.Cause cause) {
-      this(status, cause, 0);
-    }
+  record Wait(Status status, Standing.Cause cause, long pausedUntilMillis, int holdsOwed) { Wait(Status status, Standing.Cause cause) { this(status, cause, 0, 0); }
+
+/** As it will be once it has taken so many holds from {@link Revocations}. */
+Wait owing(int holds, PartyRow row) {
+if (holds == 0) { return this; }
+return status == Status.LOCKED || row.phase() == Phase.ENDING ? new Wait(status, cause, 0, holds) : new Wait(Status.HELD, row.hold().heldBy(Subtree.WHOLE).cause(), 0, holds); }
   }
 
   private static final Wait LOCKED = new Wait(Status.LOCKED, Standing.Cause.NETWORK);
@@ -47,8 +49,7 @@ final class PartyViews {
   }
 
   Wait waitOf(PartyRow row) {
-    return waitOf(row, context.nowMillis(), payer -> payer.stake(parties.book()).isCovered());
-  }
+    return waitOf(row, context.nowMillis(), payer -> payer.stake(parties.book()).isCovered()).owing(parties.revocations().holdsOwedBy(row), row); }
 
   /**
    * One that waits for its counterparty is not told when its account is emptied, since to withdraw
@@ -76,7 +77,7 @@ final class PartyViews {
       case HELD, SCHEDULED, UNMATCHED -> standingBy(row, nowMillis);
       case SHORT -> shortOf(row);
       case RESTING -> isKeptOut(row) ? shortOf(row) : READY;
-      case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis());
+      case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis(), 0);
       case CHANGING_DAY, STALLED, NO_ROOM, IN_CROWD, IN_LINE -> STRANDED;
       case ENDING -> row.getting() == PartyRow.Getting.EXPECTING ? READY : SOUGHT;
       case DUE, SHADOWED, ASKING -> READY;
@@ -109,17 +110,15 @@ final class PartyViews {
   Instruction of(PartyRow row, Abridgement abridgement) {
     Order.Settle order = row.order(abridgement);
     // An abridged block's accounts are not visited.
-    Wait wait = order.weight() < row.weight() ? waitOf(row, context.nowMillis()) : waitOf(row);
+    Wait wait = order.weight() < row.weight() ? waitOf(row, context.nowMillis()).owing(parties.revocations().holdsOwedBy(row), row) : waitOf(row);
     return of(row, row.reference(), order, wait);
   }
 
   /** For a frozen row, any thread may call it, and {@link #dueMillis}. */
   Instruction of(PartyRow row, Reference reference, Order order, Wait wait) {
-    Standing standing =
-        new Standing(
-                wait.cause(),
-                row.hold().isHeld(),
-                row.hold().revision(),
+    HoldState hold = row.hold();
+for (int left = wait.holdsOwed(); left > 0; left--) { hold = hold.heldBy(Subtree.WHOLE); }
+Standing standing = new Standing(wait.cause(), hold.isHeld(), hold.revision(),
                 row.priority(),
                 row.priorityRevision(),
                 legToCome(row),

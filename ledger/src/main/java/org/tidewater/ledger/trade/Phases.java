@@ -12,9 +12,10 @@ import org.tidewater.ledger.trade.PartyRow.Getting;
 record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
-    parties.lostWork().takeLegs(row);
+    parties.revocations().placeHolds(row);
+parties.lostWork().takeLegs(row);
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING);
-    if (row.awaitsRescaling() && row.isOpen() && !row.hasLock()) {
+    if (parties.rescaling().isAwaitedBy(row) && row.isOpen() && !row.hasLock()) {
       parties.rescaling().advance(row);
     }
     if (row.isGuessing() && row.isOpen() && !row.hasLock()) {

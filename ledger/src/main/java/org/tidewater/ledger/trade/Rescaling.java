@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Asset;
@@ -13,33 +14,25 @@ final class Rescaling {
   private final Context context;
   private final Parties parties;
 
-  Rescaling(Context context, Parties parties) {
+  private final Sweep sweep;
+
+Rescaling(Context context, Parties parties, Sweep sweep) { this.sweep = sweep;
     this.context = context;
     this.parties = parties;
     context.whenInstrumentsAreListed(this::reviewAll);
   }
 
-  private void reviewAll() {
-    PartyTable table = parties.table();
-    table
-        .rows()
-        .slots()
-        .mapToObj(table::at)
-        .forEach(row -> {
-          review(row);
-          if (row.awaitsRescaling() && row.isOpen()) {
-            parties.setTimer(row, context.nowMillis());
-          }
-        });
-    parties.naming().matching().rescale();
-  }
+private void reviewAll() { sweep.start(); runTimers(); parties.naming().matching().lookAgainSoon(); }
 
-  /** A quantity that would pass 63 bits stays as it is. Nobody can hold so much. */
-  void review(PartyRow row) {
-    row.setAwaitsRescaling(
-        (isListedOtherwise(row, Direction.OUT) || isListedOtherwise(row, Direction.IN))
-            && !asListed(row).equals(row.order()));
-  }
+void runTimers() { sweep.run(context.nowMillis(), slot -> { PartyRow row = parties.table().at(slot); if (row.isOpen() && isAwaitedBy(row)) { parties.setTimer(row, context.nowMillis()); } }); }
+
+/** A quantity that would pass 63 bits stays as it is. Nobody can hold so much. */
+boolean isAwaitedBy(PartyRow row) {
+int listed = context.rulebook().instruments().size();
+if (row.isScaledFor(listed)) { return false; }
+boolean awaits = (isListedOtherwise(row, Direction.OUT) || isListedOtherwise(row, Direction.IN)) && !asListed(row).equals(row.order());
+if (!awaits) { row.noteScaledFor(listed); }
+return awaits; }
 
   private boolean isListedOtherwise(PartyRow row, Direction direction) {
     return row.has(direction) && !asListed(row.asset(direction)).equals(row.asset(direction));
@@ -61,7 +54,6 @@ final class Rescaling {
     }
     parties.allocator().leave(row);
     parties.restate(row, () -> row.rescale(asListed(row), parties.book()));
-    row.setAwaitsRescaling(false);
     if (row.isGuessing()) {
       row.guessUntil(0); // A rebuilt ledger would look for the guess of the new terms.
     }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.context.Context;
@@ -13,7 +14,7 @@ final class Wakeups {
   private final PartyTable table;
   private final PartyTimers timers;
   private final Days days;
-  private final Sweep byExpiry;
+  private final List<Sweep> sweeps = new ArrayList<>(); private final List<Section> sections = new ArrayList<>(); private final Sweep byExpiry;
   private final Sweep byCalendar;
 
   Wakeups(Context context, PartyTable table, PartyTimers timers, Days days) {
@@ -21,20 +22,17 @@ final class Wakeups {
     this.context = context;
     this.table = table;
     this.timers = timers;
-    byExpiry = new Sweep(slot -> table.at(slot).number());
-    byCalendar = new Sweep(slot -> table.at(slot).number());
+    byExpiry = newSweep("sweep-by-expiry");
+    byCalendar = newSweep("sweep-by-calendar");
     context.whenTheCalendarChanges(() -> start(byCalendar));
   }
 
-  void add(PartyRow row) {
-    byExpiry.add(row.slot());
-    byCalendar.add(row.slot());
-  }
+/** Over the parties. Its caller starts it and runs it, and this stores it. */
+Sweep newSweep(String tag) { Sweep sweep = new Sweep(slot -> table.at(slot).number()); sweeps.add(sweep); sections.add(sweep.section(tag)); return sweep; }
 
-  void remove(PartyRow row) {
-    byExpiry.remove(row.slot());
-    byCalendar.remove(row.slot());
-  }
+void add(PartyRow row) { for (Sweep sweep : sweeps) { sweep.add(row.slot()); } }
+
+void remove(PartyRow row) { for (Sweep sweep : sweeps) { sweep.remove(row.slot()); } }
 
   /** Those that sleep until an expiry that has now come forward are to wake for the new one. */
   void widen(Command.Widen widen) {
@@ -68,11 +66,7 @@ final class Wakeups {
     }
   }
 
-  long nextTimerMillis() {
-    return Math.min(byExpiry.nextMillis(), byCalendar.nextMillis());
-  }
+long nextTimerMillis() { long millis = Timers.NEVER; for (Sweep sweep : sweeps) { millis = Math.min(millis, sweep.nextMillis()); } return millis; }
 
-  List<Section> sections() {
-    return List.of(byExpiry.section("sweep-by-expiry"), byCalendar.section("sweep-by-calendar"));
-  }
+List<Section> sections() { return sections; }
 }
