@@ -80,7 +80,12 @@ class BusinessDaysTest extends NamedDesks {
   }
 
   private List<String> fails(String ledger) {
-    return Fail.standing(() -> net.ledgers.get(ledger).postings().actions(0, Long.MAX_VALUE).map(JournalLine.Acted::action))
+    return Fail.standing(() ->
+            net.ledgers
+                .get(ledger)
+                .postings()
+                .actions(0, Long.MAX_VALUE)
+                .map(JournalLine.Acted::action))
         .map(Fail::of)
         .map(fail -> (fail.day() - FRIDAY) + " " + fail.cause())
         .toList();
@@ -482,21 +487,23 @@ class BusinessDaysTest extends NamedDesks {
     assertThat(net.health("alpha").expects()).isZero();
   }
 
-
-@Test
-void aDayThatIsExtendedAfterItsCutOffTakesItsFailsBack() {
-Handle sale = on(FRIDAY - 1, sale()).held().send();
-on(FRIDAY - 1, purchase()).send();
-Handle unmatched = on(FRIDAY, sale()).shares(11).send();
-talk();
-goPast(FRIDAY, 16);
-on(FRIDAY, sale()).shares(12).amend(unmatched, 1);
-publish(18);
-talk();
-assertThat(schedule(sale)).returns(FRIDAY - 1, Schedule::failedDay).returns(FailCause.LATE_INSTRUCTION, Schedule::cause);
-hold(sale, false);
-talk();
-goPast(FRIDAY, 17);
-assertAll(Status.SETTLED, sale);
-assertThat(fails("alpha")).containsExactly("-1 LATE_INSTRUCTION", "0 UNMATCHED"); }
+  @Test
+  void aDayThatIsExtendedAfterItsCutOffTakesItsFailsBack() {
+    Handle sale = on(FRIDAY - 1, sale()).held().send();
+    on(FRIDAY - 1, purchase()).send();
+    Handle unmatched = on(FRIDAY, sale()).shares(11).send();
+    talk();
+    goPast(FRIDAY, 16);
+    on(FRIDAY, sale()).shares(12).amend(unmatched, 1);
+    publish(18);
+    talk();
+    assertThat(schedule(sale))
+        .returns(FRIDAY - 1, Schedule::failedDay)
+        .returns(FailCause.LATE_INSTRUCTION, Schedule::cause);
+    hold(sale, false);
+    talk();
+    goPast(FRIDAY, 17);
+    assertAll(Status.SETTLED, sale);
+    assertThat(fails("alpha")).containsExactly("-1 LATE_INSTRUCTION", "0 UNMATCHED");
+  }
 }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.message.Message;
@@ -76,7 +75,6 @@ class BusyCrowdTest {
 
   /** Every round trip here takes as long as the quickest, so nothing queues. */
   @Test
-  @ExpectedToFail(value = "distant-crowd-starves", withExceptions = AssertionError.class)
   void aParentThatIsOnlyFarAwayHoldsNobodyBack() {
     Handle last = purchaseBehindAbsentees(net.in(180_000));
 

@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Control;
@@ -62,22 +63,28 @@ class GridlockTest {
 
   @Test
   void aPriorityKeepsItsSharesIfItsBuyerHasRoom() {
-    assertThat(contestsLostBehind(0)).isZero();
+    assertThat(contestsLostBehind("beta", 0, dateMillis)).isZero();
   }
 
   @Test
-  @ExpectedToFail(value = "no-room-loses-priority", withExceptions = AssertionError.class)
   void andWhileItsBuyerWaitsForRoom() {
-    assertThat(contestsLostBehind(TRADES)).isZero();
+    assertThat(contestsLostBehind("beta", TRADES, dateMillis)).isZero();
+  }
+
+  @Test
+  void andWhileItWaitsForRoomItself() {
+    assertThat(contestsLostBehind("alpha", TRADES, dateMillis)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void evenIfThoseThatHaveTheRoomAskedAsTheyArrived(String crowded) {
+    assertThat(contestsLostBehind(crowded, TRADES, 0)).isZero();
   }
 
   /** On each of fifteen accounts, sales of priority 1 and 9 need the same share. */
-  private long contestsLostBehind(int unmatchedReceipts) {
-    Order receipt = Orders.receipt(split(SHARE, 1), deadline).deferred(dateMillis, false);
-    for (int i = 0; i < unmatchedReceipts; i++) {
-      net.instruct("beta", receipt);
-    }
-    List<Handle> lower = new ArrayList<>();
+  private long contestsLostBehind(String crowded, int unmatchedReceipts, long dueMillis) {
+    List<Handle> higher = new ArrayList<>();
     for (AccountPath account : Orders.open(net, "alpha", "desk/%d", 15)) {
       Split share = Orders.spread(SHARE, List.of(account), 1);
       net.instruct("alpha", new Order.Move(TestNetwork.MAIN, account, share.leg()));
@@ -87,10 +94,16 @@ class GridlockTest {
               .map(sale -> net.instruct("alpha", sale.deferred(dateMillis + 2_000, false)))
               .toList();
       buy(sales, false);
-      lower.add(sales.getFirst());
+      higher.add(sales.getLast());
+    }
+    Order receipt =
+        Orders.receipt(split(crowded.equals("beta") ? SHARE : EURO, 1), deadline)
+            .deferred(dueMillis, false);
+    for (int i = 0; i < unmatchedReceipts; i++) {
+      net.submit(crowded, receipt);
     }
     net.pass(50_000);
-    return lower.stream().filter(sale -> sale.status() == SETTLED).count();
+    return higher.stream().filter(sale -> sale.status() != SETTLED).count();
   }
 
   private List<Handle> sell(int count, Deadline by) {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -127,18 +126,32 @@ class InternalPriorityTest {
     assertNothingWentAbove("fund");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "internal-trade-loses-priority-in-stall",
-      withExceptions = AssertionError.class)
-  void itKeepsItsSharesWhileALinkFurtherUpIsCut() {
-    buy(sale("subfund", 2));
+  @ParameterizedTest
+  @ValueSource(longs = {400, 1_900, 2_400, 6_000, 25_000})
+  void itKeepsItsSharesWhileALinkFurtherUpIsCut(long millis) {
+    Handle high = sale("subfund", 2);
+    buy(high);
     Handle low = transfer("subfund");
-
     cut("fund", "alpha");
-    net.pass(DATE_MILLIS + 6_000);
-
+    net.pass(DATE_MILLIS + millis / 2);
+    net.ledgers.keySet().forEach(net::restoreTwin);
+    net.pass(millis / 2);
     assertThat(low.status()).isEqualTo(SHORT);
+    net.release();
+    net.pass(10_000);
+    assertThat(List.of(high.status(), low.status())).containsExactly(SETTLED, SHORT);
+    assertNothingWentAbove("alpha");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, fund, alpha", "2, alpha, C"})
+  void aStallBeyondTheLedgerThatDecidesExcusesNoAbsentBuyer(int stepsUp, String from, String to) {
+    stall(from, to, true);
+    sale("subfund", stepsUp);
+    Handle low = transfer("subfund");
+    net.pass(DATE_MILLIS + 2_000);
+    assertThat(low.status()).isNotEqualTo(SHORT);
+    assertNothingWentAbove(from);
   }
 
   private Handle sale(String seller, int stepsUp) {

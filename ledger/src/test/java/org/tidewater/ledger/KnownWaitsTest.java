@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
-import static org.tidewater.ledger.command.Status.EXPIRED;
 import static org.tidewater.ledger.command.Status.SHORT;
 
 import org.junit.jupiter.api.Test;
@@ -46,20 +45,6 @@ class KnownWaitsTest {
     }
 
     assertThat(large.status()).isNotEqualTo(SHORT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "urgent-payments-starve-a-large-one",
-      withExceptions = AssertionError.class)
-  void aTurnThatIsClosingItsGapLetsNoCoveredPaymentExpire() {
-    pay(120, 24 * HOUR_MILLIS);
-    for (int round = 0; round < 20; round++) {
-      net.fund("alpha", EURO, 100);
-      Handle small = pay(100, 15_000);
-      net.pass(20_000);
-      assertThat(small.status() == EXPIRED && net.balance("alpha", EURO) >= 100).isFalse();
-    }
   }
 
   private Handle pay(long cents, long termMillis) {

@@ -366,6 +366,20 @@ class PauseTest {
   }
 
   @Test
+  void evenBehindCoveredOnesAndMoreUrgentOnesThatCannotBePaid() {
+    net.pass(60_000);
+    offer(split(SHARE, 100), 36_000_000);
+    net.fund("alpha", SHARE, 100);
+    for (int between = 0; between < 200; between++) {
+      net.instruct("alpha", Orders.sale(split(SHARE, 100), net.in(36_000_000), 0));
+      net.instruct("alpha", Orders.sale(split(SHARE, 1_000), net.in(9_900), 0));
+    }
+    Handle urgent = sale(split(SHARE, 100), 10_000);
+    net.pass(3_000);
+    assertThat(urgent.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
   void thereIsNoPauseIfTheWholeLedgerWasShort() {
     Handle sale = sale(2 * PLENTY);
     net.fund("alpha", SHARE, 2 * PLENTY);

@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
@@ -109,13 +110,19 @@ class RebuildOpenMatchesTest extends RebuildFixture {
         new Command.Instruct(
             CLIENT,
             TRADE,
-            withAnId(side("alpha", none, 0, 0)).deferred(today, false),
+            withAnId(side("alpha", none, 0, 0))
+                .deferred(today, false)
+                .ending(new Until.CutOff(today)),
             net.drawSecret());
     net.apply("alpha", sale);
     if (story.endsWith("backup")) {
       backUp();
     }
-    send("beta", withAnId(side("beta", none, 0, 0)).deferred(today, story.startsWith("open")));
+    send(
+        "beta",
+        withAnId(side("beta", none, 0, 0))
+            .deferred(today, story.startsWith("open"))
+            .ending(new Until.CutOff(today)));
     net.nowMillis = none.epochMillis() + 60_000;
     rebuild("alpha");
     net.apply("alpha", sale);

@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Direction;
@@ -79,7 +80,8 @@ class RebuildSearchesTest extends RebuildFixture {
                 Scope.NETWORK,
                 0,
                 null)
-            .deferred(today, false);
+            .deferred(today, false)
+            .ending(new Until.CutOff(today));
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution(() -> net.instruct("beta", sale));
     net.pass(70_000);
 

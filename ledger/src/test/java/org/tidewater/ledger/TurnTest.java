@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Status;
 
 /** Alpha gets 100 now and then, and a new payment of 100 waits for each. A larger one waits too. */
 class TurnTest {
@@ -43,6 +44,17 @@ class TurnTest {
     net.pass(30_000);
 
     assertThat(smalls).extracting(Handle::status).containsOnly(SETTLED);
+  }
+
+  @Test
+  void aTurnThatIsClosingItsGapLetsNoCoveredPaymentExpire() {
+    pay(120, 86_400_000);
+    for (int round = 0; round < 20; round++) {
+      net.fund("alpha", EURO, 100);
+      Handle small = pay(100, 15_000);
+      net.pass(20_000);
+      assertThat(small.status() == Status.EXPIRED && net.balance("alpha", EURO) >= 100).isFalse();
+    }
   }
 
   private Handle pay(long cents, long termMillis) {

@@ -79,6 +79,8 @@ public final class RunningDigest {
               case Message.Speaks m -> 22 + (m.level() << 5) + (m.routeLevel() << 13);
               case Message.Allowance m -> 16 + ((long) m.expects() << 5);
               case Message.Ping m -> (m.asksOnward() ? 21 : 17) + ((long) m.lagMillis() << 5);
+              case Message.Sound m -> 28 + ((long) m.links() << 7);
+              case Message.Sounded m -> 29 + ((long) m.links() << 7) + m.lagMillis() * ODD;
               case Message.Pong m ->
                   18
                       + (((m.tradeMillis() * ODD + m.securitiesMillis()) * ODD + m.cashMillis())

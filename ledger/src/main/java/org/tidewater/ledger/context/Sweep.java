@@ -1,11 +1,13 @@
 package org.tidewater.ledger.context;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * Visits every row of a table, oldest first, and only a few in any one entry. Slots differ between
@@ -13,8 +15,6 @@ import org.tidewater.ledger.table.Timers;
  */
 public final class Sweep {
   static final int ROWS_A_MILLISECOND = 2_000;
-
-  
 
   private final IntToLongFunction numbers;
   private int[] older = {};
@@ -63,9 +63,11 @@ public final class Sweep {
   }
 
   /** That of the row which it visits next, or 0 if there is none. */
-public long nextNumber() { return isUnderWay() ? numbers.applyAsLong(next) : 0; }
+  public long nextNumber() {
+    return isUnderWay() ? numbers.applyAsLong(next) : 0;
+  }
 
-public boolean isUnderWay() {
+  public boolean isUnderWay() {
     return next != Rows.NONE;
   }
 
@@ -84,9 +86,20 @@ public boolean isUnderWay() {
     return isUnderWay() ? nextMillis : Timers.NEVER;
   }
 
-/** It must follow the section of its table. */
-public Section section(String tag) { return Section.flat(tag, out -> out.writeVarint(nextNumber()).writeVarint(nextMillis), in -> {
-long number = in.readVarint(); nextMillis = in.readVarint();
-next = number == 0 ? Rows.NONE : oldest;
-while (isUnderWay() && nextNumber() < number) { next = younger[next]; } }); }
+  /** It must follow the section of their table. */
+  public static Section section(String tag, List<Sweep> sweeps) {
+    return Section.flat(
+        tag,
+        out -> sweeps.forEach(one -> out.writeVarint(one.nextNumber()).writeVarint(one.nextMillis)),
+        in -> sweeps.forEach(one -> one.restore(in)));
+  }
+
+  private void restore(ByteReader in) {
+    long number = in.readVarint();
+    nextMillis = in.readVarint();
+    next = number == 0 ? Rows.NONE : oldest;
+    while (isUnderWay() && nextNumber() < number) {
+      next = younger[next];
+    }
+  }
 }

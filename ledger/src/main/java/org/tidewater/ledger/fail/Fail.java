@@ -1,13 +1,13 @@
 package org.tidewater.ledger.fail;
 
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import java.time.LocalDate;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Actor;
@@ -41,25 +41,45 @@ public record Fail(
     Subtree accounts) {
   private static final Actor NOBODY = new Actor("", false);
   private static final String WITHDRAWN = "withdrawn ";
-private static final String NO_LEG = "-";
+  private static final String NO_LEG = "-";
   private static final String UNDER = "under:";
 
-  public Action toAction() { return toAction(""); }
+  public Action toAction() {
+    return toAction("");
+  }
 
-/** For one whose day has been extended since. */
-public Action withdrawal() { return toAction(WITHDRAWN); }
+  /** For one whose day has been extended since. */
+  public Action withdrawal() {
+    return toAction(WITHDRAWN);
+  }
 
-/** Those that have not been withdrawn. It reads the actions twice. */
-public static Stream<Action> standing(Supplier<Stream<Action>> actions) {
-Map<Key, Long> withdrawn = actions.get().filter(Fail::isWithdrawal).collect(Collectors.groupingBy(Key::of, LinkedHashMap::new, Collectors.counting()));
-return actions.get().filter(action -> isIn(action) && !isWithdrawal(action))
-.filter(action -> withdrawn.computeIfPresent(Key.of(action), (_, left) -> left == 0 ? null : left - 1) == null); }
+  /** Those that have not been withdrawn. It reads the actions twice. */
+  public static Stream<Action> standing(Supplier<Stream<Action>> actions) {
+    Map<Key, Long> withdrawn =
+        actions
+            .get()
+            .filter(Fail::isWithdrawal)
+            .collect(Collectors.groupingBy(Key::of, LinkedHashMap::new, Collectors.counting()));
+    return actions
+        .get()
+        .filter(action -> isIn(action) && !isWithdrawal(action))
+        .filter(action ->
+            withdrawn.computeIfPresent(Key.of(action), (_, left) -> left == 0 ? null : left - 1)
+                == null);
+  }
 
-private record Key(ClientId client, String reference, int day) { static Key of(Action action) { Fail fail = Fail.of(action); return new Key(fail.client, fail.reference, fail.day); } }
+  private record Key(ClientId client, String reference, int day) {
+    static Key of(Action action) {
+      Fail fail = Fail.of(action);
+      return new Key(fail.client, fail.reference, fail.day);
+    }
+  }
 
-private static boolean isWithdrawal(Action action) { return isIn(action) && action.detail().startsWith(WITHDRAWN); }
+  private static boolean isWithdrawal(Action action) {
+    return isIn(action) && action.detail().startsWith(WITHDRAWN);
+  }
 
-private Action toAction(String prefix) {
+  private Action toAction(String prefix) {
     String detail =
         String.join(
             " ",

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class Lag {
   private final long marginMillis;
   private final List<Hop> hops;
   private final SlowSyncs syncs = new SlowSyncs();
+  private final HouseLag inHouse;
   private long belowMillis;
   private long belowUntilMillis;
   private final Map<Route, Long> stalledMillis = new EnumMap<>(Route.class);
@@ -49,6 +51,7 @@ public final class Lag {
   public Lag(Context context, Links links) {
     this.context = context;
     this.marginMillis = context.ladder().hopMillis();
+    this.inHouse = new HouseLag(context, links, this::parentMillis, this::probeParent);
     LedgerConfig config = context.config();
     this.hops =
         (config.role() == Role.DEPOSITORY
@@ -96,6 +99,18 @@ public final class Lag {
     return Math.max(0, millis(route) - syncs.lagMillis());
   }
 
+  /** The lag that the last PONGs showed, however old they are. Empty until one has come. */
+  public OptionalLong heardMillis(Route route) {
+    return hops.stream()
+        .filter(hop -> hop.routes.contains(route) && hop.heardAtMillis != 0)
+        .mapToLong(hop -> hop.heardMillis(route))
+        .max();
+  }
+
+  public HouseLag inHouse() {
+    return inHouse;
+  }
+
   public SlowSyncs syncs() {
     return syncs;
   }
@@ -111,10 +126,7 @@ public final class Lag {
   private int reportedMillis(Route route) {
     boolean isStalled =
         hops.stream().anyMatch(hop -> hop.routes.contains(route) && hop.link.isStalled());
-    return Math.clamp(
-        millis(route),
-        isStalled ? (int) (MARGINS_OF_A_STALL * marginMillis) : 0,
-        Integer.MAX_VALUE);
+    return atLeastAStallIf(isStalled, millis(route));
   }
 
   /** Asks the parents of their lag though there is no work to send, at most twice in a margin. */
@@ -126,7 +138,7 @@ public final class Lag {
   }
 
   /** A fund's PING that goes no further. While there are probes, theirs serve instead. */
-  public void probeParent() {
+  private void probeParent() {
     for (Hop hop : hops) {
       if (context.nowMillis() > hop.curiousUntilMillis + marginMillis) {
         hop.pingIfQuiet();
@@ -135,13 +147,19 @@ public final class Lag {
   }
 
   /** The lag of a fund's own link, without what its parent reports from further up. */
-  public long parentMillis() {
-    return hops.stream().mapToLong(Hop::ownMillis).max().orElse(0);
+  private int parentMillis() {
+    return atLeastAStallIf(
+        hops.stream().anyMatch(hop -> hop.link.isStalled()),
+        hops.stream().mapToLong(Hop::ownMillis).max().orElse(0));
   }
 
-  public boolean isParentStalled() {
-    return parentMillis() >= MARGINS_OF_A_STALL * marginMillis
-        || hops.stream().anyMatch(hop -> hop.link.isStalled());
+  private int atLeastAStallIf(boolean isStalled, long millis) {
+    return Math.clamp(
+        millis, isStalled ? (int) (MARGINS_OF_A_STALL * marginMillis) : 0, Integer.MAX_VALUE);
+  }
+
+  public boolean isStalledWithin(int stepsUp) {
+    return inHouse.millis(stepsUp) >= MARGINS_OF_A_STALL * marginMillis;
   }
 
   /** The longest that a child has lately said its messages queue on their way here. */
@@ -182,12 +200,15 @@ public final class Lag {
         }
       }
       case Message.Pong pong when above != null -> above.heard(pong);
+      case Message.Sound sound when above == null -> inHouse.asked(sender, sound);
+      case Message.Sounded answer when above != null -> inHouse.heard(answer);
       default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
 
   public List<Section> sections() {
-    return List.of(Section.flat("lag", this::write, this::restore), syncs.section());
+    return List.of(
+        Section.flat("lag", this::write, this::restore), syncs.section(), inHouse.section());
   }
 
   private void write(ByteWriter out) {

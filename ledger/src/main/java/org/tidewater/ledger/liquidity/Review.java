@@ -235,7 +235,7 @@ final class Review {
       }
       timerMillis =
           hurry(line, row)
-              ? Math.min(Turns.nextTimerMillis(line, row), way.nextTimerMillis(row))
+              ? Math.min(turns.nextTimerMillis(line, row), way.nextTimerMillis(row))
               : context.nowMillis() + 1;
     }
     line.hasRefund = false;

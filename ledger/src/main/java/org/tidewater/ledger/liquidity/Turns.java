@@ -1,5 +1,7 @@
 package org.tidewater.ledger.liquidity;
 
+import static java.util.Objects.requireNonNull;
+
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
@@ -79,18 +81,19 @@ record Turns(Context context, Book book, Claimants claimants, Lines lines) {
             .nextPeriod(context.nowMillis(), gap));
   }
 
-  /** Ends a turn that is closing its gap too slowly. */
+  /** Ends a turn that is closing its gap too slowly, or would let a covered instruction expire. */
   void check(Line line, LineRow row) {
     long nowMillis = context.nowMillis();
-    Turn turn = row.turn();
-    Entry holder = turn == null || turn.checkMillis() > nowMillis ? null : line.waiterWith(turn);
-    if (turn == null || holder == null) {
+    if (nextTimerMillis(line, row) > nowMillis) {
       return;
     }
+    Turn turn = requireNonNull(row.turn());
+    Entry holder = requireNonNull(line.waiterWith(turn));
     long gap = Math.max(0, Funds.gapOf(line, holder, line.available()));
-    if (turn.isWorking(gap)) {
+    boolean mayGoOn = nowMillis < urgentMillis(line, turn);
+    if (mayGoOn && turn.isWorking(gap)) {
       row.setTurn(turn.nextPeriod(nowMillis, gap));
-    } else if (nowMillis < turn.giveUpMillis() && !holdsBackAnUrgentOne(line, turn)) {
+    } else if (mayGoOn && nowMillis < turn.giveUpMillis()) {
       long stepMillis = MARGINS_A_CHECK * context.ladder().hopMillis();
       row.setTurn(turn.checkedAgainAt(nowMillis + Math.min(turn.periodMillis(), stepMillis)));
     } else {
@@ -101,24 +104,30 @@ record Turns(Context context, Book book, Claimants claimants, Lines lines) {
     }
   }
 
-  private boolean holdsBackAnUrgentOne(Line line, Turn turn) {
+  /** When the first that it keeps from funds has only the time left that it needs to settle. */
+  private long urgentMillis(Line line, Turn turn) {
     Ladder ladder = context.ladder();
-    long urgentMillis =
-        context.nowMillis() + ladder.allowanceMillis() + ladder.shortestAttemptMillis();
+    long millis = Timers.NEVER;
     for (Entry head = line.firstHead(); head != null; head = line.headAfter(head)) {
       Entry rival = line.mostUrgent(head, line.available());
-      if (rival != null && Line.priorityOfWaiter(rival) <= turn.priority()) {
+      if (rival != null
+          && rival.number != turn.number()
+          && Line.priorityOfWaiter(rival) <= turn.priority()) {
         Claimant one = claimants.at(rival.slot);
-        if (context.headroom().expiryMillis(one.scope(), one.deadline()) < urgentMillis) {
-          return true;
-        }
+        millis =
+            Math.min(
+                millis,
+                context.headroom().expiryMillis(one.scope(), one.deadline())
+                    - ladder.allowanceMillis());
       }
     }
-    return false;
+    return millis;
   }
 
-  static long nextTimerMillis(Line line, LineRow row) {
+  long nextTimerMillis(Line line, LineRow row) {
     Turn turn = row.turn();
-    return turn == null || line.waiterWith(turn) == null ? Timers.NEVER : turn.checkMillis();
+    return turn == null || line.waiterWith(turn) == null
+        ? Timers.NEVER
+        : Math.min(turn.checkMillis(), urgentMillis(line, turn));
   }
 }

@@ -33,9 +33,12 @@ final class Incoming implements Counterparties.Listener {
   @Override
   public void received(Counterparty from, ByteReader body) {
     Note note = Note.read(body);
-if (!matching.epochs.putsOff(from.number(), note)) { hear(from, note); } }
+    if (!matching.epochs.putsOff(from.number(), note)) {
+      hear(from, note);
+    }
+  }
 
-void hear(Counterparty from, Note note) {
+  void hear(Counterparty from, Note note) {
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
       onStrayConfirm(from.number(), known, confirm);
@@ -269,8 +272,10 @@ void hear(Counterparty from, Note note) {
     outgoing.send(to.number());
   }
 
-@Override
-public void restarted(Counterparty with) { matching.epochs.begin(with.number()); }
+  @Override
+  public void restarted(Counterparty with) {
+    matching.epochs.begin(with.number());
+  }
 
   @Override
   public void revoked(Counterparty whose) {

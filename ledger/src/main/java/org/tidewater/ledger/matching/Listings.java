@@ -2,8 +2,6 @@ package org.tidewater.ledger.matching;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -11,11 +9,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.matching.Listing.State;
@@ -47,12 +42,10 @@ final class Listings {
   private final Likenesses likenesses = new Likenesses();
   private final Timers timers = new Timers();
   private final Sweep sweep = new Sweep(slot -> at(slot).number());
-private final Sweep epochSweep = new Sweep(slot -> at(slot).number());
+  private final Sweep epochSweep = new Sweep(slot -> at(slot).number());
 
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
-
-  
 
   private long lastNumber;
 
@@ -92,8 +85,6 @@ private final Sweep epochSweep = new Sweep(slot -> at(slot).number());
     listing.setMet(0);
     fileByState(listing);
   }
-
-
 
   /** Makes a change that its place in the indexes follows from. */
   void refile(Listing listing, Runnable change) {
@@ -211,9 +202,11 @@ private final Sweep epochSweep = new Sweep(slot -> at(slot).number());
     return listing.state() == State.OPEN && !listing.isIssuer();
   }
 
-  Sweep epochSweep() { return epochSweep; }
+  Sweep epochSweep() {
+    return epochSweep;
+  }
 
-Sweep sweep() {
+  Sweep sweep() {
     return sweep;
   }
 
@@ -320,8 +313,6 @@ Sweep sweep() {
   int countOfTheirs(int pair) {
     return theirs.of(pair);
   }
-
-
 
   /** For each second look, and for when an allegement has no time left to settle. */
   Timers timers() {

@@ -6,6 +6,7 @@ import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
@@ -39,7 +40,8 @@ public final class Matching {
   final Outgoing outgoing;
   final Fit fit;
   final Choices choices;
-  final Room room; final Epochs epochs;
+  final Room room;
+  final Epochs epochs;
   final Crossings crossings;
 
   private final Context context;
@@ -59,7 +61,10 @@ public final class Matching {
     choices = new Choices(context, listings, fit);
     crossings = new Crossings(context, listings, fit);
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
-    Incoming incoming = new Incoming(context, this, principals); epochs = new Epochs(context, this, (note, pair) -> incoming.hear(counterparties.get(pair), note)); counterparties.listen(incoming);
+    Incoming incoming = new Incoming(context, this, principals);
+    epochs =
+        new Epochs(context, this, (note, pair) -> incoming.hear(counterparties.get(pair), note));
+    counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
     context.whenTheCalendarChanges(this::lookAgainSoon);
   }
@@ -162,23 +167,28 @@ public final class Matching {
   }
 
   /** A wider tolerance, a longer day or new decimals may let a taker have a ticket that it left. */
-public void lookAgainSoon() {
+  public void lookAgainSoon() {
     listings.sweep().start();
     sweep();
   }
 
-private void sweep() { listings.sweep().run(context.nowMillis(), slot -> review(listings.at(slot))); }
+  private void sweep() {
+    listings.sweep().run(context.nowMillis(), slot -> review(listings.at(slot)));
+  }
 
-private void review(Listing listing) {
-if (listing.hasSecurities() && !asListed(listing.terms()).equals(listing.terms())) { listings.refile(listing, () -> listing.setTerms(asListed(listing.terms()))); }
-if (Listings.isOpenTaker(listing)) { lookLater(listing); } }
+  private void review(Listing listing) {
+    if (listing.hasSecurities() && !asListed(listing.terms()).equals(listing.terms())) {
+      listings.refile(listing, () -> listing.setTerms(asListed(listing.terms())));
+    }
+    if (Listings.isOpenTaker(listing)) {
+      lookLater(listing);
+    }
+  }
 
   /** The counterparty may not have heard of a listing yet. */
   MatchTerms asListed(MatchTerms terms) {
     return terms.rescaled(context.rulebook().instruments()::resolve);
   }
-
-
 
   private void lookAgain(Listing seeker) {
     int pair = seeker.pair();
@@ -367,11 +377,15 @@ if (Listings.isOpenTaker(listing)) { lookLater(listing); } }
     return theirs == null ? SettlementDate.NONE : theirs.terms().date();
   }
 
-  private @Nullable Listing allegement(int pair, long number) { return isChangingEpoch(pair) ? null : listings.allegement(pair, number); }
+  private @Nullable Listing allegement(int pair, long number) {
+    return isChangingEpoch(pair) ? null : listings.allegement(pair, number);
+  }
 
-private boolean isChangingEpoch(int pair) { return epochs.isChanging(pair); }
+  private boolean isChangingEpoch(int pair) {
+    return epochs.isChanging(pair);
+  }
 
-private boolean resemblesOwn(Listing theirs, int reach) {
+  private boolean resemblesOwn(Listing theirs, int reach) {
     return listings.likenesses().hasAnyLike(theirs)
         || listings.unmatched().stream()
             .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
@@ -379,7 +393,8 @@ private boolean resemblesOwn(Listing theirs, int reach) {
 
   public List<Allegement> allegements(long after, int limit) {
     return listings
-        .allegementsAfter(after).filter(one -> !isChangingEpoch(one.pair()))
+        .allegementsAfter(after)
+        .filter(one -> !isChangingEpoch(one.pair()))
         .limit(limit)
         .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
         .toList();
@@ -397,7 +412,8 @@ private boolean resemblesOwn(Listing theirs, int reach) {
 
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
-    epochs.runTimers(); room.runTimers();
+    epochs.runTimers();
+    room.runTimers();
     sweep();
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
@@ -411,7 +427,9 @@ private boolean resemblesOwn(Listing theirs, int reach) {
 
   public long nextTimerMillis() {
     return Math.min(
-        Math.min(Math.min(room.nextTimerMillis(), epochs.nextTimerMillis()), listings.sweep().nextMillis()),
+        Math.min(
+            Math.min(room.nextTimerMillis(), epochs.nextTimerMillis()),
+            listings.sweep().nextMillis()),
         pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
   }
 
@@ -430,8 +448,9 @@ private boolean resemblesOwn(Listing theirs, int reach) {
         section(restored),
         outgoing.section(),
         room.section(),
-        crossings.section(), epochs.section(), listings.epochSweep().section("sweep-by-epoch"),
-        listings.sweep().section("sweep-of-takers"));
+        crossings.section(),
+        epochs.section(),
+        Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }
 
   private Section section(Runnable restored) {

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.matching;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.Owed;
@@ -33,7 +33,9 @@ final class Outgoing {
 
   private final IntPredicate mustWait;
 
-Outgoing(Context context, Counterparties counterparties, Listings listings, IntPredicate mustWait) { this.mustWait = mustWait;
+  Outgoing(
+      Context context, Counterparties counterparties, Listings listings, IntPredicate mustWait) {
+    this.mustWait = mustWait;
     this.owing = new NoteQueue(listings);
     this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
@@ -100,7 +102,10 @@ Outgoing(Context context, Counterparties counterparties, Listings listings, IntP
   }
 
   /** A listing that is closed goes with its last note. */
-  void send(int pair) { if (mustWait.test(pair)) { return; }
+  void send(int pair) {
+    if (mustWait.test(pair)) {
+      return;
+    }
     Counterparty to = counterparties.get(pair);
     for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());

@@ -60,7 +60,7 @@ record Amendments(Parties parties, PastRefusals refusals) {
     Order.Settle order = (Order.Settle) request.order();
     PartyRow old = requireNonNull(parties.table().find(request.client(), request.reference()));
     parties.revocations().placeHolds(old);
-Order.Settle before = old.order();
+    Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
     Inheritance inheritance =

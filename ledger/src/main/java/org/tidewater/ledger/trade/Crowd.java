@@ -3,8 +3,9 @@ package org.tidewater.ledger.trade;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongSupplier;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
@@ -46,8 +47,11 @@ final class Crowd {
   /** A window that nobody has waited for in this long is forgotten. */
   private static final long KEPT_MILLIS = 2_000;
 
+  private static final long UNHEARD = -1;
+
   private final Context context;
-  private final LongSupplier lagMillis;
+  private final Lag lags;
+  private final Route route;
   private final PartyTable table;
 
   /**
@@ -66,16 +70,22 @@ final class Crowd {
   private long owedASecond;
   private long quickMillis;
 
+  /**
+   * The least lag since just before it began, up to a margin. That is distance, or others' work.
+   */
+  private long standingMillis = UNHEARD;
+
   /** Whether the lag has yet to pass the aim. */
   private boolean searching = true;
 
   private long advancedMillis;
   private long untilMillis;
 
-  Crowd(Context context, PartyTable table, LongSupplier lagMillis) {
+  Crowd(Context context, PartyTable table, Lag lags, Route route) {
     this.context = context;
     this.table = table;
-    this.lagMillis = lagMillis;
+    this.lags = lags;
+    this.route = route;
   }
 
   /** Whether this party may begin now. Otherwise it waits until it may. */
@@ -103,6 +113,7 @@ final class Crowd {
       owed = 0;
       quickMillis = nowMillis;
       searching = true;
+      standingMillis = UNHEARD;
     }
     advancedMillis = nowMillis;
   }
@@ -153,8 +164,15 @@ final class Crowd {
     long marginMillis = ladder.hopMillis();
     long aimMillis = Math.ceilDiv(marginMillis, AIMS_A_MARGIN);
     long stepMillis = Math.min(nowMillis - advancedMillis, aimMillis);
-    long lag = lagMillis.getAsLong();
-    long roomMillis = Math.max(aimMillis - lag, -aimMillis);
+    long lag = lags.queueMillis(route);
+    lags.heardMillis(route)
+        .ifPresent(heard ->
+            standingMillis =
+                Math.min(heard, standingMillis == UNHEARD ? marginMillis : standingMillis));
+    long roomMillis =
+        Math.max(
+            aimMillis - Math.min(lag, Math.max(0, lags.millis(route) - standingMillis)),
+            -aimMillis);
     if (roomMillis >= 0) {
       // Whatever is still open is not queueing: it waits for the other side.
       window = Math.max(window, open);
@@ -249,5 +267,13 @@ final class Crowd {
       long dueMillis = in.readLong();
       add(table.get(in.readLong()), dueMillis);
     }
+  }
+
+  void writeStandingLag(ByteWriter out) {
+    out.writeInt((int) standingMillis);
+  }
+
+  void restoreStandingLag(ByteReader in) {
+    standingMillis = in.readInt();
   }
 }

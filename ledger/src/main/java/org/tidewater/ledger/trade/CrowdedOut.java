@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.table.Frozen;
@@ -38,12 +38,12 @@ final class CrowdedOut {
   private final Context context;
   private final PartyTable table;
   private final Tree tree;
-  private final NavigableSet<Place> byHash = new TreeSet<>(BY_HASH);
-  private final NavigableSet<Place> byExpiry =
-      new TreeSet<>(comparingLong(Place::expiryMillis).thenComparing(BY_HASH));
 
-  /** Those that {@link PartyRow#asksLate}. Most ledgers never lack room, and so never list them. */
-  private @Nullable NavigableSet<Place> asking;
+  /** Those that have issued a ticket, which nobody may have taken. */
+  private final Group issuers = new Group();
+
+  /** The rest. Their counterparties have instructed, and may be keeping funds for them. */
+  private final Group awaited = new Group();
 
   private long roundEndsMillis;
 
@@ -58,54 +58,60 @@ final class CrowdedOut {
         context.ladder().expiryMillis(row.deadline()), row.hash().word0(), table.enrol(row));
   }
 
-  void add(PartyRow row) {
+  /** One that is awaited cannot wait for a round, so an issuer makes room for it at once. */
+  void join(PartyRow row, Consumer<PartyRow> withdraw) {
+    add(row);
+    if (!issuesATicket(row) && awaited.asking.size() < issuers.asking.size()) {
+      withdraw.accept(take(issuers.lastAsker()));
+    }
+  }
+
+  private void add(PartyRow row) {
     if (isEmpty()) {
       startRound();
     }
-    Place place = placeOf(row);
-    byHash.add(place);
-    byExpiry.add(place);
+    groupOf(row).add(placeOf(row));
+  }
+
+  private Group groupOf(PartyRow row) {
+    return issuesATicket(row) ? issuers : awaited;
+  }
+
+  private static boolean issuesATicket(PartyRow row) {
+    return row.holdsSecret() && !row.isByName();
   }
 
   void asks(PartyRow row) {
     row.setAsksLate(true);
-    if (asking != null) {
-      asking.add(placeOf(row));
-    }
+    groupOf(row).asking.add(placeOf(row));
   }
 
   /** It neither waits nor asks any more. */
   void remove(PartyRow row) {
     row.setAsksLate(false);
-    if (!isEmpty()) {
-      Place place = placeOf(row);
-      byHash.remove(place);
-      byExpiry.remove(place);
-    }
-    if (asking != null) {
-      asking.remove(placeOf(row));
-      asking = isEmpty() && asking.isEmpty() ? null : asking;
-    }
+    groupOf(row).remove(placeOf(row));
   }
 
   boolean isEmpty() {
-    return byHash.isEmpty();
+    return waiting() == 0;
   }
 
-  /** Every other round ignores deadlines, or absentees with the nearest would take them all. */
+  private int waiting() {
+    return awaited.byHash.size() + issuers.byHash.size();
+  }
+
+  /** Whether a round is due that would free too little room for those who wait. */
+  boolean needsMoreAskers() {
+    return context.nowMillis() >= nextRoundMillis()
+        && awaited.asking.size() + issuers.asking.size() < waiting();
+  }
+
+  /** Each group can always have half of the room. */
   PartyRow removeNext() {
-    Place start = start(byExpiry.first().expiryMillis());
-    Place next;
-    if (round() % 2 == 0) {
-      Place ahead = byExpiry.ceiling(start);
-      next =
-          ahead != null && ahead.expiryMillis() == start.expiryMillis() ? ahead : byExpiry.first();
-    } else {
-      next = requireNonNullElseGet(byHash.ceiling(start), byHash::first);
-    }
-    PartyRow row = table.get(next.number());
-    remove(row);
-    return row;
+    boolean isForIssuers =
+        awaited.byHash.isEmpty()
+            || (!issuers.byHash.isEmpty() && issuers.asking.size() < awaited.asking.size());
+    return take((isForIssuers ? issuers : awaited).next());
   }
 
   /** As a round begins, frees the room of those that it would reach last. */
@@ -114,18 +120,24 @@ final class CrowdedOut {
       return;
     }
     startRound();
-    if (asking == null) {
-      asking = new TreeSet<>(BY_HASH);
-      PartyTable.oldestFirst(table.rows(), this::isAsking).forEach(this::asks);
-    }
-    for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE && !asking.isEmpty(); ) {
-      Place last = requireNonNullElseGet(asking.lower(start(0)), asking::last);
-      asking.remove(last);
-      PartyRow row = table.get(last.number());
-      row.setAsksLate(false);
+    boolean awaitedMayStay =
+        awaited.byHash.isEmpty() && awaited.asking.size() <= issuers.asking.size();
+    for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE; ) {
+      Group group =
+          awaitedMayStay || issuers.asking.size() > awaited.asking.size() ? issuers : awaited;
+      if (group.asking.isEmpty()) {
+        return;
+      }
+      PartyRow row = take(group.lastAsker());
       weight += row.weight();
       withdraw.accept(row);
     }
+  }
+
+  private PartyRow take(Place place) {
+    PartyRow row = table.get(place.number());
+    remove(row);
+    return row;
   }
 
   long nextRoundMillis() {
@@ -155,7 +167,10 @@ final class CrowdedOut {
   Frozen freeze() {
     Rows<PartyDetails> rows = table.rows().freeze();
     return Frozen.inOrder(
-        Frozen.copyOf(out -> out.writeList(byHash, (place, to) -> to.writeLong(place.number()))),
+        Frozen.copyOf(out ->
+            out.writeList(
+                Stream.concat(awaited.byHash.stream(), issuers.byHash.stream()).toList(),
+                (place, to) -> to.writeLong(place.number()))),
         out ->
             out.writeList(
                 PartyTable.oldestFirst(rows, this::isAsking),
@@ -167,5 +182,41 @@ final class CrowdedOut {
     in.readList(ByteReader::readLong).forEach(number -> add(table.get(number)));
     in.readList(ByteReader::readLong).forEach(number -> asks(table.get(number)));
     roundEndsMillis = in.readLong();
+  }
+
+  private final class Group {
+    /** Those that {@link PartyRow#asksLate}. The other two sets have those that wait. */
+    private final NavigableSet<Place> asking = new TreeSet<>(BY_HASH);
+
+    private final NavigableSet<Place> byHash = new TreeSet<>(BY_HASH);
+    private final NavigableSet<Place> byExpiry =
+        new TreeSet<>(comparingLong(Place::expiryMillis).thenComparing(BY_HASH));
+
+    void add(Place place) {
+      byHash.add(place);
+      byExpiry.add(place);
+    }
+
+    void remove(Place place) {
+      byHash.remove(place);
+      byExpiry.remove(place);
+      asking.remove(place);
+    }
+
+    Place lastAsker() {
+      return requireNonNullElseGet(asking.lower(start(0)), asking::last);
+    }
+
+    /** Every other round ignores deadlines, or absentees with the nearest would take them all. */
+    Place next() {
+      Place start = start(byExpiry.first().expiryMillis());
+      if (round() % 2 != 0) {
+        return requireNonNullElseGet(byHash.ceiling(start), byHash::first);
+      }
+      Place ahead = byExpiry.ceiling(start);
+      return ahead != null && ahead.expiryMillis() == start.expiryMillis()
+          ? ahead
+          : byExpiry.first();
+    }
   }
 }

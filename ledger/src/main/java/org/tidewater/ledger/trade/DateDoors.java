@@ -1,11 +1,11 @@
 package org.tidewater.ledger.trade;
 
-import java.util.NavigableMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -69,9 +69,9 @@ final class DateDoors implements Mailbox.Owner {
       new TreeSet<>(Comparator.comparingLong(Door::opensMillis).thenComparingLong(Door::party));
 
   /** The first party whose door may be lost and not yet due to open again, or 0. */
-private long reopensFrom;
+  private long reopensFrom;
 
-DateDoors(Context context, PartyTable table, Replies replies) {
+  DateDoors(Context context, PartyTable table, Replies replies) {
     this.context = context;
     this.table = table;
     this.replies = replies;
@@ -146,14 +146,20 @@ DateDoors(Context context, PartyTable table, Replies replies) {
     }
   }
 
-@Override
-public void lostAll() { reopensFrom = byAddress.isEmpty() ? 0 : 1; }
+  @Override
+  public void lostAll() {
+    reopensFrom = byAddress.isEmpty() ? 0 : 1;
+  }
 
-private void reopenSome() {
-while (reopensFrom != 0 && pace.step(context.nowMillis())) {
-Map.Entry<Long, Door> next = byParty.ceilingEntry(reopensFrom);
-reopensFrom = next == null ? 0 : next.getKey() + 1;
-if (next != null && next.getValue().address != null) { put(next.getValue().openingAt(context.nowMillis())); } } }
+  private void reopenSome() {
+    while (reopensFrom != 0 && pace.step(context.nowMillis())) {
+      Map.Entry<Long, Door> next = byParty.ceilingEntry(reopensFrom);
+      reopensFrom = next == null ? 0 : next.getKey() + 1;
+      if (next != null && next.getValue().address != null) {
+        put(next.getValue().openingAt(context.nowMillis()));
+      }
+    }
+  }
 
   private ReplyKey keyOf(Door door) {
     return requireNonNull(table.get(door.party).order(Abridgement.BRIEF).names().replyKey());
@@ -172,7 +178,8 @@ if (next != null && next.getValue().address != null) { put(next.getValue().openi
     }
   }
 
-  void runTimers() { reopenSome();
+  void runTimers() {
+    reopenSome();
     while (dueMillis() <= context.nowMillis() && pace.step(context.nowMillis())) {
       Door door = byTime.first();
       if (context.closures().isDraining()) {
@@ -191,14 +198,22 @@ if (next != null && next.getValue().address != null) { put(next.getValue().openi
   }
 
   long nextTimerMillis() {
-    return pace.nextMillis(reopensFrom == 0 ? dueMillis() : context.nowMillis() + 1, context.nowMillis());
+    return pace.nextMillis(
+        reopensFrom == 0 ? dueMillis() : context.nowMillis() + 1, context.nowMillis());
   }
 
   long heapBytes() {
     return (long) DOOR_BYTES * byParty.size();
   }
 
-List<Section> sections() { return List.of(new Section("date-doors", this::freeze, this::restore), Section.flat("lost-doors", out -> out.writeVarint(reopensFrom), in -> reopensFrom = in.readVarint())); }
+  List<Section> sections() {
+    return List.of(
+        new Section("date-doors", this::freeze, this::restore),
+        Section.flat(
+            "lost-doors",
+            out -> out.writeVarint(reopensFrom),
+            in -> reopensFrom = in.readVarint()));
+  }
 
   private Frozen freeze() {
     List<Door> all = List.copyOf(byParty.values());

@@ -21,14 +21,14 @@ abstract sealed class DatedRow extends OrderRow permits NamedRow {
   static final int LAST_DAY = 0xffff;
 
   private static final int CAUSE_BITS = 3;
-private static final FailCause[] CAUSES = FailCause.values();
+  private static final FailCause[] CAUSES = FailCause.values();
 
   private static final RowLayout LAYOUT = new RowLayout(OrderRow.WORDS);
   private static final RowLayout.Field DAY = LAYOUT.bits(16);
   private static final RowLayout.Field DUE_DAY = LAYOUT.bits(16);
   private static final RowLayout.Field FAILED_DAY = LAYOUT.bits(16);
   private static final RowLayout.Field FAIL_CAUSE = LAYOUT.bits(CAUSE_BITS);
-private static final RowLayout.Field CAUSE_BEFORE = LAYOUT.bits(CAUSE_BITS);
+  private static final RowLayout.Field CAUSE_BEFORE = LAYOUT.bits(CAUSE_BITS);
   private static final RowLayout.Field OPENS_WITH_DAY = LAYOUT.flag();
   private static final RowLayout.Field AMENDED = LAYOUT.flag();
   private static final RowLayout.Field KEEPS_HOURS = LAYOUT.flag();
@@ -94,9 +94,13 @@ private static final RowLayout.Field CAUSE_BEFORE = LAYOUT.bits(CAUSE_BITS);
 
   void noteFail(int day, FailCause cause) {
     set(FAILED_DAY, day);
-    set(CAUSE_BEFORE, get(FAIL_CAUSE)); set(FAIL_CAUSE, cause); }
+    set(CAUSE_BEFORE, get(FAIL_CAUSE));
+    set(FAIL_CAUSE, cause);
+  }
 
-void withdrawFail(int dayBefore) { noteFail(dayBefore, get(CAUSE_BEFORE, CAUSES)); }
+  void withdrawFail(int dayBefore) {
+    noteFail(dayBefore, get(CAUSE_BEFORE, CAUSES));
+  }
 
   /** Null unless it has replaced another version. */
   @Nullable EarlierVersions earlier() {
@@ -111,7 +115,9 @@ void withdrawFail(int dayBefore) { noteFail(dayBefore, get(CAUSE_BEFORE, CAUSES)
   void writeDays(ByteWriter out) {
     EarlierVersions earlier = earlier();
     out.writeVarint(day()).writeVarint(dueDay()).writeVarint(failedDay());
-    out.writeByte((int) (get(FAIL_CAUSE) | (get(CAUSE_BEFORE) << CAUSE_BITS)) | (earlier == null ? 0 : HAS_EARLIER));
+    out.writeByte(
+        (int) (get(FAIL_CAUSE) | (get(CAUSE_BEFORE) << CAUSE_BITS))
+            | (earlier == null ? 0 : HAS_EARLIER));
     if (earlier != null) {
       earlier.write(out);
     }
@@ -125,7 +131,8 @@ void withdrawFail(int dayBefore) { noteFail(dayBefore, get(CAUSE_BEFORE, CAUSES)
     setDays(day == 0 ? day() : day, (int) in.readVarint());
     int failedDay = (int) in.readVarint();
     int cause = in.readByte();
-    noteFail(failedDay, CAUSES[cause % (1 << CAUSE_BITS)]); set(CAUSE_BEFORE, (cause & ~HAS_EARLIER) >> CAUSE_BITS);
+    noteFail(failedDay, CAUSES[cause % (1 << CAUSE_BITS)]);
+    set(CAUSE_BEFORE, (cause & ~HAS_EARLIER) >> CAUSE_BITS);
     if ((cause & HAS_EARLIER) != 0) {
       follow(EarlierVersions.read(in));
     }

@@ -173,8 +173,10 @@ final class Days {
       return new Window(row.day(), opensMillis, cutOff(row.day(), second));
     }
     int dueDay = dueDay(row.day(), second, () -> mayBeMatched(row), context.nowMillis());
-    if (row.failedDay() == dueDay && !isOver(dueDay, second, context.nowMillis())) { withdrawFail(row); }
-// Days that it has left behind were judged by the calendar of their time.
+    if (row.failedDay() == dueDay && !isOver(dueDay, second, context.nowMillis())) {
+      withdrawFail(row);
+    }
+    // Days that it has left behind were judged by the calendar of their time.
     int firstDay = context.nowMillis() == row.instructedMillis() ? row.day() : row.dueDay();
     for (int day = calendar().after(Math.max(firstDay - 1, row.failedDay()), 1);
         day <= dueDay && isOver(day, second, context.nowMillis());
@@ -281,26 +283,33 @@ final class Days {
       return;
     }
     row.noteFail(day, cameLater ? FailCause.LATE_INSTRUCTION : causeOf(row));
-journal.record(lastFailOf(row).toAction()); }
+    journal.record(lastFailOf(row).toAction());
+  }
 
-/** Its day has been extended, so it may yet settle on that day. */
-private void withdrawFail(PartyRow row) {
-int day = row.failedDay();
-journal.record(lastFailOf(row).withdrawal());
-EarlierVersions earlier = row.earlier();
-if (earlier != null) { row.follow(earlier.without(day)); }
-row.withdrawFail(IntStream.range(row.day(), day).filter(calendar()::isOpen).max().orElse(0)); }
+  /** Its day has been extended, so it may yet settle on that day. */
+  private void withdrawFail(PartyRow row) {
+    int day = row.failedDay();
+    journal.record(lastFailOf(row).withdrawal());
+    EarlierVersions earlier = row.earlier();
+    if (earlier != null) {
+      row.follow(earlier.without(day));
+    }
+    row.withdrawFail(IntStream.range(row.day(), day).filter(calendar()::isOpen).max().orElse(0));
+  }
 
-private static Fail lastFailOf(PartyRow row) {
-Order.Settle order = row.order();
-return new Fail(row.client(), row.reference().value(), row.failedDay(),
-                row.day(),
-                row.failCause(),
-                order.side(),
-                legIn(Tree.SECURITIES, row),
-                legIn(Tree.CASH, row),
-                String.valueOf(order.names().counterparty()),
-                Subtree.around(order));
+  private static Fail lastFailOf(PartyRow row) {
+    Order.Settle order = row.order();
+    return new Fail(
+        row.client(),
+        row.reference().value(),
+        row.failedDay(),
+        row.day(),
+        row.failCause(),
+        order.side(),
+        legIn(Tree.SECURITIES, row),
+        legIn(Tree.CASH, row),
+        String.valueOf(order.names().counterparty()),
+        Subtree.around(order));
   }
 
   private FailCause causeOf(PartyRow row) {

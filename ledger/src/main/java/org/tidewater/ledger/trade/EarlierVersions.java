@@ -39,9 +39,15 @@ record EarlierVersions(
         days.higher(row.failedDay()) == null ? row.failCause() : before.lastCause);
   }
 
-  EarlierVersions without(int failedDay) { return new EarlierVersions(firstDeadlineMillis, replacedMillis, failedDays.stream().filter(day -> day != failedDay).toList(), lastCause); }
+  EarlierVersions without(int failedDay) {
+    return new EarlierVersions(
+        firstDeadlineMillis,
+        replacedMillis,
+        failedDays.stream().filter(day -> day != failedDay).toList(),
+        lastCause);
+  }
 
-void write(ByteWriter out) {
+  void write(ByteWriter out) {
     out.writeVarint(firstDeadlineMillis).writeVarint(replacedMillis);
     out.writeList(failedDays, (day, to) -> to.writeInt(day)).writeEnum(lastCause);
   }

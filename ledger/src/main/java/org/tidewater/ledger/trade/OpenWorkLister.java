@@ -77,14 +77,15 @@ public final class OpenWorkLister {
     Rows<PartyDetails> frozen = table.rows().freeze();
     NearMisses nearMisses = parties.naming().matching().frozenNearMisses();
     ToIntFunction<PartyRow> holdsOwed = parties.revocations().frozenHoldsOwed();
-FreeBalances balances = parties.book().frozenFreeBalances();
+    FreeBalances balances = parties.book().frozenFreeBalances();
     Predicate<PartyRow> isCovered = row -> balances.covers(requireNonNull(row.order().gives()));
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Tally counts = new Tally();
       for (int slot : frozen.slots().toArray()) {
         PartyRow row = new PartyRow(frozen, slot);
-        PartyViews.Wait wait = PartyViews.waitOf(row, nowMillis, isCovered).owing(holdsOwed.applyAsInt(row), row);
+        PartyViews.Wait wait =
+            PartyViews.waitOf(row, nowMillis, isCovered).owing(holdsOwed.applyAsInt(row), row);
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
           listed.add(new Listed(urgency(stage, row), slot, wait));

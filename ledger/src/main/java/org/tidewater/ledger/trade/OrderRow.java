@@ -59,7 +59,7 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
   private static final LegFields GIVES = LegFields.next();
   private static final LegFields GETS = LegFields.next();
   private static final Field WEIGHT = LAYOUT.bits(16);
-private static final Field SCALED_FOR = LAYOUT.bits(31);
+  private static final Field SCALED_FOR = LAYOUT.bits(31);
   private static final Field REFERENCE_DIGEST = LAYOUT.word();
   private static final Field ARCHIVE_KEY = LAYOUT.word();
 
@@ -119,10 +119,14 @@ private static final Field SCALED_FOR = LAYOUT.bits(31);
     replace(details().giving(fill(GIVES, split, book)));
   }
 
-/** Whether its decimals are known to be right while so many are listed. It only saves looking. */
-boolean isScaledFor(int instruments) { return get(SCALED_FOR) == instruments; }
+  /** Whether its decimals are known to be right while so many are listed. It only saves looking. */
+  boolean isScaledFor(int instruments) {
+    return get(SCALED_FOR) == instruments;
+  }
 
-void noteScaledFor(int instruments) { set(SCALED_FOR, instruments); }
+  void noteScaledFor(int instruments) {
+    set(SCALED_FOR, instruments);
+  }
 
   /** Takes an order that differs only in its securities' decimals. */
   void rescale(Order.Settle order, Book book) {

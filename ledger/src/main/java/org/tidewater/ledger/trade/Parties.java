@@ -42,11 +42,13 @@ public final class Parties {
   private final Allocator allocator;
   private final Readiness readiness;
   private final StartGate gate;
+  private final OldAskers oldAskers;
   private final Naming naming;
   private final Days days;
   private final DateDoors dateDoors;
   private final DateNotes dateNotes;
-  private final Rescaling rescaling; private final Revocations revocations;
+  private final Rescaling rescaling;
+  private final Revocations revocations;
 
   private final PartyTimers timers;
   private final Wakeups wakeups;
@@ -81,7 +83,8 @@ public final class Parties {
             counterparties.replies(),
             dateDoors,
             () -> parents.relay(Tree.SECURITIES).isParentCongested());
-    this.rescaling = new Rescaling(context, this, wakeups.newSweep("sweep-by-decimals")); this.revocations = new Revocations(context, this, wakeups.newSweep("sweep-by-card"));
+    this.rescaling = new Rescaling(context, this, wakeups.newSweep());
+    this.revocations = new Revocations(context, this, wakeups.newSweep());
     this.dues = new Dues(table, book);
     this.allocator =
         new Allocator(context, book, new PartyClaimants(context, table, this::party), hasDesks);
@@ -89,6 +92,7 @@ public final class Parties {
     this.gate =
         new StartGate(
             context, table, relays, lag, row -> party(row).resume(), row -> party(row).withdraw());
+    this.oldAskers = new OldAskers(context, table, gate, wakeups.newSweep());
     this.views = new PartyViews(this, context);
     this.naming = new Naming(context, this, archive, lag, counterparties);
     this.arrivals = new Arrivals(context, this, timers, wakeups, archive);
@@ -111,6 +115,9 @@ public final class Parties {
 
   /** For one that may be waiting in an order that follows its hash. */
   void rehash(PartyRow row, HashLock hash) {
+    if (row.asksLate()) {
+      gate.answered(row);
+    }
     table.rehash(row, hash);
     timers.file(row);
     gate.rehashed(row);
@@ -181,9 +188,11 @@ public final class Parties {
     return dateNotes;
   }
 
-  Revocations revocations() { return revocations; }
+  Revocations revocations() {
+    return revocations;
+  }
 
-Days days() {
+  Days days() {
     return days;
   }
 
@@ -281,11 +290,14 @@ Days days() {
   }
 
   public void runTimers() {
-    wakeups.runTimers(); rescaling.runTimers(); revocations.runTimers();
+    wakeups.runTimers();
+    rescaling.runTimers();
+    revocations.runTimers();
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();
     allocator.runTimers();
+    oldAskers.runTimers();
     gate.runTimers();
     naming.matching().runTimers();
     dateDoors.runTimers();
@@ -311,7 +323,8 @@ Days days() {
     sections.add(arrivals.section());
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
-    sections.addAll(wakeups.sections()); sections.add(revocations.section());
+    sections.add(wakeups.section());
+    sections.add(revocations.section());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));

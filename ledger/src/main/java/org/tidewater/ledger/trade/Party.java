@@ -102,7 +102,8 @@ final class Party implements Holder.Owner {
   }
 
   @Override
-  public void tell(Message.Down message) { parties.revocations().placeHolds(row);
+  public void tell(Message.Down message) {
+    parties.revocations().placeHolds(row);
     switch (message) {
       case Message.Ready ready -> onReady(ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(locked);
@@ -378,7 +379,10 @@ final class Party implements Holder.Owner {
     advance();
   }
 
-  Result changeHold(Control.Hold change, Subtree sender) { if (parties.revocations().placeHolds(row)) { parties.setTimer(row, context.nowMillis()); }
+  Result changeHold(Control.Hold change, Subtree sender) {
+    if (parties.revocations().placeHolds(row)) {
+      parties.setTimer(row, context.nowMillis());
+    }
     return !change.held() && parties.naming().isRevoked(row)
         ? new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE)
         : row.hold().change(change, sender, this::setHold);

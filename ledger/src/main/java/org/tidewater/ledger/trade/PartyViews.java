@@ -23,12 +23,20 @@ import org.tidewater.protocol.value.Tree;
 /** A party that has no outcome yet, as its client sees it. */
 final class PartyViews {
   /** What a view needs besides the row. */
-  record Wait(Status status, Standing.Cause cause, long pausedUntilMillis, int holdsOwed) { Wait(Status status, Standing.Cause cause) { this(status, cause, 0, 0); }
+  record Wait(Status status, Standing.Cause cause, long pausedUntilMillis, int holdsOwed) {
+    Wait(Status status, Standing.Cause cause) {
+      this(status, cause, 0, 0);
+    }
 
-/** As it will be once it has taken so many holds from {@link Revocations}. */
-Wait owing(int holds, PartyRow row) {
-if (holds == 0) { return this; }
-return status == Status.LOCKED || row.phase() == Phase.ENDING ? new Wait(status, cause, 0, holds) : new Wait(Status.HELD, row.hold().heldBy(Subtree.WHOLE).cause(), 0, holds); }
+    /** As it will be once it has taken so many holds from {@link Revocations}. */
+    Wait owing(int holds, PartyRow row) {
+      if (holds == 0) {
+        return this;
+      }
+      return status == Status.LOCKED || row.phase() == Phase.ENDING
+          ? new Wait(status, cause, 0, holds)
+          : new Wait(Status.HELD, row.hold().heldBy(Subtree.WHOLE).cause(), 0, holds);
+    }
   }
 
   private static final Wait LOCKED = new Wait(Status.LOCKED, Standing.Cause.NETWORK);
@@ -49,7 +57,9 @@ return status == Status.LOCKED || row.phase() == Phase.ENDING ? new Wait(status,
   }
 
   Wait waitOf(PartyRow row) {
-    return waitOf(row, context.nowMillis(), payer -> payer.stake(parties.book()).isCovered()).owing(parties.revocations().holdsOwedBy(row), row); }
+    return waitOf(row, context.nowMillis(), payer -> payer.stake(parties.book()).isCovered())
+        .owing(parties.revocations().holdsOwedBy(row), row);
+  }
 
   /**
    * One that waits for its counterparty is not told when its account is emptied, since to withdraw
@@ -110,15 +120,24 @@ return status == Status.LOCKED || row.phase() == Phase.ENDING ? new Wait(status,
   Instruction of(PartyRow row, Abridgement abridgement) {
     Order.Settle order = row.order(abridgement);
     // An abridged block's accounts are not visited.
-    Wait wait = order.weight() < row.weight() ? waitOf(row, context.nowMillis()).owing(parties.revocations().holdsOwedBy(row), row) : waitOf(row);
+    Wait wait =
+        order.weight() < row.weight()
+            ? waitOf(row, context.nowMillis()).owing(parties.revocations().holdsOwedBy(row), row)
+            : waitOf(row);
     return of(row, row.reference(), order, wait);
   }
 
   /** For a frozen row, any thread may call it, and {@link #dueMillis}. */
   Instruction of(PartyRow row, Reference reference, Order order, Wait wait) {
     HoldState hold = row.hold();
-for (int left = wait.holdsOwed(); left > 0; left--) { hold = hold.heldBy(Subtree.WHOLE); }
-Standing standing = new Standing(wait.cause(), hold.isHeld(), hold.revision(),
+    for (int left = wait.holdsOwed(); left > 0; left--) {
+      hold = hold.heldBy(Subtree.WHOLE);
+    }
+    Standing standing =
+        new Standing(
+                wait.cause(),
+                hold.isHeld(),
+                hold.revision(),
                 row.priority(),
                 row.priorityRevision(),
                 legToCome(row),

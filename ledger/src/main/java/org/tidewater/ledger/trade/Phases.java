@@ -13,7 +13,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
     parties.revocations().placeHolds(row);
-parties.lostWork().takeLegs(row);
+    parties.lostWork().takeLegs(row);
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING);
     if (parties.rescaling().isAwaitedBy(row) && row.isOpen() && !row.hasLock()) {
       parties.rescaling().advance(row);

@@ -61,8 +61,10 @@ final class Readiness {
       probeFor(newsMillis(row));
     }
     // Most are answered within a margin, and then nothing shows that they had a priority. No news
-    // has to come down to an internal trade, so one late PING is enough.
-    lookAfter(row, (isInternal ? Patience.MARGINS - MARGINS_TO_SHOW : 1) * marginMillis());
+    // has to come down to a trade that the parent decides, so one late PING is enough.
+    lookAfter(
+        row,
+        (row.scope().stepsUp() == 1 ? Patience.MARGINS - MARGINS_TO_SHOW : 1) * marginMillis());
   }
 
   /** Its counterparty has answered, or this side has kept it waiting. */
@@ -157,7 +159,10 @@ final class Readiness {
         Math.max(row.stalledMillis(), stalledMillis(row))
             + Backoff.LONGEST_MILLIS
             + 2 * marginMillis();
-    long lagMillis = row.scope().isInternal() ? lag.parentMillis() : lag.millis(row.route());
+    long lagMillis =
+        row.scope().isInternal()
+            ? lag.inHouse().millis(row.scope().stepsUp())
+            : lag.millis(row.route());
     return row.has(IN) && 2 * lagMillis >= marginMillis()
         ? Math.max(
             afterStallMillis, row.askedMillis() + patienceMillis() + LAGS_OF_PATIENCE * lagMillis)
@@ -167,7 +172,7 @@ final class Readiness {
   /** A PONG speaks of the whole way to the roots, which is no excuse for an internal trade. */
   private long stalledMillis(PartyRow row) {
     if (row.scope().isInternal()) {
-      return lag.isParentStalled() ? context.nowMillis() : 0;
+      return lag.isStalledWithin(row.scope().stepsUp()) ? context.nowMillis() : 0;
     }
     return lag.stalledMillis(row.route());
   }
@@ -184,7 +189,8 @@ final class Readiness {
       row.setLook(0);
       if (millis > 0) {
         if (row.scope().isInternal()) {
-          lag.probeParent();
+          lag.inHouse().probe(row.scope().stepsUp());
+          millis = row.scope().stepsUp() > 1 ? Math.min(millis, marginMillis()) : millis;
         } else {
           probeFor(millis);
         }

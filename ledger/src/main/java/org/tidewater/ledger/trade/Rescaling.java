@@ -1,8 +1,8 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 
@@ -16,23 +16,44 @@ final class Rescaling {
 
   private final Sweep sweep;
 
-Rescaling(Context context, Parties parties, Sweep sweep) { this.sweep = sweep;
+  Rescaling(Context context, Parties parties, Sweep sweep) {
+    this.sweep = sweep;
     this.context = context;
     this.parties = parties;
     context.whenInstrumentsAreListed(this::reviewAll);
   }
 
-private void reviewAll() { sweep.start(); runTimers(); parties.naming().matching().lookAgainSoon(); }
+  private void reviewAll() {
+    sweep.start();
+    runTimers();
+    parties.naming().matching().lookAgainSoon();
+  }
 
-void runTimers() { sweep.run(context.nowMillis(), slot -> { PartyRow row = parties.table().at(slot); if (row.isOpen() && isAwaitedBy(row)) { parties.setTimer(row, context.nowMillis()); } }); }
+  void runTimers() {
+    sweep.run(
+        context.nowMillis(),
+        slot -> {
+          PartyRow row = parties.table().at(slot);
+          if (row.isOpen() && isAwaitedBy(row)) {
+            parties.setTimer(row, context.nowMillis());
+          }
+        });
+  }
 
-/** A quantity that would pass 63 bits stays as it is. Nobody can hold so much. */
-boolean isAwaitedBy(PartyRow row) {
-int listed = context.rulebook().instruments().size();
-if (row.isScaledFor(listed)) { return false; }
-boolean awaits = (isListedOtherwise(row, Direction.OUT) || isListedOtherwise(row, Direction.IN)) && !asListed(row).equals(row.order());
-if (!awaits) { row.noteScaledFor(listed); }
-return awaits; }
+  /** A quantity that would pass 63 bits stays as it is. Nobody can hold so much. */
+  boolean isAwaitedBy(PartyRow row) {
+    int listed = context.rulebook().instruments().size();
+    if (row.isScaledFor(listed)) {
+      return false;
+    }
+    boolean awaits =
+        (isListedOtherwise(row, Direction.OUT) || isListedOtherwise(row, Direction.IN))
+            && !asListed(row).equals(row.order());
+    if (!awaits) {
+      row.noteScaledFor(listed);
+    }
+    return awaits;
+  }
 
   private boolean isListedOtherwise(PartyRow row, Direction direction) {
     return row.has(direction) && !asListed(row.asset(direction)).equals(row.asset(direction));

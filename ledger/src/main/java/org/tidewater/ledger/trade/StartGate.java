@@ -68,7 +68,7 @@ final class StartGate {
     this.pacer = new Pacer(context, table, lag);
 
     for (Route route : Route.values()) {
-      crowds.put(route, new Crowd(context, table, () -> lag.queueMillis(route)));
+      crowds.put(route, new Crowd(context, table, lag, route));
     }
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
     this.noRoomInSecurities = new CrowdedOut(context, table, Tree.SECURITIES);
@@ -88,7 +88,7 @@ final class StartGate {
     } else if (row.has(IN) && relay(row.tree(IN)).isParentCongested()) {
       stranded.add(row.tree(IN), table.enrol(row));
     } else if (row.has(IN) && isCrowdedOut(row)) {
-      crowdedOut(row.tree(IN)).add(row);
+      crowdedOut(row.tree(IN)).join(row, withdraw);
       row.dropTag();
       someMayWait = true;
       return Phase.NO_ROOM;
@@ -115,6 +115,10 @@ final class StartGate {
     if (isLate(row) && row.scope().stepsUp() != 0) {
       crowdedOut(row.tree(IN)).asks(row);
     }
+  }
+
+  boolean needsMoreAskers() {
+    return someMayWait && (noRoomInSecurities.needsMoreAskers() || noRoomInCash.needsMoreAskers());
   }
 
   /** Its EXPECT has ended. */
@@ -273,6 +277,10 @@ final class StartGate {
             () ->
                 Frozen.inOrder(crowds.values().stream().map(Crowd::freeze).toArray(Frozen[]::new)),
             in -> crowds.values().forEach(crowd -> crowd.restore(in))),
+        Section.flat(
+            "standing-lags",
+            out -> crowds.values().forEach(crowd -> crowd.writeStandingLag(out)),
+            in -> crowds.values().forEach(crowd -> crowd.restoreStandingLag(in))),
         Section.flat("starting-pace", pace::write, pace::restore),
         pacer.section());
   }

@@ -14,7 +14,8 @@ final class Wakeups {
   private final PartyTable table;
   private final PartyTimers timers;
   private final Days days;
-  private final List<Sweep> sweeps = new ArrayList<>(); private final List<Section> sections = new ArrayList<>(); private final Sweep byExpiry;
+  private final List<Sweep> sweeps = new ArrayList<>();
+  private final Sweep byExpiry;
   private final Sweep byCalendar;
 
   Wakeups(Context context, PartyTable table, PartyTimers timers, Days days) {
@@ -22,17 +23,29 @@ final class Wakeups {
     this.context = context;
     this.table = table;
     this.timers = timers;
-    byExpiry = newSweep("sweep-by-expiry");
-    byCalendar = newSweep("sweep-by-calendar");
+    byExpiry = newSweep();
+    byCalendar = newSweep();
     context.whenTheCalendarChanges(() -> start(byCalendar));
   }
 
-/** Over the parties. Its caller starts it and runs it, and this stores it. */
-Sweep newSweep(String tag) { Sweep sweep = new Sweep(slot -> table.at(slot).number()); sweeps.add(sweep); sections.add(sweep.section(tag)); return sweep; }
+  /** Over the parties. Its caller starts it and runs it, and this stores it. */
+  Sweep newSweep() {
+    Sweep sweep = new Sweep(slot -> table.at(slot).number());
+    sweeps.add(sweep);
+    return sweep;
+  }
 
-void add(PartyRow row) { for (Sweep sweep : sweeps) { sweep.add(row.slot()); } }
+  void add(PartyRow row) {
+    for (Sweep sweep : sweeps) {
+      sweep.add(row.slot());
+    }
+  }
 
-void remove(PartyRow row) { for (Sweep sweep : sweeps) { sweep.remove(row.slot()); } }
+  void remove(PartyRow row) {
+    for (Sweep sweep : sweeps) {
+      sweep.remove(row.slot());
+    }
+  }
 
   /** Those that sleep until an expiry that has now come forward are to wake for the new one. */
   void widen(Command.Widen widen) {
@@ -66,7 +79,15 @@ void remove(PartyRow row) { for (Sweep sweep : sweeps) { sweep.remove(row.slot()
     }
   }
 
-long nextTimerMillis() { long millis = Timers.NEVER; for (Sweep sweep : sweeps) { millis = Math.min(millis, sweep.nextMillis()); } return millis; }
+  long nextTimerMillis() {
+    long millis = Timers.NEVER;
+    for (Sweep sweep : sweeps) {
+      millis = Math.min(millis, sweep.nextMillis());
+    }
+    return millis;
+  }
 
-List<Section> sections() { return sections; }
+  Section section() {
+    return Sweep.section("party-sweeps", sweeps);
+  }
 }

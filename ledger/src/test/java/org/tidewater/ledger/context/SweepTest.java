@@ -28,8 +28,8 @@ class SweepTest {
     Sweep restored = new Sweep(slot -> ROWS - slot);
     left.forEach(number -> restored.add(ROWS - number));
     ByteWriter stored = new ByteWriter();
-    sweep.section("sweep").freezer().get().writeTo(stored);
-    restored.section("sweep").restorer().accept(new ByteReader(stored.toArray()));
+    Sweep.section("sweep", List.of(sweep)).freezer().get().writeTo(stored);
+    Sweep.section("sweep", List.of(restored)).restorer().accept(new ByteReader(stored.toArray()));
     while (restored.isUnderWay()) {
       restored.run(restored.nextMillis(), slot -> visited.add(ROWS - slot));
     }

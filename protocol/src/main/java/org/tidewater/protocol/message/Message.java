@@ -284,6 +284,12 @@ public sealed interface Message {
     }
   }
 
+  /** From a sub-fund: what is the lag on so many links above its parent? From level 2. */
+  record Sound(int links) implements Probe {}
+
+  /** The answer. */
+  record Sounded(int links, int lagMillis) implements Probe {}
+
   /** The cash root's clock has reached this time, and every earlier decision has been sent. */
   record Watermark(Cutoff reached) implements Across {}
 

@@ -44,7 +44,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 0, 0, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9
+    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
@@ -121,6 +121,8 @@ public final class MessageCodec {
       case Message.Speaks m -> out.writeByte(22).writeByte(m.level()).writeByte(m.routeLevel());
       case Message.Allowance m -> out.writeByte(15).writeEnum(m.tree()).writeInt(m.expects());
       case Message.Ping m -> out.writeByte(m.asksOnward() ? 21 : 16).writeInt(m.lagMillis());
+      case Message.Sound m -> out.writeByte(28).writeByte(m.links());
+      case Message.Sounded m -> out.writeByte(29).writeByte(m.links()).writeInt(m.lagMillis());
       case Message.Pong m ->
           out.writeByte(17)
               .writeInt(m.tradeMillis())
@@ -276,6 +278,8 @@ public final class MessageCodec {
       case 14 -> new Watermark(Cutoff.read(in));
       case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
       case 16 -> new Message.Ping(in.readInt());
+      case 28 -> new Message.Sound(in.readByte());
+      case 29 -> new Message.Sounded(in.readByte(), in.readInt());
       case 17 -> new Message.Pong(in.readInt(), in.readInt(), in.readInt());
       case 20 -> new Message.Matched(Attempt.read(in), Tag.read(in), memo(in, marked));
       case 21 -> new Message.Ping(in.readInt(), true);

@@ -107,6 +107,8 @@ class MessageCodecTest {
     Address address = new Address(bits);
     List<Message> messages =
         List.of(
+            new Message.Sound(2),
+            new Message.Sounded(2, 900),
             new Message.Borrow(7),
             new Message.Lent(address, isLast),
             new Message.Returned(address),
@@ -114,7 +116,7 @@ class MessageCodecTest {
             new Message.Inside(address));
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(5, 10, 9, 17, 9);
+        .containsExactly(2, 6, 5, 10, 9, 17, 9);
   }
 
   @Property

@@ -323,12 +323,12 @@ final class DatedTrades {
     }
     for (String ledger : List.of(SELLER, BUYER)) {
       List<String> fails =
-          cluster
-              .books(simulation.ledger(ledger))
-              .postings()
-              .actions(0, Long.MAX_VALUE)
-              .map(JournalLine.Acted::action)
-              .filter(Fail::isIn)
+          Fail.standing(() ->
+                  cluster
+                      .books(simulation.ledger(ledger))
+                      .postings()
+                      .actions(0, Long.MAX_VALUE)
+                      .map(JournalLine.Acted::action))
               .map(Action::subject)
               .toList();
       if (Set.copyOf(fails).size() < fails.size()) {

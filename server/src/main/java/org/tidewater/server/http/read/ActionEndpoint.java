@@ -111,7 +111,11 @@ public final class ActionEndpoint {
           Subtree desk = caller.subtree();
           Consumer<Consumer<SettlementFail>> source =
               each ->
-                  Fail.standing(() -> journal.actions(Math.max(fromMillis, journal.keptFromMillis()), Long.MAX_VALUE).map(JournalLine.Acted::action))
+                  Fail.standing(() ->
+                          journal
+                              .actions(
+                                  Math.max(fromMillis, journal.keptFromMillis()), Long.MAX_VALUE)
+                              .map(JournalLine.Acted::action))
                       .filter(visible.or(fail -> desk.covers(Fail.of(fail).accounts())))
                       .map(Fail::of)
                       .filter(fail -> fail.day() >= first && fail.day() <= last)
