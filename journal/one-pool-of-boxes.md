@@ -1,5 +1,7 @@
 # One pool of boxes for an institution
 
+[Trunks](one-trunk.md) have since replaced this, except for pairs that have a card of 0.4.0.
+
 ## The problem
 
 Each fund kept its own spare boxes, and [a custodian sorted trades by them](bugs/custodian-sorts-trades-by-fund.md). The options were argued, and only the last was built.

@@ -27,15 +27,16 @@ This is from reading the code. "Open" marks what can still depend on the split.
 | | Cut-off | Taken from the root's message, or from the payer's clock. A bid's is rounded to a second. **Open:** a payment's is not, so it shows a fund's clock and depth |
 | | Proof | A MAC under the pair's key, or noise |
 | | Via | An institution gives none |
-| BOX, SHUT | A box's address | From [one pool](one-pool-of-boxes.md). **Open:** [its age](bugs/box-age-sorts-trades-by-fund.md) |
-| | A door's address | From a key. **Open:** [when it opens](bugs/doors-show-cards.md), and that each fund's card has one |
+| BOX, SHUT | A box's address | Random, and opened by the top ledger for [a trunk](one-trunk.md). Its age shows only a pair of institutions |
+| | A door's address | From the two institutions' keys. It opens when the first of their ledgers adds a card |
 | NOTE | Address | The receiver's box or door, as above |
 | | Envelope | Sealed, and of one size |
-| Inside a note | Level, epochs, counts, backlog, boxes | They are the pair's own. A fund's card has already shown the fund to that counterparty |
+| Inside a note | Level, epochs, counts, backlog, boxes | They are the trunk's, and count all its pairs together |
+| | A parcel's kind, pair and tag | Only the other institution sees them. A fund's card has already shown the fund to it. **Open:** a rebuilt ledger sends one call for each card |
 | | An offer, and the answers to it | The trade's summed terms, with no account, reference or reason |
 | PING | Lag | Measured on this link only. Only a fund asks onward |
 | SPEAKS | Levels | The institution's own release |
-| BORROW, LENT, RETURNED, KNOCK, INSIDE | | They never leave |
+| INSTITUTION, JOIN, PARCEL, CARRIED, BORROW, LENT, RETURNED, KNOCK, INSIDE | | They never leave |
 | RESUMED, ECHO | Asset | They follow the institution's own rebuild, or its parent's restated debit |
 | SEEK, and testimony | Hash, leg | **Open:** [a parent that is rebuilt with it](bugs/rebuilt-together.md) |
 | Frames of a link | Positions, nonces, times | The link's own. **Open:** a SYNC shows that somebody below [is reading](bugs/side-channels.md) |

@@ -51,7 +51,7 @@
 #define FEWEST  4
 #define KEPT    8
 #define RETRIES 2
-/* The boxes that fit beside a body: at least 2. */
+/* The boxes that fit beside a body: at least 1. */
 #ifndef BESIDE
 #define BESIDE 4
 #endif
@@ -85,6 +85,7 @@ hidden byte count, box, isReplay;
 #define waiting(k) (mustReach[k] || queued[k])
 #define wanted (FEWEST + backlog[me])
 #define lacking (wanted - (fresh[me] - oldest[me]))
+#define saving (unsent(me) && owes[me] && fresh[me] - oldest[me] >= FEWEST)
 #define mayAnswer(k) (!borrowing[k] && owes[k] && len(stock[k]) > 0)
 #define still (len(path[0]) + len(path[1]) == 0 && !mayAnswer(0) && !mayAnswer(1) && ready[1] && \
                !borrowing[0] && !borrowing[1])
@@ -120,7 +121,7 @@ inline advance(answers) {
   :: errand[me] == ASK && len(stock[me]) > 0 -> errand[me] = 0; sent[me] = 0; count = FEWEST; post(ASK)
   :: unsent(me) && theirs[me] && len(stock[me]) > with(KEEP_LAST_BOX) ->
      count = (lacking > BESIDE -> BESIDE : (lacking > 0 -> lacking : 0)); post(BODY); sent[me]++
-  :: len(stock[me]) > 0 && (owes[me] && answers || lacking >= wanted / 2) ->
+  :: len(stock[me]) > 0 && (owes[me] && answers || lacking >= wanted / 2 && !saving) ->
      count = (lacking > 0 -> lacking : len(stock[me]) == 1 && with(KEEP_LAST_BOX)); post(GRANT)
   :: true -> break  /* in a d_step the first choice that can be taken is */
   od;

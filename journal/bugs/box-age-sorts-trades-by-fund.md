@@ -12,15 +12,8 @@ A pair keeps the four boxes that it was last given, while the pool turns over. S
 
 ## Fix
 
-Open, and none of these has been tried.
-
-| Idea | Obstacle |
-|---|---|
-| Keep some spare boxes for much longer | A pair's boxes are still all older than its last trade |
-| Renew every pair's boxes as the pool turns over | Two notes a pair at each turn, which a busy institution makes every second |
-| A pool for each quiet pair to draw on, apart from the busy ones | It turns over too, only more slowly |
-| One channel between two institutions, for all their funds | It needs a new kind of card, and a seal inside the seal. It would also end [the leak of doors](doors-show-cards.md), so it is the next step |
+All the ledgers of two institutions share [one trunk](../one-trunk.md), so a chain is now a pair of institutions. That page has the cost. A pair that still has a card of 0.4.0 keeps its own channel, and the leak.
 
 ## Test
 
-`FundsMailTest.aBoxDoesNotShowWhenItsPairLastSpoke` is expected to fail.
+`TrunkTest.aBoxDoesNotShowWhenItsPairLastSpoke`.

@@ -12,10 +12,9 @@ A door's address follows from the pair's key, and must be open before the other 
 
 ## Fix
 
-Open. Delaying doors mixes nothing when funds add cards days apart. A call made as the card is added would part the door from any trade, but costs eight boxes at the root for every idle pair.
-
-One door for a whole institution would end it, and needs a new kind of card.
+An institution has one door for each other institution, at [their trunk](../one-trunk.md). A second fund that adds a card opens nothing, and after a hub's rebuild only the trunk calls.
+A ledger that began under 0.4.0 also opens each pair's own door, until it has rotated its card and retired the old one.
 
 ## Test
 
-`FundsMailTest.aFirstCallDoesNotShowWhichFundAddedTheCard` is expected to fail.
+`TrunkTest.aFirstCallDoesNotShowWhichFundAddedTheCard` and `neitherDoorsNorCallsNorARebuildOfTheCustodianShowWhoTalks`.

@@ -164,7 +164,10 @@ final class Trees implements Recovery.Children {
     switch (message) {
       case Message.Allowance allowance when find(allowance.tree()) != null ->
           relay(allowance.tree()).fromParent(sender, allowance);
-      case Message.Speaks speaks -> context.levels().hear(sender.neighbour(), speaks);
+      case Message.Speaks speaks -> {
+        context.levels().hear(sender.neighbour(), speaks);
+        mailbox.house().heard(sender);
+      }
       case Message.Mail mail -> mailbox.receive(sender, mail);
       case Message.Probe probe -> lag.receive(sender, probe);
       case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->

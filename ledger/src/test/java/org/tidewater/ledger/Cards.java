@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.view.Directory;
@@ -26,13 +27,24 @@ final class Cards {
         new CardKey(ledger.hashCode(), generation, 0, 0));
   }
 
+  /** Without this, cards are as 0.4.0 made them, and each pair has a channel of its own. */
+  static TestNetwork withInstitutionKeys(TestNetwork net) {
+    for (String name : net.ledgers.keySet()) {
+      net.apply(name, new Command.SealKey(new Secret(name.hashCode(), 1, 2, 3)));
+    }
+    net.pass(1);
+    return net;
+  }
+
   static void exchange(TestNetwork net, String one, String other) {
     assertThat(add(net, one, newest(net, other))).isEqualTo(Result.DONE);
     assertThat(add(net, other, newest(net, one))).isEqualTo(Result.DONE);
   }
 
-  static Card newest(TestNetwork net, String ledger) {
-    return of(ledger, net.ledgers.get(ledger).directory().generation());
+  static Card newest(TestNetwork net, String ledger, String... aliases) {
+    Directory directory = net.ledgers.get(ledger).directory();
+    Card card = of(ledger, directory.generation(), aliases);
+    return directory.institution() == null ? card : card.within(directory.institution());
   }
 
   static Result add(TestNetwork net, String ledger, Card card) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Field;
@@ -31,7 +30,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 
-/** From outside, an institution's mail is one party's, however many funds it has. */
+/** Funds with cards of 0.4.0, whose pairs have channels of their own. See {@link TrunkTest}. */
 class FundsMailTest {
   private static final List<String> FUNDS = List.of("fund1", "fund2", "deep");
 
@@ -185,25 +184,6 @@ class FundsMailTest {
   }
 
   @Test
-  @ExpectedToFail(value = "doors-show-cards", withExceptions = AssertionError.class)
-  void aFirstCallDoesNotShowWhichFundAddedTheCard() {
-    Cards.exchange(net, "fund1", "beta");
-    net.pass(3_000);
-    net.hops.clear();
-    Cards.exchange(net, "fund2", "beta");
-    net.pass(3_000);
-    List<Message> burst = net.hops.stream().map(Hop::message).toList();
-
-    net.instruct("beta", saleTo("fund2"));
-    net.pass(3_000);
-
-    assertThat(net.hops)
-        .filteredOn(hop -> hop.toString().equals("cust1>alpha Note"))
-        .noneMatch(
-            hop -> burst.contains(new Message.Box(((Message.Note) hop.message()).address())));
-  }
-
-  @Test
   void siblingsThatSpokeBeforeTheUpgradeFindEachOtherAfterARebuild() {
     net = TestNetwork.ofTheFirstLevel();
     Cards.exchange(net, "fund1", "fund2");
@@ -220,29 +200,6 @@ class FundsMailTest {
     net.pass(3_000);
 
     assertThat(other.heard).contains("fund1 7");
-  }
-
-  @Test
-  @ExpectedToFail(value = "box-age-sorts-trades-by-fund", withExceptions = AssertionError.class)
-  void aBoxDoesNotShowWhenItsPairLastSpoke() {
-    Correspondent beta = new Correspondent(net, "beta");
-    for (String ledger : List.of("alpha", "fund1")) {
-      Cards.exchange(net, new Correspondent(net, ledger).name, "beta");
-    }
-    beta.send("fund1", 0);
-    net.pass(10_000);
-    List<Message> early = net.hops.stream().map(Hop::message).toList();
-    beta.sendRange("alpha", 0, 1_000);
-    net.pass(10_000);
-    net.hops.clear();
-
-    beta.sendRange("fund1", 1, 3);
-    net.pass(3_000);
-
-    assertThat(net.hops)
-        .filteredOn(hop -> hop.toString().equals("cust1>alpha Note"))
-        .anyMatch(
-            hop -> !early.contains(new Message.Box(((Message.Note) hop.message()).address())));
   }
 
   private void assertAreRefused(String one, String other) {

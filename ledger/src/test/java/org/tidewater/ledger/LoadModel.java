@@ -200,6 +200,7 @@ final class LoadModel {
   LoadModel byName(boolean withCommonIds) {
     byName = true;
     hasCommonIds = withCommonIds;
+    Cards.withInstitutionKeys(net);
     for (int one = 0; one < institutions; one++) {
       for (int other = 0; other < one; other++) {
         Cards.exchange(net, "i" + one, "i" + other);

@@ -35,7 +35,7 @@ abstract class NamedDesks {
   /** Long enough for a pair's first notes, and far shorter than a guess. */
   static final long NOTES_MILLIS = 1_500;
 
-  final TestNetwork net = TestNetwork.standard();
+  final TestNetwork net = Cards.withInstitutionKeys(TestNetwork.standard());
   final Deadline deadline;
 
   NamedDesks() {
@@ -55,8 +55,8 @@ abstract class NamedDesks {
   }
 
   private void introduce(String one, String other) {
-    Cards.add(net, one, Cards.of(other, 1, bicOf(other)));
-    Cards.add(net, other, Cards.of(one, 1, bicOf(one)));
+    Cards.add(net, one, Cards.newest(net, other, bicOf(other)));
+    Cards.add(net, other, Cards.newest(net, one, bicOf(one)));
   }
 
   /** An instruction by name, of ten shares for 100 euros unless it is changed. */

@@ -101,17 +101,18 @@ class OnePartyTest {
 
   private static final class Run {
     private final TestNetwork net =
-        new TestNetwork(
-            Limits.DEFAULT,
-            "cust1 M -",
-            "bank1 - C",
-            "alpha cust1 bank1",
-            "beta M C",
-            "gamma M C",
-            "delta M C",
-            "fund1 alpha alpha",
-            "fund2 alpha alpha",
-            "deep fund2 fund2");
+        Cards.withInstitutionKeys(
+            new TestNetwork(
+                Limits.DEFAULT,
+                "cust1 M -",
+                "bank1 - C",
+                "alpha cust1 bank1",
+                "beta M C",
+                "gamma M C",
+                "delta M C",
+                "fund1 alpha alpha",
+                "fund2 alpha alpha",
+                "deep fund2 fund2"));
     private final List<String> seen = new ArrayList<>();
     private int references;
 
@@ -156,9 +157,12 @@ class OnePartyTest {
     private static String termsOf(Message message) {
       return switch (message) {
         case Message.Expect expect ->
-            " " + expect.terms() + expect.via() + (expect.tag().isPresent() ? " bid" : "");
+            " "
+                + expect.terms()
+                + expect.via().isPresent()
+                + (expect.tag().isPresent() ? " bid" : "");
         case Message.Lock lock ->
-            " " + lock.terms() + lock.via() + (lock.tag().isPresent() ? " bid" : "");
+            " " + lock.terms() + lock.via().isPresent() + (lock.tag().isPresent() ? " bid" : "");
         case Message.Settled settled -> " " + settled.balance();
         case Message.Probe probe -> " " + probe;
         default -> "";

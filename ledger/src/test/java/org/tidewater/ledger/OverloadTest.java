@@ -417,7 +417,7 @@ class OverloadTest {
 
   /** No link lags here: the pair's channel is what cannot carry them. */
   @ParameterizedTest
-  @ValueSource(ints = {15, 30})
+  @ValueSource(ints = {15, 20, 30})
   void norDoesOneBetweenTwoDesks(int commitMillis) {
     LoadModel model =
         new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
@@ -25,6 +26,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.network.client.Introductions;
 import org.tidewater.network.topology.TopologyFile;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import picocli.CommandLine.Command;
@@ -178,7 +180,11 @@ public final class CounterpartyCommand {
       CounterpartyCard card = one.card();
       return List.of(
           one.name(),
-          card == null ? "" : String.join(" ", card.aliases()),
+          card == null
+              ? ""
+              : card.aliases().stream()
+                  .filter(alias -> !Card.isInstitution(alias))
+                  .collect(Collectors.joining(" ")),
           Json.name(one.state()),
           card == null ? "" : card.generation().toString(),
           String.valueOf(one.unacknowledged()));

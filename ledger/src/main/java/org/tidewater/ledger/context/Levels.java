@@ -72,6 +72,10 @@ public final class Levels {
         : null;
   }
 
+  public boolean hasHeardAny() {
+    return !heard.isEmpty();
+  }
+
   public void hear(LedgerName neighbour, Speaks speaks) {
     heard.put(neighbour, speaks);
     review();

@@ -94,6 +94,10 @@ public final class RunningDigest {
               case Message.Returned m -> 49 + m.address().bits();
               case Message.Knock m -> 50 + m.own().bits() * ODD + m.theirs().bits();
               case Message.Inside m -> 51 + m.door().bits();
+              case Message.Institution m -> (m.isOriginal() ? 55 : 56) + m.key().word0();
+              case Message.Join m -> 57 + m.circuit() * ODD + m.institution().word0();
+              case Message.Parcel m -> 58 + m.circuit() + m.contents().hashCode();
+              case Message.Carried m -> 59 + m.circuit() * ODD + m.fate().name().length();
               case Message.Seek m -> 64 + m.leg().amount().units();
               case Message.Echo m -> 66 + m.asset().packed();
               case Message.Unseen m -> 65 + m.sought().leg().amount().units();

@@ -2,6 +2,7 @@ package org.tidewater.ledger.mail;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
@@ -27,6 +28,16 @@ public final class House {
 
     /** The counterparty of the door with this label is in this institution. */
     void isInside(int label);
+
+    void fromFund(Link fund, Message.OfCircuits message);
+
+    void fromParent(Message.OfCircuits message);
+
+    /** A fund has said that it takes such mail. */
+    void met(Link fund);
+
+    /** The link to this fund's parent has lost messages. */
+    void lostParent();
   }
 
   /** The label of a box that nobody has been given. */
@@ -51,6 +62,30 @@ public final class House {
 
   private boolean isSpokenOn(Link link) {
     return context.levels().with(link.neighbour()) >= Message.InHouse.LEVEL;
+  }
+
+  /** That neighbour has said what it speaks. */
+  public void heard(Link neighbour) {
+    if (funds().anyMatch(neighbour::equals)) {
+      listener.met(neighbour);
+    }
+  }
+
+  /** Those that take such mail. */
+  public Stream<Link> funds() {
+    return mailbox.isInstitution()
+        ? links.all().stream().filter(link -> mailbox.childOn(link) != null && isSpokenOn(link))
+        : Stream.empty();
+  }
+
+  void reopenedAbove() {
+    if (context.config().isFund()) {
+      listener.lostParent();
+    }
+  }
+
+  public void sendUp(Message.OfCircuits message) {
+    mailbox.parent().send(message);
   }
 
   public void borrow(int boxes) {
@@ -122,6 +157,7 @@ public final class House {
         }
       }
       case Message.Knock knock -> knock(fund, knock);
+      case Message.OfCircuits mail -> listener.fromFund(requireNonNull(fund.link), mail);
       case Message.Lent _, Message.Inside _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
@@ -135,6 +171,7 @@ public final class House {
         }
       }
       case Message.Inside(Address door) -> tellInside(mailbox.boxes().find(door));
+      case Message.OfCircuits mail -> listener.fromParent(mail);
       case Message.Borrow _, Message.Returned _, Message.Knock _ ->
           context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }

@@ -95,7 +95,7 @@ public final class Mailbox {
     return parent().backlog() < share(BOXES_SHARE_OF_LINK);
   }
 
-  private boolean isInstitution() {
+  boolean isInstitution() {
     return context.config().role() == Role.INSTITUTION;
   }
 
@@ -185,6 +185,7 @@ public final class Mailbox {
     }
     if (link.equals(parent)) {
       loseAll();
+      house.reopenedAbove();
     }
   }
 

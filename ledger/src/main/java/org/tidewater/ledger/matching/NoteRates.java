@@ -61,7 +61,8 @@ final class NoteRates {
             ? context.ladder().hopMillis()
             : NOTES_A_ROUND_TRIP * (nowMillis - sample.sinceMillis()) / Math.max(1, sample.notes());
     tripMillis = Math.max(tripMillis, counterparties.backlogMillis());
-    return notes
+    // Its answer waits behind the counterparty's queue, which drains meanwhile.
+    return Math.max(notes, counterparties.get(pair).theirQueue())
         * Math.min(tripMillis, context.ladder().longestAttemptMillis())
         / NOTES_A_ROUND_TRIP;
   }

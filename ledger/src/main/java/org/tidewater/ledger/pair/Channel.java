@@ -12,16 +12,16 @@ import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * Bodies to and from one counterparty, in order and once each, over notes that may be lost. Each
- * note uses up one of the receiver's boxes, and gives it new ones of the sender's. A side that has
- * none calls at the other's door. The rules are those of model/mailbox.pml.
+ * Bodies to and from one counterparty, or one institution if it is one of the {@link Trunks}, in
+ * order and once each, over notes that may be lost. Each note uses up one of the receiver's boxes,
+ * and gives it new ones of the sender's. A side that has none calls at the other's door. The rules
+ * are those of model/mailbox.pml.
  */
-final class Channel {
+final class Channel implements Conduit {
   /** The boxes that a quiet counterparty is given. */
   static final int FEWEST_BOXES = 4;
 
   private static final int MOST_STOCK = 2 * Letter.MOST_BACKLOG;
-  private static final int MOST_QUEUED = 1_024;
 
   /** A repeat leaves so many of the earlier boxes open, since an answer may only be slow. */
   private static final int KEPT_BOXES = 2 * FEWEST_BOXES;
@@ -97,15 +97,23 @@ final class Channel {
     this.counterparty = counterparty;
   }
 
-  int queued() {
+  @Override
+  public int queued() {
     return sent.size() + unsent.size();
   }
 
-  int acknowledged() {
+  @Override
+  public int acknowledged() {
     return acknowledged;
   }
 
-  Directory.State state() {
+  @Override
+  public int theirBacklog() {
+    return theirBacklog;
+  }
+
+  @Override
+  public Directory.State state() {
     if (wantsCall()) {
       return Directory.State.CALLING;
     }
@@ -121,8 +129,9 @@ final class Channel {
     return isCalling || errand == Errand.CALL;
   }
 
-  boolean send(byte[] body) {
-    if (queued() >= MOST_QUEUED) {
+  @Override
+  public boolean send(byte[] body) {
+    if (queued() >= post.mostQueued) {
       return false;
     }
     unsent.add(body);
@@ -217,7 +226,8 @@ final class Channel {
     }
     boolean wasBusy = queued() >= Counterparty.BODIES_A_ROUND_TRIP;
     for (int left = more; left > 0; left--) {
-      (sent.isEmpty() ? unsent : sent).remove();
+      byte[] body = (sent.isEmpty() ? unsent : sent).remove();
+      post.tell(listener -> listener.acknowledged(counterparty, body));
     }
     acknowledged += more;
     post.queuedBodies -= more;
@@ -238,8 +248,8 @@ final class Channel {
     }
   }
 
-  /** For a ledger that has lost, or cannot trust, what the two have said so far. */
-  void renew() {
+  @Override
+  public void renew() {
     loseBoxes();
     // It may have forgotten that they ever spoke, so it calls once in any case.
     errand = Errand.CALL;
@@ -325,8 +335,8 @@ final class Channel {
     wakeAt(post.within(SOON_MILLIS + idleMillis));
   }
 
-  /** Shows the counterparty which of its cards this ledger now uses. */
-  void greet() {
+  @Override
+  public void greet() {
     if (!stock.isEmpty()) {
       answerMillis = post.within(SOON_MILLIS);
     }
@@ -356,8 +366,12 @@ final class Channel {
     } else if (!unsent.isEmpty() && theirEpoch != 0 && stock.size() > 1) {
       return Next.BODY;
     }
+    // A body needs two boxes, and would never have them if each went on a grant as it came.
+    // The answer that it owes ends the wait, if the other side is saving too.
+    boolean isSaving =
+        !unsent.isEmpty() && answerMillis != Timers.NEVER && granted.size() >= FEWEST_BOXES;
     return answerMillis <= post.context.nowMillis()
-            || lacking() >= Math.min(wanted() / 2, Letter.boxesBeside(NO_BODY))
+            || (!isSaving && lacking() >= Math.min(wanted() / 2, Letter.boxesBeside(NO_BODY)))
         ? Next.GRANT
         : Next.NOTHING;
   }
@@ -406,7 +420,11 @@ final class Channel {
     stock.clear();
     rewind();
     // Its own door may not be open yet, and a sibling must know it for one before it answers.
-    post.contact(counterparty.number()).keys.knock();
+    Contact contact = post.contact(counterparty.number());
+    contact.keys.knock();
+    if (contact.circuit != null) {
+      contact.circuit.probe();
+    }
     Address door = post.ciphers.door(counterparty.outwardKey());
     if (theirEpoch == 0 && !unsent.isEmpty()) {
       post(door, Letter.Kind.BODY, FEWEST_BOXES, unsent.element());
@@ -430,7 +448,7 @@ final class Channel {
     long[] boxes =
         new long[Math.min(boxCount, Math.min(post.spare.size(), Letter.boxesBeside(body)))];
     for (int i = 0; i < boxes.length; i++) {
-      Address box = post.spare.take(counterparty.number());
+      Address box = post.spare.take(post.labels + counterparty.number());
       granted.add(box);
       boxes[i] = box.bits();
     }

@@ -30,7 +30,10 @@ final class Ciphers {
     TAG(4),
     STREAM(5),
     DRAW(6),
-    STIR(7);
+    STIR(7),
+    TRUNK(8),
+    PARCEL_TAG(9),
+    PARCEL_STREAM(10);
 
     private final int number;
 

@@ -11,14 +11,21 @@ final class Contact {
   final PartyName name;
   final Keyring keys;
 
+  /** Once its card and this ledger both have an institution's key. */
+  @Nullable Circuit circuit;
+
   Contact(Post post, int number, PartyName name, int ownGeneration) {
     this.number = number;
     this.name = name;
     this.keys = new Keyring(post, number, ownGeneration);
   }
 
+  @Nullable Circuit circuitInUse() {
+    return circuit != null && circuit.isInUse() ? circuit : null;
+  }
+
   /** It has no channel until one of the two has had something to say. */
-  Directory.Entry toEntry(@Nullable Channel channel) {
+  Directory.Entry toEntry(@Nullable Conduit channel) {
     Directory.State state = channel == null ? Directory.State.IDLE : channel.state();
     return new Directory.Entry(
         name,

@@ -1,11 +1,8 @@
 package org.tidewater.ledger.pair;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,12 +14,12 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.mail.House;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
-import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.message.Message;
@@ -47,6 +44,9 @@ public final class Counterparties {
      */
     void received(Counterparty from, ByteReader body);
 
+    /** For each body, in the order in which they were sent. */
+    default void acknowledged(Counterparty by, byte[] body) {}
+
     /** A long queue has shortened, so a body that was turned away may be sent now. */
     void hasRoom(Counterparty to);
 
@@ -59,19 +59,16 @@ public final class Counterparties {
 
   private static final int MOST = 4_096;
 
-  /** With two cards of usual length, their keys, and a channel at rest. */
-  private static final int COUNTERPARTY_BYTES = 2_048;
-
-  private static final int QUEUED_BODY_BYTES = 160;
-
-  /** Doors wait for the rest of a directory, since their order would show whom each is for. */
-  private static final int DOORS_MILLIS = 250;
-
   private static final int AFTER_REFUSAL_MILLIS = 5_000;
   private static final int MOST_TIMERS_AT_ONCE = 256;
 
+  /** Each may have to agree on a key. */
+  private static final int MOST_REVIEWS_AT_ONCE = 32;
+
   private final Context context;
   private final Post post;
+  private final Circuits circuits;
+  private final Post trunks;
   private final Replies replies;
   private final Noise noise = new Noise();
   private final List<Contact> all;
@@ -88,12 +85,13 @@ public final class Counterparties {
 
   private int generation = 1;
   private int oldestGeneration = 1;
-  private long doorsMillis = Timers.NEVER;
 
   public Counterparties(Context context, Links links, LongSupplier lagMillis) {
     this.context = context;
     this.post =
         new Post(context, new Mailbox(context, links, new Sorter(), new Porter()), lagMillis);
+    this.circuits = new Circuits(post, links, () -> oldestGeneration);
+    this.trunks = circuits.switchboard.trunks.post;
     this.replies = new Replies(post);
     this.all = post.contacts;
     this.names = new Names(context.hasher());
@@ -147,7 +145,8 @@ public final class Counterparties {
     return new Directory(
         generation,
         oldestGeneration,
-        all.stream().map(each -> each.toEntry(post.channels.get(each.number - 1))).toList());
+        all.stream().map(each -> each.toEntry(post.conduit(each.number))).toList(),
+        circuits.key.get());
   }
 
   /** Takes an instruction's entropy, for {@link #noise}. */
@@ -198,22 +197,33 @@ public final class Counterparties {
                 key -> key.generation() >= oldestGeneration && key.generation() <= generation + 1)
             .toList();
     if (counterparty.keys.add(card, useful)) {
-      doorsMillis = context.nowMillis() + DOORS_MILLIS;
+      post.planDoors();
     }
     list(counterparty);
     revokedAliases.replace(counterparty.number, card);
-    post.loans.prepare();
+    circuits.key.tookCard();
+    if (returns && card.institution().isEmpty()) {
+      circuits.drop(counterparty);
+    }
+    circuits.review(counterparty);
+    if (!post.siblings.include(counterparty.number)) {
+      post.loans.prepare();
+    }
     counterparty.keys.knock();
-    Channel channel = post.channels.get(counterparty.number - 1);
-    if (channel != null) {
-      if (returns) {
-        channel.renew();
-      } else if (rotates) {
-        channel.greet();
-      }
+    resume(counterparty.number, returns, rotates);
+    return null;
+  }
+
+  private void resume(int number, boolean returns, boolean rotates) {
+    Conduit conduit = returns ? post.openConduit(number) : post.conduit(number);
+    if (conduit != null && returns) {
+      conduit.renew();
+    } else if (conduit != null && rotates) {
+      conduit.greet();
+    }
+    if (conduit instanceof Channel channel) {
       channel.advance();
     }
-    return null;
   }
 
   private @Nullable Refusal whyNot(Carding.Add add, @Nullable Contact known) {
@@ -245,7 +255,7 @@ public final class Counterparties {
     List<Card> cards = counterparty.keys.cards();
     cards.forEach(card -> byKey.put(card.key(), counterparty));
     if (!cards.isEmpty()) {
-      cards.getLast().aliases().forEach(alias -> names.put(alias, counterparty.number));
+      cards.getLast().otherNames().forEach(alias -> names.put(alias, counterparty.number));
     }
   }
 
@@ -253,7 +263,7 @@ public final class Counterparties {
     List<Card> cards = counterparty.keys.cards();
     cards.forEach(card -> byKey.remove(card.key()));
     if (!cards.isEmpty()) {
-      cards.getLast().aliases().forEach(alias -> names.put(alias, 0));
+      cards.getLast().otherNames().forEach(alias -> names.put(alias, 0));
     }
   }
 
@@ -273,8 +283,7 @@ public final class Counterparties {
     }
     if (wasTrusted) {
       post.tell(listener -> listener.revoked(get(counterparty.number)));
-      post.channel(counterparty.number).renew();
-      post.channel(counterparty.number).advance();
+      resume(number, true, false);
     }
     return null;
   }
@@ -287,12 +296,14 @@ public final class Counterparties {
       return Refusal.CARDS_CHANGED;
     }
     generation = next;
+    circuits.key.beganCard(next);
     return retire(next - Keyring.CARDS_IN_USE);
   }
 
   private @Nullable Refusal retire(int upToGeneration) {
     oldestGeneration = Math.clamp(upToGeneration + 1L, oldestGeneration, generation);
     all.forEach(each -> each.keys.retireBefore(oldestGeneration));
+    circuits.reviewAll();
     return null;
   }
 
@@ -301,16 +312,21 @@ public final class Counterparties {
     post.draws.stir(new Secret(context.nowMillis(), 0, 0, 0));
     post.spare.forgetAll();
     post.loans.doubt();
-    for (Contact each : all) {
-      post.channel(each.number).renew();
-      post.channel(each.number).advanceSoon();
-    }
+    trunks.renewChannels();
+    post.renewChannels();
+    circuits.forgotten();
   }
 
   public void runTimers() {
     long nowMillis = context.nowMillis();
-    if (doorsMillis <= nowMillis) {
-      openDoors();
+    for (int left = MOST_REVIEWS_AT_ONCE; left > 0 && circuits.hasWork(); left--) {
+      circuits.work();
+    }
+    if (post.doorsMillis <= nowMillis) {
+      post.openDoors(circuits::needsDoors);
+    }
+    if (trunks.doorsMillis <= nowMillis) {
+      trunks.openDoors(_ -> true);
     }
     if (post.spare.dueMillis() <= nowMillis) {
       refill();
@@ -321,17 +337,13 @@ public final class Counterparties {
     for (int left = MOST_TIMERS_AT_ONCE; left > 0 && post.siblings.hasQuestion(); left--) {
       post.siblings.askNext();
     }
-    for (int left = MOST_TIMERS_AT_ONCE; left > 0 && post.timers.isDue(nowMillis); left--) {
-      post.channel(post.timers.poll()).advance();
-    }
+    post.runTimers(MOST_TIMERS_AT_ONCE);
+    trunks.runTimers(MOST_TIMERS_AT_ONCE);
   }
 
   private void refill() {
     if (all.isEmpty()) {
-      // Only its funds have cards, so none has brought it any entropy.
-      Secret moment =
-          new Secret(context.nowMillis(), context.config().name().value().hashCode(), 0, 0);
-      post.draws.stir(context.seals().replyKey(moment, context.hasher()).toSecret());
+      post.stirOwnEntropy();
     }
     post.spare.refill();
     if (!post.spare.areBorrowed()) {
@@ -339,21 +351,12 @@ public final class Counterparties {
     }
   }
 
-  /** In the order of their addresses, which is no order. */
-  private void openDoors() {
-    doorsMillis = Timers.NEVER;
-    Map<Long, Integer> doors = new TreeMap<>();
-    all.forEach(each -> each.keys.openDoors(door -> doors.put(door.bits(), each.number)));
-    doors.forEach((door, number) -> post.mailbox.open(new Address(door), number));
-    doors.values().forEach(post.siblings::askAgain);
-  }
-
   public long nextTimerMillis() {
-    return post.siblings.hasQuestion()
+    return post.siblings.hasQuestion() || circuits.hasWork()
         ? context.nowMillis()
         : Math.min(
-            Math.min(doorsMillis, post.spare.dueMillis()),
-            Math.min(post.loans.dueMillis(), post.timers.nextMillis()));
+            Math.min(post.nextTimerMillis(), trunks.nextTimerMillis()),
+            Math.min(post.loans.dueMillis(), post.spare.dueMillis()));
   }
 
   /** Hears the rest of this ledger's institution. */
@@ -382,6 +385,26 @@ public final class Counterparties {
         post.siblings.add(label);
       }
     }
+
+    @Override
+    public void fromFund(Link fund, Message.OfCircuits message) {
+      circuits.fromFund(fund, message);
+    }
+
+    @Override
+    public void fromParent(Message.OfCircuits message) {
+      circuits.fromParent(message);
+    }
+
+    @Override
+    public void met(Link fund) {
+      circuits.key.tell(fund);
+    }
+
+    @Override
+    public void lostParent() {
+      circuits.forgotten();
+    }
   }
 
   /** Gives each of the mailbox's reports to whomever the box was for. */
@@ -396,22 +419,11 @@ public final class Counterparties {
         post.spare.lose(note.address(), context.nowMillis());
         return;
       }
-      Channel channel = post.channel(label);
-      boolean isCall = note.address().isDoor();
-      if (!isCall) {
-        channel.usedUp(note.address());
-      }
-      try {
-        Letter letter = get(label).open(note);
-        if (!isCall) {
-          channel.receive(letter);
-        } else if (!channel.isBarred()) {
-          channel.called(letter);
-        }
-      } catch (MalformedException e) {
-        context.raise(Alarm.NOTE_UNREADABLE);
-      }
-      channel.advance();
+      postOf(label).receive(label - postOf(label).labels, note);
+    }
+
+    private Post postOf(int label) {
+      return label > trunks.labels ? trunks : post;
     }
 
     /** A box that a counterparty was given is like any lost note, which it sends again. */
@@ -422,8 +434,8 @@ public final class Counterparties {
         replies.owner.refused(label, address);
       } else if (label == SpareBoxes.LABEL) {
         post.spare.lose(address, untilMillis);
-      } else if (post.contact(label).keys.loseDoor(address)) {
-        doorsMillis = Math.min(doorsMillis, untilMillis);
+      } else if (postOf(label).contact(label - postOf(label).labels).keys.loseDoor(address)) {
+        postOf(label).doorsMillis = Math.min(postOf(label).doorsMillis, untilMillis);
       }
     }
 
@@ -434,22 +446,13 @@ public final class Counterparties {
       }
       post.spare.forgetAll();
       post.loans.doubt();
-      for (Contact each : all) {
-        doorsMillis = context.nowMillis() + 1;
-        each.keys.loseDoors();
-        Channel channel = post.channels.get(each.number - 1);
-        if (channel != null) {
-          channel.loseBoxes();
-          channel.advanceSoon();
-        }
-      }
+      post.loseBoxes();
+      trunks.loseBoxes();
     }
   }
 
   public long heapBytes() {
-    return post.mailbox.heapBytes()
-        + (long) COUNTERPARTY_BYTES * all.size()
-        + (long) QUEUED_BODY_BYTES * post.queuedBodies;
+    return post.mailbox.heapBytes() + post.heapBytes() + circuits.switchboard.heapBytes();
   }
 
   public List<Section> sections() {
@@ -458,44 +461,28 @@ public final class Counterparties {
         new Section("counterparties", this::freeze, this::restore),
         post.loans.section(),
         post.siblings.section(),
-        revokedAliases.section());
+        revokedAliases.section(),
+        circuits.section());
   }
 
   private Frozen freeze() {
-    List<Frozen> channels =
-        post.channels.stream().filter(Objects::nonNull).map(Channel::freeze).toList();
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
-          noise.write(out.writeInt(generation).writeInt(oldestGeneration).writeLong(doorsMillis));
+          noise.write(
+              out.writeInt(generation).writeInt(oldestGeneration).writeLong(post.doorsMillis));
           post.draws.write(out);
           post.spare.write(out);
-          out.writeList(
-              all,
-              (each, _) -> {
-                each.name.write(out);
-                each.keys.write(out);
-                out.writeBoolean(post.channels.get(each.number - 1) != null);
-              });
         }),
-        out -> channels.forEach(channel -> channel.writeTo(out)));
+        post.freezeContacts());
   }
 
   private void restore(ByteReader in) {
     generation = in.readInt();
     oldestGeneration = in.readInt();
-    doorsMillis = in.readLong();
+    post.doorsMillis = in.readLong();
     noise.restore(in);
     post.draws.restore(in);
     post.spare.restore(in);
-    List<Channel> channels = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      Contact counterparty = enrol(PartyName.read(in));
-      counterparty.keys.restore(in);
-      list(counterparty);
-      if (in.readBoolean()) {
-        channels.add(post.channel(counterparty.number));
-      }
-    }
-    channels.forEach(channel -> channel.restore(in));
+    post.restoreContacts(in, this::list);
   }
 }

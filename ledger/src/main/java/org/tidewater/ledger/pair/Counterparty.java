@@ -97,18 +97,25 @@ public final class Counterparty extends Row {
    */
   public boolean send(byte[] body) {
     Invariant.check(body.length <= BODY_BYTES, "a body does not fit in a note");
-    return isLive() && post.channel(number()).send(body);
+    return isLive() && post.openConduit(number()).send(body);
   }
 
   /** How many bodies it has yet to acknowledge. */
   public int queued() {
-    Channel channel = post.channels.get(slot());
+    Conduit channel = post.conduit(number());
     return channel == null ? 0 : channel.queued();
+  }
+
+  /** About how many bodies it has queued for this ledger. It has boxes for as many as wait. */
+  public int theirQueue() {
+    Conduit channel = post.conduit(number());
+    int backlog = channel == null ? 0 : channel.theirBacklog();
+    return 2 * backlog;
   }
 
   /** How many it has acknowledged in this epoch. The count wraps around. */
   public int acknowledged() {
-    Channel channel = post.channels.get(slot());
+    Conduit channel = post.conduit(number());
     return channel == null ? 0 : channel.acknowledged();
   }
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
@@ -32,9 +33,14 @@ final class Keyring {
     final int theirGeneration;
     final PairKey pair;
     final Address door;
+
+    /** As {@link Parcel#pairOf}. */
+    final long number;
+
     boolean isDoorOpen;
 
-    Key(int theirGeneration, PairKey pair, Address door) {
+    Key(int theirGeneration, PairKey pair, Address door, Ciphers ciphers) {
+      this.number = Parcel.pairOf(door, ciphers.door(pair.outward()));
       this.theirGeneration = theirGeneration;
       this.pair = pair;
       this.door = door;
@@ -98,7 +104,7 @@ final class Keyring {
     int before = keys.size();
     for (PairKey pair : pairs) {
       if (find(card.generation(), pair.generation()) == null) {
-        keys.add(new Key(card.generation(), pair, post.ciphers.door(pair.inward())));
+        keys.add(new Key(card.generation(), pair, post.ciphers.door(pair.inward()), post.ciphers));
       }
     }
     keys.sort(
@@ -145,19 +151,42 @@ final class Keyring {
   }
 
   /** The newest that the counterparty is known to have too. */
-  private PairKey current() {
+  private Key current() {
     Key known = find(cards.getLast().generation(), knownGeneration);
-    return (known != null ? known : keys.getFirst()).pair;
+    return known != null ? known : keys.getFirst();
+  }
+
+  long currentPair() {
+    return current().number;
+  }
+
+  LongStream pairs() {
+    return keys.stream().mapToLong(key -> key.number);
+  }
+
+  @Nullable PairKey ofPair(long pair) {
+    for (Key key : keys) {
+      if (key.number == pair) {
+        return key.pair;
+      }
+    }
+    return null;
+  }
+
+  /** The counterparty has written with this key. */
+  void use(PairKey key) {
+    knownGeneration = key.generation();
+    publish();
   }
 
   private void publish() {
-    new Counterparty(post, number).setKey(isEmpty() ? null : current());
+    new Counterparty(post, number).setKey(isEmpty() ? null : current().pair);
   }
 
   /** A counterparty that does not answer may hold this ledger's other card. */
   void tryAnother() {
     int theirs = cards.getLast().generation();
-    int older = current().generation() - 1;
+    int older = current().pair.generation() - 1;
     knownGeneration = find(theirs, older) != null ? older : keys.getFirst().pair.generation();
     publish();
   }
@@ -171,8 +200,7 @@ final class Keyring {
     for (Key key : keys) {
       ByteReader text = post.ciphers.open(key.pair.inward(), note);
       if (text != null) {
-        knownGeneration = key.pair.generation();
-        publish();
+        use(key.pair);
         return text;
       }
     }
@@ -193,6 +221,11 @@ final class Keyring {
   void knock() {
     keys.forEach(
         key -> post.mailbox.house().knock(key.door, post.ciphers.door(key.pair.outward())));
+  }
+
+  void shutDoors() {
+    keys.forEach(key -> post.mailbox.shut(key.door));
+    loseDoors();
   }
 
   void loseDoors() {
@@ -224,7 +257,7 @@ final class Keyring {
     cards.addAll(in.readList(Card::read));
     revoked.addAll(in.readList(CardKey::read));
     for (int left = in.readCount(); left > 0; left--) {
-      keys.add(new Key(in.readInt(), PairKey.read(in), Address.read(in)));
+      keys.add(new Key(in.readInt(), PairKey.read(in), Address.read(in), post.ciphers));
       keys.getLast().isDoorOpen = in.readBoolean();
     }
     publish();

@@ -42,6 +42,9 @@ record Letter(
   /** It leaves room for two boxes. */
   static final int MOST_BODY_BYTES = ROOM_BYTES - 2 * Long.BYTES;
 
+  /** A trunk's bodies leave room for one. */
+  static final int PARCEL_BYTES = ROOM_BYTES - Long.BYTES;
+
   static int boxesBeside(byte[] body) {
     return (ROOM_BYTES - body.length) / Long.BYTES;
   }

@@ -95,10 +95,10 @@ final class Loans {
     for (int turns = waiting.size(); turns > 0 && mayServeNext(); turns--) {
       Map.Entry<Borrower, Integer> next = waiting.pollFirstEntry();
       LedgerName fund = next.getKey().fund();
-      if (fund == null) {
-        post.channel(next.getKey().channel()).advance();
-      } else {
+      if (fund != null) {
         lend(fund, next.getValue());
+      } else if (post.conduit(next.getKey().channel()) instanceof Channel channel) {
+        channel.advance();
       }
     }
     isServing = false;

@@ -49,6 +49,7 @@ public final class Seals {
 
   private static final byte OF_A_REPLY_KEY = 4;
   private static final byte OF_A_DECOY = 5;
+  private static final byte OF_AN_INSTITUTION = 9;
 
   /** What a memo says. */
   public record Match(Leg leg, int payer, int receiver) {}
@@ -160,6 +161,11 @@ public final class Seals {
     HashLock stem = hasher.hash(Mark.stem(own));
     Mark issuer = hide(Mark.of(stem, digest(client, reference, hasher)), stem);
     return Mark.settling(own, issuer, Mark.in(own, stem, false));
+  }
+
+  /** The private half of the key on an institution's cards. */
+  public Secret institutionKey(Hasher hasher) {
+    return hasher.mac(requireNonNull(key), OF_AN_INSTITUTION, new byte[0]);
   }
 
   /** A hash that no secret opens, and that nobody outside can tie to the ticket. */

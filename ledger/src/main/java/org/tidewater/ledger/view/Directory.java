@@ -1,7 +1,9 @@
 package org.tidewater.ledger.view;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.PartyName;
 
 /**
@@ -10,8 +12,15 @@ import org.tidewater.protocol.value.PartyName;
  * @param generation of its own newest card
  * @param oldestGeneration of the oldest of its own that it still uses
  * @param entries in the order in which they were added
+ * @param institution the key for its own card, or null if its parent has not told it one
  */
-public record Directory(int generation, int oldestGeneration, List<Entry> entries) {
+public record Directory(
+    int generation, int oldestGeneration, List<Entry> entries, @Nullable CardKey institution) {
+  /** Of a ledger that has no institution's key. */
+  public Directory(int generation, int oldestGeneration, List<Entry> entries) {
+    this(generation, oldestGeneration, entries, null);
+  }
+
   /** How the channel to a counterparty stands. */
   public enum State {
     /** Neither side has needed it yet. */

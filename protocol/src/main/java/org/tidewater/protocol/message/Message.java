@@ -5,6 +5,7 @@ import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.Direction;
@@ -333,4 +334,33 @@ public sealed interface Message {
 
   /** Downwards: this door's counterparty is in the same institution. */
   record Inside(Address door) implements InHouse {}
+
+  /** Mail for a circuit: one pair's share of the trunk between their institutions. */
+  sealed interface OfCircuits extends InHouse {}
+
+  /**
+   * Downwards: the key for the cards of this institution's ledgers.
+   *
+   * @param isOriginal whether every ledger above has had it since its books began
+   */
+  record Institution(CardKey key, boolean isOriginal) implements OfCircuits {}
+
+  /** Upwards: parcels of this circuit go to that institution, and come down this link. */
+  record Join(long circuit, CardKey institution) implements OfCircuits {}
+
+  /** Up to the trunk, or down from it. Only the circuit's two ends can open it. */
+  record Parcel(long circuit, Envelope contents) implements OfCircuits {}
+
+  /** Downwards: what has become of a circuit's parcels. */
+  record Carried(long circuit, Fate fate) implements OfCircuits {
+    /** Each parcel that goes up is answered by TAKEN, or covered by one of the others. */
+    public enum Fate {
+      /** The other institution has one more. */
+      TAKEN,
+      /** Some that this circuit sent may be lost. */
+      LOST,
+      /** A ledger on the way was rebuilt, so even some that were sent to it may be lost. */
+      FORGOTTEN
+    }
+  }
 }

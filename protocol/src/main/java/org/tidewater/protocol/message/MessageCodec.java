@@ -19,6 +19,7 @@ import org.tidewater.protocol.message.Message.Withdraw;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
@@ -44,7 +45,8 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9
+    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0, 0,
+    0, 34, 41, 161, 10
   };
 
   /** Added to the tag of a message that ends with its via, its seal or its memo. */
@@ -142,6 +144,10 @@ public final class MessageCodec {
       case Message.Knock m ->
           out.writeByte(50).writeLong(m.own().bits()).writeLong(m.theirs().bits());
       case Message.Inside m -> m.door().write(out.writeByte(51));
+      case Message.Institution m -> m.key().write(out.writeByte(56).writeBoolean(m.isOriginal()));
+      case Message.Join m -> m.institution().write(out.writeByte(57).writeLong(m.circuit()));
+      case Message.Parcel m -> m.contents().write(out.writeByte(58).writeLong(m.circuit()));
+      case Message.Carried m -> out.writeByte(59).writeLong(m.circuit()).writeEnum(m.fate());
       case Message.Published m -> {
         out.writeByte(45).writeLong(m.edition()).writeInt(m.piece()).writeInt(m.pieces());
         m.words().forEach(out::writeLong);
@@ -292,6 +298,13 @@ public final class MessageCodec {
       case 49 -> new Message.Returned(Address.read(in));
       case 50 -> new Message.Knock(Address.read(in), Address.read(in));
       case 51 -> new Message.Inside(Address.read(in));
+      case 56 -> {
+        boolean isOriginal = in.readBoolean();
+        yield new Message.Institution(CardKey.read(in), isOriginal);
+      }
+      case 57 -> new Message.Join(in.readLong(), CardKey.read(in));
+      case 58 -> new Message.Parcel(in.readLong(), Envelope.read(in));
+      case 59 -> new Message.Carried(in.readLong(), in.readEnum(Message.Carried.Fate.values()));
       case 45 ->
           new Message.Published(
               in.readLong(),

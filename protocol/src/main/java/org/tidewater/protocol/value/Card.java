@@ -1,6 +1,8 @@
 package org.tidewater.protocol.value;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -8,15 +10,19 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * What a ledger publishes so that others can trade with it by name. No link carries one.
  *
- * @param aliases what else instructions may call it: its BICs and its LEI
+ * @param aliases what else instructions may call it: its BICs and its LEI. One more may give its
+ *     {@link #institution}
  * @param generation 1 for its first key, and one more for each rotation
  */
 public record Card(PartyName name, List<PartyName> aliases, int generation, CardKey key) {
   public static final int MAX_ALIASES = 8;
 
+  private static final String INSTITUTION = "institution:";
+  private static final Pattern OF_AN_INSTITUTION = Pattern.compile(INSTITUTION + "[0-9a-f]{64}");
+
   public Card {
     aliases = List.copyOf(aliases);
-    if (aliases.size() > MAX_ALIASES) {
+    if (aliases.size() > MAX_ALIASES + (hasInstitution(aliases) ? 1 : 0)) {
       throw new IllegalArgumentException("a card has at most " + MAX_ALIASES + " other names");
     }
     if (generation < 1) {
@@ -24,8 +30,39 @@ public record Card(PartyName name, List<PartyName> aliases, int generation, Card
     }
   }
 
+  /** Whether an alias gives an institution's key, and so is no name. */
+  public static boolean isInstitution(String alias) {
+    return OF_AN_INSTITUTION.matcher(alias).matches();
+  }
+
+  private static boolean hasInstitution(List<PartyName> aliases) {
+    return aliases.stream().anyMatch(alias -> isInstitution(alias.value()));
+  }
+
+  /** The key that all ledgers of its institution share. A card of 0.4.0 has none. */
+  public Optional<CardKey> institution() {
+    return aliases.stream()
+        .map(PartyName::value)
+        .filter(Card::isInstitution)
+        .findFirst()
+        .map(alias -> CardKey.parse(alias.substring(INSTITUTION.length())).xor(key));
+  }
+
+  /**
+   * The key goes in an alias, since 0.4.0 refuses a card with any new field. It is masked with the
+   * card's own, since 0.4.0 also refuses two cards that share an alias.
+   */
+  public Card within(CardKey institution) {
+    PartyName alias = new PartyName(INSTITUTION + institution.xor(key));
+    return new Card(name, Stream.concat(otherNames(), Stream.of(alias)).toList(), generation, key);
+  }
+
+  public Stream<PartyName> otherNames() {
+    return aliases.stream().filter(alias -> !isInstitution(alias.value()));
+  }
+
   public List<PartyName> names() {
-    return Stream.concat(Stream.of(name), aliases.stream()).toList();
+    return Stream.concat(Stream.of(name), otherNames()).toList();
   }
 
   public void write(ByteWriter out) {

@@ -8,6 +8,11 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record CardKey(long word0, long word1, long word2, long word3) {
   private static final int DIGITS = 64;
 
+  CardKey xor(CardKey other) {
+    return new CardKey(
+        word0 ^ other.word0, word1 ^ other.word1, word2 ^ other.word2, word3 ^ other.word3);
+  }
+
   public static CardKey parse(String hex) {
     if (hex.length() != DIGITS || !hex.chars().allMatch(HexFormat::isHexDigit)) {
       throw new IllegalArgumentException("a card's key is " + DIGITS + " hexadecimal digits");

@@ -14,6 +14,7 @@ import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
@@ -113,10 +114,14 @@ class MessageCodecTest {
             new Message.Lent(address, isLast),
             new Message.Returned(address),
             new Message.Knock(address, new Address(~bits)),
-            new Message.Inside(address));
+            new Message.Inside(address),
+            new Message.Institution(new CardKey(bits, 2, 3, 4), isLast),
+            new Message.Join(bits, new CardKey(1, 2, 3, ~bits)),
+            new Message.Parcel(bits, new Envelope(new byte[Envelope.BYTES])),
+            new Message.Carried(bits, Message.Carried.Fate.LOST));
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(2, 6, 5, 10, 9, 17, 9);
+        .containsExactly(2, 6, 5, 10, 9, 17, 9, 34, 41, 161, 10);
   }
 
   @Property

@@ -1,19 +1,12 @@
 package org.tidewater.replica.seal;
 
-import java.security.GeneralSecurityException;
-import java.security.InvalidKeyException;
-import java.security.KeyFactory;
-import java.security.spec.NamedParameterSpec;
-import java.security.spec.X509EncodedKeySpec;
-import java.security.spec.XECPrivateKeySpec;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import javax.crypto.KeyAgreement;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.seal.Curve;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
@@ -25,13 +18,6 @@ import org.tidewater.protocol.wire.ByteReader;
  * there is nothing more to back up. Agreeing on a key takes too long for an event loop.
  */
 public final class CardKeys {
-  private static final String CURVE = "X25519";
-
-  /** What comes before the key in its X.509 form. See RFC 8410. */
-  private static final String X509_PREFIX = "302a300506032b656e032100";
-
-  private static final CardKey BASE_POINT = new CardKey(9L << 56, 0, 0, 0);
-
   private final LedgerKey key;
 
   public CardKeys(LedgerKey key) {
@@ -39,7 +25,7 @@ public final class CardKeys {
   }
 
   public CardKey publicKey(int generation) {
-    return CardKey.read(new ByteReader(agree(generation, BASE_POINT)));
+    return Curve.publicKey(scalar(generation));
   }
 
   /** Throws {@link IllegalArgumentException} for this ledger's own card, or a worthless key. */
@@ -72,7 +58,7 @@ public final class CardKeys {
     if (ours.equals(theirs)) {
       throw new IllegalArgumentException("that is this ledger's own card");
     }
-    LedgerKey shared = new LedgerKey(agree(generation, theirs));
+    LedgerKey shared = new LedgerKey(Curve.agree(scalar(generation), theirs));
     return new PairKey(generation, oneWay(shared, ours, theirs), oneWay(shared, theirs, ours));
   }
 
@@ -81,20 +67,7 @@ public final class CardKeys {
         new ByteReader(shared.derive("pair " + from + to, new byte[0]).getEncoded()));
   }
 
-  private byte[] agree(int generation, CardKey other) {
-    byte[] scalar = key.derive("card " + generation, new byte[0]).getEncoded();
-    byte[] encoded = HexFormat.of().parseHex(X509_PREFIX + other);
-    try {
-      KeyFactory factory = KeyFactory.getInstance(CURVE);
-      KeyAgreement agreement = KeyAgreement.getInstance(CURVE);
-      agreement.init(
-          factory.generatePrivate(new XECPrivateKeySpec(NamedParameterSpec.X25519, scalar)));
-      agreement.doPhase(factory.generatePublic(new X509EncodedKeySpec(encoded)), true);
-      return agreement.generateSecret();
-    } catch (InvalidKeyException e) {
-      throw new IllegalArgumentException("the card's key is one that would keep nothing secret", e);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK has no " + CURVE, e);
-    }
+  private byte[] scalar(int generation) {
+    return key.derive("card " + generation, new byte[0]).getEncoded();
   }
 }

@@ -2,13 +2,17 @@ package org.tidewater.simulator.client;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.replica.seal.CardKeys;
@@ -28,6 +32,7 @@ public final class Introductions {
   private final ClientHistory history;
   private final SimulatedClients clients;
   private final Dice dice;
+  private final Map<LedgerName, CardKey> institutions = new TreeMap<>();
 
   Introductions(Cluster cluster, ClientHistory history, SimulatedClients clients) {
     this.cluster = cluster;
@@ -49,7 +54,19 @@ public final class Introductions {
     Card card =
         new Card(
             nameOf(whose), List.of(aliasOf(whose)), generation, keys(whose).publicKey(generation));
-    change(at, directory -> List.of(keys(at).add(card, directory, dice)), () -> {});
+    CardKey institution = institutions.computeIfAbsent(whose, this::readInstitution);
+    if (institution == null) {
+      later(() -> add(at, whose, generation));
+      return;
+    }
+    Card given = card.within(institution);
+    change(at, directory -> List.of(keys(at).add(given, directory, dice)), () -> {});
+  }
+
+  private @Nullable CardKey readInstitution(LedgerName ledger) {
+    return cluster.replicas(ledger).isEmpty()
+        ? null
+        : cluster.books(ledger).directory().institution();
   }
 
   /** From its first card to its second. */
@@ -99,6 +116,10 @@ public final class Introductions {
   }
 
   private void changeLater(LedgerName at, Function<Directory, List<Carding>> plan, Runnable then) {
+    later(() -> change(at, plan, then));
+  }
+
+  private void later(Runnable step) {
     history.callBegan();
     cluster
         .world()
@@ -107,7 +128,7 @@ public final class Introductions {
             RETRY_MILLIS,
             () -> {
               history.callEnded();
-              change(at, plan, then);
+              step.run();
             });
   }
 

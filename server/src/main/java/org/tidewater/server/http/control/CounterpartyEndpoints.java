@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.seal.CardKeys;
@@ -42,6 +43,8 @@ public final class CounterpartyEndpoints {
   private static final ItemResult<Done> DONE = ItemResult.of(new Done(true));
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int CHANGES_IN_AN_ENTRY = 100;
+  private static final int LOOKS_FOR_THE_KEY = 10;
+  private static final int BETWEEN_LOOKS_MILLIS = 200;
 
   private final Caller caller;
   private final CardKeys keys;
@@ -102,13 +105,24 @@ public final class CounterpartyEndpoints {
   }
 
   private CounterpartyCard ownCard(Request request, Directory directory) {
-    return CardViews.view(
+    Card card =
         CardViews.card(
             Objects.requireNonNullElse(
                 request.parameter("name", Function.identity()), caller.replica().name().value()),
             request.parameter("aliases", names -> List.of(names.split(",", -1))),
             directory.generation(),
-            keys.publicKey(directory.generation())));
+            keys.publicKey(directory.generation()));
+    CardKey institution = directory.institution();
+    // A new fund is about to be told. One whose parent runs 0.4.0 never is.
+    for (int left = LOOKS_FOR_THE_KEY; institution == null && isFund() && left > 0; left--) {
+      SideJob.pause(BETWEEN_LOOKS_MILLIS);
+      institution = job.read(LedgerReader::directory).institution();
+    }
+    return CardViews.view(institution == null ? card : card.within(institution));
+  }
+
+  private boolean isFund() {
+    return job.read(ledger -> ledger.config().isFund());
   }
 
   /** A directory that all ledgers share has this one's card too, which is passed over. */

@@ -1,0 +1,389 @@
+package org.tidewater.ledger.pair;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.message.Message.Carried.Fate;
+import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/**
+ * Bodies to and from one counterparty, over the trunk between the two institutions. It sends no
+ * acknowledgement and repeats no body, since either would show outside which notes are one pair's.
+ * It is told of every loss, and then calls for a new session. The rules are those of
+ * model/circuit.pml.
+ */
+final class Circuit implements Conduit {
+  private static final int FIRST_CALL_MILLIS = 1_000;
+  private static final int MOST_DOUBLINGS = 4;
+  private static final int BACKLOG_LASTS_MILLIS = 2_000;
+
+  private enum Signal {
+    CALL,
+    ANSWER,
+    GREETING
+  }
+
+  private final Post post;
+  private final Switchboard switchboard;
+  private final Counterparty counterparty;
+  private final Keyring keys;
+  final CardKey institution;
+
+  /** Bodies that wait for a call to be answered. */
+  private final Deque<byte[]> unsent = new ArrayDeque<>(0);
+
+  /** Until then the pair has a channel of its own, and a call only asks whether it could move. */
+  private boolean isInUse;
+
+  private boolean isCalling;
+  private boolean hasSpoken;
+  private boolean hasReached;
+
+  // The session's halves, drawn by its caller and by the other. The first session needs no call.
+  private long call;
+  private long answer;
+
+  private int sent;
+  private int received;
+  private byte[] part = Letter.NO_BODY;
+
+  /** Parcels that the other institution is not known to have, and those that it is. */
+  private int onTheirWay;
+
+  private int taken;
+  private int theirBacklog;
+  private long heardMillis;
+  private int failures;
+  private long retryMillis = Timers.NEVER;
+
+  Circuit(Post post, Switchboard switchboard, int number, CardKey institution) {
+    this.post = post;
+    this.switchboard = switchboard;
+    this.counterparty = new Counterparty(post, number);
+    this.keys = post.contact(number).keys;
+    this.institution = institution;
+  }
+
+  boolean isInUse() {
+    return isInUse;
+  }
+
+  @Override
+  public int queued() {
+    return onTheirWay + unsent.size();
+  }
+
+  @Override
+  public int acknowledged() {
+    return taken;
+  }
+
+  @Override
+  public int theirBacklog() {
+    // The rest of it may have been for other circuits, so nothing need say that it has gone.
+    return post.context.nowMillis() < heardMillis + BACKLOG_LASTS_MILLIS ? theirBacklog : 0;
+  }
+
+  @Override
+  public Directory.State state() {
+    if (isCalling || (hasSpoken && !hasReached)) {
+      return Directory.State.CALLING;
+    }
+    return hasReached ? Directory.State.OPEN : Directory.State.IDLE;
+  }
+
+  @Override
+  public boolean send(byte[] body) {
+    if (queued() >= MOST_QUEUED) {
+      return false;
+    }
+    if (isCalling) {
+      unsent.add(body);
+      post.queuedBodies++;
+      insist();
+    } else {
+      hasSpoken = true;
+      write(body);
+    }
+    return true;
+  }
+
+  private void write(byte[] body) {
+    int from = body.length > Parcel.TEXT_BYTES ? Parcel.TEXT_BYTES : 0;
+    if (from > 0) {
+      post(Parcel.Kind.PART, place(sent++), Arrays.copyOf(body, from));
+    }
+    post(Parcel.Kind.BODY, place(sent++), Arrays.copyOfRange(body, from, body.length));
+  }
+
+  private Parcel.Place place(int number) {
+    return new Parcel.Place(call ^ answer, number);
+  }
+
+  private void signal(Signal signal) {
+    byte[] text = new ByteWriter().writeEnum(signal).writeLong(call).writeLong(answer).toArray();
+    post(Parcel.Kind.SIGNAL, Parcel.Place.ANY, text);
+  }
+
+  private void post(Parcel.Kind kind, Parcel.Place place, byte[] text) {
+    if (counterparty.isLive()) {
+      long pair = keys.currentPair();
+      onTheirWay++;
+      switchboard.post(
+          Parcel.circuitOf(pair, institution),
+          Parcel.seal(post.ciphers, counterparty.outwardKey(), kind, pair, place, text));
+    }
+  }
+
+  /** Asks whether the counterparty has a card of this ledger's that names the institution. */
+  void probe() {
+    if (!isCalling) {
+      isCalling = true;
+      call = post.draws.next();
+    }
+    callAgain();
+  }
+
+  /** Takes over from the pair's own channel, for good. */
+  void use() {
+    if (isInUse) {
+      return;
+    }
+    isInUse = true;
+    counterparty.setLevel(Math.max(counterparty.level(), Dialect.PRIVATE_LEVEL));
+    keys.shutDoors();
+    if (post.closeChannel(counterparty.number())) {
+      probe();
+      insist();
+      startOver();
+    }
+  }
+
+  @Override
+  public void greet() {
+    if (hasSpoken && !isCalling) {
+      signal(Signal.GREETING);
+    }
+  }
+
+  @Override
+  public void renew() {
+    isCalling = true;
+    call = post.draws.next();
+    answer = 0;
+    failures = 0;
+    signal(Signal.CALL);
+    if (isInUse) {
+      planRetry();
+      startOver();
+    }
+  }
+
+  private void startOver() {
+    dropUnsent();
+    sent = 0;
+    received = 0;
+    part = Letter.NO_BODY;
+    post.tell(listener -> listener.restarted(counterparty));
+  }
+
+  void dropUnsent() {
+    post.queuedBodies -= unsent.size();
+    unsent.clear();
+  }
+
+  /** A pair that has never had anything to say calls only once. */
+  private void insist() {
+    if (!hasSpoken) {
+      hasSpoken = true;
+      callAgain();
+      planRetry();
+    }
+  }
+
+  /** Calls would otherwise pile up in a trunk that is down. */
+  private void callAgain() {
+    if (onTheirWay == 0) {
+      signal(Signal.CALL);
+    }
+  }
+
+  private void planRetry() {
+    int millis = FIRST_CALL_MILLIS << Math.min(failures, MOST_DOUBLINGS);
+    boolean isWaiting = isCalling && hasSpoken && counterparty.isLive();
+    retryAt(isWaiting ? millis + post.within(millis / 4) : Timers.NEVER);
+  }
+
+  private void retryAt(long millis) {
+    retryMillis = millis;
+    post.timers.set(counterparty.number(), millis, counterparty.number());
+  }
+
+  void retry() {
+    if (onTheirWay == 0 && counterparty.isLive()) {
+      keys.tryAnother();
+      failures++;
+    }
+    callAgain();
+    planRetry();
+  }
+
+  void carried(Fate fate) {
+    if (fate == Fate.TAKEN) {
+      boolean wasBusy = queued() >= Counterparty.BODIES_A_ROUND_TRIP;
+      onTheirWay = Math.max(0, onTheirWay - 1);
+      taken++;
+      hasReached = true;
+      if (wasBusy) {
+        post.tell(listener -> listener.hasRoom(counterparty));
+      }
+      return;
+    }
+    onTheirWay = 0;
+    if (fate == Fate.FORGOTTEN) {
+      renew();
+    } else {
+      lost();
+    }
+  }
+
+  void lost() {
+    if (!isCalling && (hasSpoken || hasReached)) {
+      renew();
+    }
+  }
+
+  void receive(Parcel parcel, PairKey key, Parcel.Postmark postmark) {
+    use();
+    boolean isSignal = parcel.kind() == Parcel.Kind.SIGNAL;
+    if (isCalling && !isSignal) {
+      insist();
+      return;
+    }
+    byte[] text =
+        parcel.open(post.ciphers, key.inward(), isSignal ? Parcel.Place.ANY : place(received));
+    hasReached = true;
+    hasSpoken |= !isSignal;
+    if (text == null) {
+      lost();
+      return;
+    }
+    keys.use(key);
+    counterparty.setLevel(postmark.level());
+    theirBacklog = postmark.backlog();
+    heardMillis = post.context.nowMillis();
+    try {
+      if (isSignal) {
+        ByteReader in = new ByteReader(text);
+        hear(in.readEnum(Signal.values()), in.readLong(), in.readLong());
+      } else {
+        take(parcel.kind(), text);
+      }
+    } catch (MalformedException e) {
+      post.context.raise(Alarm.NOTE_UNREADABLE);
+    }
+  }
+
+  private void take(Parcel.Kind kind, byte[] text) {
+    received++;
+    if (kind == Parcel.Kind.PART) {
+      part = text;
+      return;
+    }
+    byte[] body = Arrays.copyOf(part, 2 * Parcel.TEXT_BYTES);
+    System.arraycopy(text, 0, body, part.length, text.length);
+    part = Letter.NO_BODY;
+    post.tell(listener -> listener.received(counterparty, new ByteReader(body)));
+  }
+
+  private void hear(Signal signal, long theirCall, long theirAnswer) {
+    switch (signal) {
+      case CALL -> called(theirCall);
+      case ANSWER -> {
+        if (isCalling && theirCall == call) {
+          answer = theirAnswer;
+          connect();
+        } else if (theirCall != call || theirAnswer != answer) {
+          lost();
+        }
+      }
+      case GREETING -> {}
+    }
+  }
+
+  /** Of two calls that cross, the higher is answered. */
+  private void called(long theirCall) {
+    if (isCalling && theirCall < call) {
+      signal(Signal.CALL);
+    } else if (!isCalling && theirCall == call) {
+      signal(Signal.ANSWER);
+    } else {
+      call = theirCall;
+      answer = post.draws.next();
+      signal(Signal.ANSWER);
+      if (isCalling) {
+        connect();
+      } else {
+        startOver();
+      }
+    }
+  }
+
+  private void connect() {
+    isCalling = false;
+    planRetry();
+    unsent.forEach(this::write);
+    dropUnsent();
+  }
+
+  Frozen freeze() {
+    List<byte[]> waiting = List.copyOf(unsent);
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> {
+          out.writeBoolean(isInUse).writeBoolean(isCalling);
+          out.writeBoolean(hasSpoken).writeBoolean(hasReached);
+          out.writeLong(call).writeLong(answer).writeInt(sent).writeInt(received).writeBytes(part);
+          out.writeInt(onTheirWay)
+              .writeInt(taken)
+              .writeInt(theirBacklog)
+              .writeLong(heardMillis)
+              .writeInt(failures);
+          out.writeInt(counterparty.level()).writeLong(retryMillis);
+        }),
+        out -> out.writeList(waiting, (body, _) -> out.writeBytes(body)));
+  }
+
+  void restore(ByteReader in) {
+    isInUse = in.readBoolean();
+    isCalling = in.readBoolean();
+    hasSpoken = in.readBoolean();
+    hasReached = in.readBoolean();
+    call = in.readLong();
+    answer = in.readLong();
+    sent = in.readInt();
+    received = in.readInt();
+    part = in.readBytes();
+    onTheirWay = in.readInt();
+    taken = in.readInt();
+    theirBacklog = in.readInt();
+    heardMillis = in.readLong();
+    failures = in.readInt();
+    counterparty.setLevel(in.readInt());
+    retryMillis = in.readLong();
+    if (isInUse) {
+      retryAt(retryMillis);
+    }
+    unsent.addAll(in.readList(ByteReader::readBytes));
+    post.queuedBodies += unsent.size();
+  }
+}

@@ -1,0 +1,201 @@
+package org.tidewater.ledger.pair;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.mail.House;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.Message.Carried.Fate;
+import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+
+/**
+ * One ledger's hop in the path of parcels inside its institution. It remembers who joined each
+ * circuit, passes parcels from below up, and those from above down. The top ledger has the {@link
+ * Trunks}. No parcel is dropped without a word to its sender.
+ */
+final class Switchboard {
+  /**
+   * The part of this ledger that has circuits of its own, each known by its counterparty's number.
+   */
+  interface Owner {
+    void received(int number, Parcel parcel, long circuit, Parcel.Postmark postmark);
+
+    void carried(int number, Fate fate);
+  }
+
+  /** A fund's, or else this ledger's own for the counterparty with that number. */
+  private record Route(long circuit, CardKey institution, @Nullable LedgerName fund, int number) {}
+
+  private static final int ROUTE_BYTES = 192;
+  private static final int SHARE_OF_MEMORY = 8;
+
+  /** What part of a fund's link its parcels may fill. */
+  private static final int SHARE_OF_LINK = 4;
+
+  private static final int SHORTEST_BURST = 4_096;
+
+  private final Context context;
+  private final Links links;
+  private final House house;
+  private final Owner owner;
+  final Trunks trunks;
+
+  // In the order in which they were joined.
+  private final Map<Long, Route> routes = new LinkedHashMap<>();
+  private final Map<CardKey, List<Long>> circuitsTo = new LinkedHashMap<>();
+
+  Switchboard(Post post, Links links, InstitutionKey key, Owner owner) {
+    this.context = post.context;
+    this.links = links;
+    this.house = post.mailbox.house();
+    this.owner = owner;
+    this.trunks = new Trunks(post, key, this);
+  }
+
+  void join(long circuit, CardKey institution, int number) {
+    join(new Route(circuit, institution, null, number));
+  }
+
+  void join(LedgerName fund, Message.Join join) {
+    if (heapBytes() < context.limits().memoryBytes() / SHARE_OF_MEMORY
+        || routes.containsKey(join.circuit())) {
+      join(new Route(join.circuit(), join.institution(), fund, 0));
+    } else {
+      context.raise(Alarm.MAIL_FLOOD);
+    }
+  }
+
+  private void join(Route route) {
+    add(route);
+    announce(route);
+  }
+
+  private void add(Route route) {
+    if (routes.put(route.circuit(), route) == null) {
+      circuitsTo.computeIfAbsent(route.institution(), _ -> new ArrayList<>(1)).add(route.circuit());
+    }
+  }
+
+  private void announce(Route route) {
+    if (context.config().isFund()) {
+      house.sendUp(new Message.Join(route.circuit(), route.institution()));
+    } else {
+      trunks.open(route.institution());
+    }
+  }
+
+  void post(long circuit, Parcel parcel) {
+    post(null, circuit, parcel);
+  }
+
+  void post(@Nullable LedgerName fund, long circuit, Parcel parcel) {
+    Route route = routes.get(circuit);
+    if (route == null || !Objects.equals(route.fund(), fund)) {
+      if (fund != null) {
+        links.get(fund).send(new Message.Carried(circuit, Fate.LOST));
+      }
+    } else {
+      passUp(route, parcel);
+    }
+  }
+
+  private void passUp(Route route, Parcel parcel) {
+    if (context.config().isFund()) {
+      house.sendUp(new Message.Parcel(route.circuit(), parcel.wrap(Parcel.Postmark.NONE)));
+    } else if (!trunks.send(route.institution(), parcel)) {
+      tell(route.circuit(), Fate.LOST);
+    }
+  }
+
+  boolean leadsTo(long circuit, CardKey institution) {
+    Route route = routes.get(circuit);
+    return route != null && route.institution().equals(institution);
+  }
+
+  /** A rebuilt fund may have lost a circuit that its parent still knows. */
+  void passDown(long circuit, Parcel parcel, Parcel.Postmark postmark) {
+    Route route = routes.get(circuit);
+    boolean isReturn = parcel.kind() == Parcel.Kind.RETURN;
+    if (route == null) {
+      if (!isReturn) {
+        house.sendUp(new Message.Parcel(circuit, parcel.returned().wrap(Parcel.Postmark.NONE)));
+      }
+    } else if (route.fund() == null) {
+      context.later(() -> owner.received(route.number(), parcel, circuit, postmark));
+    } else if (links.get(route.fund()).backlog() < (isReturn ? 2L : 1L) * share()) {
+      links.get(route.fund()).send(new Message.Parcel(circuit, parcel.wrap(postmark)));
+    } else if (!isReturn) {
+      passUp(route, parcel.returned());
+    }
+  }
+
+  private int share() {
+    return Math.max(SHORTEST_BURST, context.limits().unacknowledged() / SHARE_OF_LINK);
+  }
+
+  void tell(long circuit, Fate fate) {
+    Route route = routes.get(circuit);
+    if (route == null) {
+      return;
+    }
+    if (route.fund() == null) {
+      context.later(() -> owner.carried(route.number(), fate));
+    } else {
+      links.get(route.fund()).send(new Message.Carried(circuit, fate));
+    }
+  }
+
+  void lostTrunk(CardKey institution) {
+    for (long circuit : circuitsTo.getOrDefault(institution, List.of())) {
+      Route route = Objects.requireNonNull(routes.get(circuit));
+      if (route.fund() == null) {
+        owner.carried(route.number(), Fate.LOST);
+      } else {
+        tell(circuit, Fate.LOST);
+      }
+    }
+  }
+
+  /** This ledger or its parent was rebuilt. Its own circuits are for its owner to renew. */
+  void forgotten() {
+    for (Route route : routes.values()) {
+      announce(route);
+      if (route.fund() != null) {
+        tell(route.circuit(), Fate.FORGOTTEN);
+      }
+    }
+  }
+
+  long heapBytes() {
+    return (long) ROUTE_BYTES * routes.size() + trunks.post.heapBytes();
+  }
+
+  void restore(ByteReader in) {
+    in.readList(Switchboard::read).forEach(this::add);
+  }
+
+  Frozen freeze() {
+    List<Route> all = List.copyOf(routes.values());
+    return out ->
+        out.writeList(
+            all,
+            (route, _) -> {
+              route.institution().write(out.writeLong(route.circuit()));
+              out.writeNullable(route.fund(), LedgerName::write).writeInt(route.number());
+            });
+  }
+
+  private static Route read(ByteReader in) {
+    return new Route(
+        in.readLong(), CardKey.read(in), in.readNullable(LedgerName::read), in.readInt());
+  }
+}
