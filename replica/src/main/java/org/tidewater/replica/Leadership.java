@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.config.Branch;
@@ -24,6 +25,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.cover.ChildBookmarks;
 import org.tidewater.replica.cover.Coverage;
 import org.tidewater.replica.cover.Opening;
 import org.tidewater.replica.cover.Referee;
@@ -75,6 +77,7 @@ final class Leadership {
   private final Coverage cover;
   private final Turns turns;
   private final Referee referee;
+  private final ChildBookmarks childBookmarks;
   private final Hearing hearing;
   private final WitnessStand stand;
   private final WorkBudget.Share share;
@@ -168,6 +171,7 @@ final class Leadership {
             loop.nowMillis());
     this.handover = new Handover(raft);
     this.referee = new Referee(member, barriers, this::log);
+    this.childBookmarks = new ChildBookmarks(ledger.recovery(), this::log);
     this.hearing = new Hearing(member, links, uplink, this::log, loop.ports().observer());
     this.stand = new WitnessStand(member, links, uplink, this::log, loop.ports(), wake);
     uplink.carriers().keySet().forEach(this::watch);
@@ -309,13 +313,23 @@ final class Leadership {
   }
 
   void receive(LedgerName neighbour, Path path, int replica, LinkFrame frame, long nowMillis) {
-    if (frame instanceof LinkFrame.Swap swap && swap.isGlance()) {
+    if (LinkFrame.Place.CALL.equals(frame)) {
+      links.to(neighbour).reply(replica, new LinkFrame.Placed(0, Bookmark.NONE));
+      return;
+    } else if (frame instanceof LinkFrame.Place place) {
+      links.to(neighbour).reply(replica, childBookmarks.answer(neighbour, place, nowMillis));
+      return;
+    } else if (frame instanceof LinkFrame.Swap swap && swap.isGlance()) {
       var answer =
           new LinkFrame.Swapped(swap.nonce(), ledger.recovery().protection().tagOf(neighbour));
       uplink.withCourier(neighbour, carrier -> carrier.broadcast(answer));
       return;
     }
-    if (cover.holdsBack(neighbour, frame)) {
+    if (cover.bookmarks().receive(neighbour, replica, frame, nowMillis)
+        || cover
+            .bookmarks()
+            .defers(neighbour, frame, () -> receive(neighbour, path, replica, frame, nowMillis))
+        || cover.holdsBack(neighbour, frame)) {
       return;
     }
     boolean ofTurns = frame instanceof LinkFrame.Swap || frame instanceof LinkFrame.Swapped;
@@ -343,7 +357,7 @@ final class Leadership {
       case LinkFrame.Swapped answer -> turns.receive(end, answer, nowMillis);
       case LinkFrame.Testify question -> stand.receive(neighbour, replica, question, nowMillis);
       case LinkFrame.Testified answer -> hearing.receive(neighbour, answer, nowMillis);
-      case LinkFrame.Enquiry _, LinkFrame.Positions _ -> {}
+      case LinkFrame.Enquiry _, LinkFrame.Positions _, LinkFrame.Place _, LinkFrame.Placed _ -> {}
     }
   }
 
@@ -390,6 +404,9 @@ final class Leadership {
       guard.acceptLoss();
     }
     long due = Math.min(cover.step(nowMillis), lead(nowMillis));
+    boolean current = guard.isOpen() && !ledger.recovery().awaitsParent() && turns.isStarted();
+    due = Math.min(due, cover.bookmarks().step(current, nowMillis));
+    due = handover.isUnderWay() ? due : Math.min(due, childBookmarks.step(nowMillis));
     return Math.min(due, turns.flush(nowMillis));
   }
 
@@ -439,7 +456,9 @@ final class Leadership {
     if (turns.isOnRecord()) {
       raft.assure();
     }
-    referee.step(nowMillis);
+    if (cover.answersForItself()) {
+      referee.step(nowMillis);
+    }
     unseenMessages = 0;
     releasedIndex = gate.index();
     due =

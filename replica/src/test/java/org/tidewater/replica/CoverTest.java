@@ -147,9 +147,27 @@ class CoverTest extends KeptNetwork {
   }
 
   @Test
-  void whileItsRefereeIsAwayOnlyAVouchLetsALedgerTakeItsKeeperBack() {
+  void aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown() {
     keeper.stop();
     await(SELLER, State.UNCOVERED);
+    rig.group(RESERVE).forEach(Machine::kill);
+    keeper.start();
+    rig.run(10_000);
+    open(SELLER, "served");
+    rig.leader(SELLER).kill();
+    open(SELLER, "still");
+    assertHas(SELLER, "served", "still");
+
+    wipe(SELLER);
+    rig.group(RESERVE).forEach(Machine::start);
+    assertHas(SELLER, "served", "still");
+  }
+
+  @Test
+  void whileBothParentsAreAwayOnlyAVouchLetsALedgerTakeItsKeeperBack() {
+    keeper.stop();
+    await(SELLER, State.UNCOVERED);
+    rig.group(Rig.CSD).forEach(Machine::kill);
     rig.group(RESERVE).forEach(Machine::kill);
     keeper.start();
     rig.run(10_000);

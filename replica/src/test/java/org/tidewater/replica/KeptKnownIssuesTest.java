@@ -1,7 +1,6 @@
 package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
 import java.util.List;
@@ -23,21 +22,8 @@ class KeptKnownIssuesTest extends KeptNetwork {
   }
 
   @Test
-  @ExpectedToFail(value = "rollback-with-keeper-unnoticed", withExceptions = AssertionError.class)
-  void aRollbackWithTheKeeperIsNoticedThoughNoTagFollowedTheWork() {
-    Runnable rollBack = snapshot(SELLER);
-    open(SELLER, "confirmed");
-    keeper.kill();
-    keeper.vault.files.clear();
-    keeper.start();
-    rollBack.run();
-
-    assertNoReadLacksIt();
-  }
-
-  @Test
   @ExpectedToFail(value = "old-directories-unnoticed", withExceptions = AssertionError.class)
-  void soIsThatOfAnUncoveredLedgerWithItsReferee() {
+  void aRollbackOfEveryMachineInTheNetworkIsNoticed() {
     keeper.kill();
     ALL.forEach(ledger -> await(ledger, State.UNCOVERED));
     List<Machine> machines = ALL.stream().flatMap(ledger -> rig.group(ledger).stream()).toList();
@@ -46,30 +32,6 @@ class KeptKnownIssuesTest extends KeptNetwork {
     machines.forEach(machine -> machine.restartWith(old.get(machines.indexOf(machine))));
 
     assertNoReadLacksIt();
-  }
-
-  @Test
-  @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
-  void aCoveredGroupThatRestartsWholeRunsItsTimersWhileItsRefereeIsDown() {
-    Orders.expectInVain(rig, SELLER, "due", 20_000);
-    rig.group(RESERVE).forEach(Machine::kill);
-    long restartMillis = rig.wallMillis();
-    restart(SELLER);
-    rig.run(30_000);
-
-    assertThat(rig.leader(SELLER).replica().inspect().nowMillis()).isGreaterThan(restartMillis);
-  }
-
-  @Test
-  @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
-  void aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown() {
-    keeper.stop();
-    await(SELLER, State.UNCOVERED);
-    rig.group(RESERVE).forEach(Machine::kill);
-    keeper.start();
-    rig.run(10_000);
-
-    assertThat(rig.submit(rig.leader(SELLER), Orders.open("served"))).isInstanceOf(Answer.Ok.class);
   }
 
   @Test

@@ -26,21 +26,6 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "old-directories-unnoticed", withExceptions = AssertionError.class)
-  void wholeMachinesThatLackOnlyLocalWorkAreNotServedFrom() {
-    Rig rig = Orders.funded(Rig.network(1));
-    rig.run(5_000);
-    List<Machine> group = rig.group(Rig.SELLER);
-    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
-    rig.commit(rig.leader(Rig.SELLER), Orders.open("local"));
-    group.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine))));
-    rig.run(10_000);
-
-    assertThat(rig.<Integer>read(group.getFirst(), books -> books.accounts(null, null, 9).size()))
-        .isNotEqualTo(new Answer.Ok<>(1));
-  }
-
-  @Test
   @ExpectedToFail(value = "quiet-restart-stops-timers", withExceptions = AssertionError.class)
   void timersGoOnAfterALongOutageThoughNoNeighbourAnswers() {
     Rig rig = Orders.funded(Rig.network(1));

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.ReplicaStatus;
@@ -17,6 +18,8 @@ import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.port.Sealer;
+import org.tidewater.replica.seal.LedgerKey;
 
 /** One host of a {@link Rig}, with its disk and clock. */
 final class Machine implements Background, Clock, Observer {
@@ -77,6 +80,17 @@ final class Machine implements Background, Clock, Observer {
   /** From its next start, it has the rig's keeper and the key that this name stands for. */
   void useKey(String name) {
     ReplicaConfig kept = config.replicas().getFirst().keptBy(rig.keeper.config(name));
+    config = new HostConfig(config.id(), List.of(kept), config.tuning());
+    placeBookmarks(name);
+  }
+
+  /** From its next start, with the key that this name stands for. */
+  void placeBookmarks(String name) {
+    Sealer sealer =
+        LedgerKey.draw(new Random(name.hashCode()))
+            .sealer(
+                LedgerKey.Use.BOOKMARK, new Random(config.id().value().hashCode() + rig.nowMillis));
+    ReplicaConfig kept = config.replicas().getFirst().bookmarkedWith(sealer);
     config = new HostConfig(config.id(), List.of(kept), config.tuning());
   }
 

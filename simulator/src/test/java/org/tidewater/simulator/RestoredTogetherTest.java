@@ -16,8 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.Newcomer;
@@ -188,7 +186,6 @@ class RestoredTogetherTest {
   }
 
   @Test
-  @ExpectedToFail(value = "forgotten-fund", withExceptions = AssertionFailedError.class)
   void norIfTheRefereeHasLostItsCountToo() throws IOException {
     start(withFund().joiningLate(List.of(FUND)).kept(false), 1);
     LedgerName referee = requireNonNull(recovery("alice").protection().referee());

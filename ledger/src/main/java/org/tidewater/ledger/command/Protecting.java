@@ -1,5 +1,7 @@
 package org.tidewater.ledger.command;
 
+import java.util.Map;
+import java.util.TreeMap;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -39,6 +41,19 @@ public sealed interface Protecting extends Command.Recovering {
   /** The lost span may have forbidden something, so the ledger drains until it is resumed. */
   record ControlsLost() implements Protecting {}
 
+  /** As a parent: the last bookmarks of children that have fallen silent. */
+  record Bookmarks(Map<LedgerName, Bookmark> byChild) implements Protecting {}
+
+  /** Bookmarks of any earlier era are from a history that an operator has given up. */
+  record NewEra(int era) implements Protecting {}
+
+  /**
+   * The referee is away, so neighbours may hear what the run of this turn holds.
+   *
+   * @param servesClients so may clients, of whatever a parent's bookmark reaches
+   */
+  record Provisional(CoverTag tag, boolean servesClients) implements Protecting {}
+
   /** Why books are halted. */
   enum Cause {
     /** The referee or the keeper knows of a later turn. */
@@ -68,6 +83,17 @@ public sealed interface Protecting extends Command.Recovering {
       case Started(int term, boolean reloaded) ->
           out.writeByte(8).writeInt(term).writeBoolean(reloaded);
       case ControlsLost() -> out.writeByte(7);
+      case Bookmarks(Map<LedgerName, Bookmark> byChild) ->
+          out.writeByte(9)
+              .writeList(
+                  byChild.entrySet(),
+                  (one, _) -> {
+                    one.getKey().write(out);
+                    one.getValue().write(out);
+                  });
+      case NewEra(int era) -> out.writeByte(10).writeInt(era);
+      case Provisional(CoverTag tag, boolean servesClients) ->
+          tag.write(out.writeByte(servesClients ? 12 : 11));
     }
   }
 
@@ -84,6 +110,16 @@ public sealed interface Protecting extends Command.Recovering {
       case 6 -> new Renewal(CoverTag.read(in));
       case 7 -> new ControlsLost();
       case 8 -> new Started(in.readInt(), in.readBoolean());
+      case 9 -> {
+        Map<LedgerName, Bookmark> byChild = new TreeMap<>();
+        for (int left = in.readCount(); left > 0; left--) {
+          byChild.put(LedgerName.read(in), Bookmark.read(in));
+        }
+        yield new Bookmarks(byChild);
+      }
+      case 10 -> new NewEra(in.readInt());
+      case 11 -> new Provisional(CoverTag.read(in), false);
+      case 12 -> new Provisional(CoverTag.read(in), true);
       default -> throw new MalformedException("no such change of protection");
     };
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.config.Branch;
@@ -44,6 +45,13 @@ public final class Protection {
     UNKNOWN
   }
 
+  /** Who may hear from the ledger under a turn that covers it, and has yet to be granted. */
+  public enum Interim {
+    NOBODY,
+    NEIGHBOURS,
+    EVERYBODY
+  }
+
   private final @Nullable LedgerName referee;
   private final @Nullable LedgerName holder;
 
@@ -70,6 +78,9 @@ public final class Protection {
 
   private final Map<LedgerName, CoverTag> childTags = new TreeMap<>();
   private CoverTag otherChildren = CoverTag.NONE;
+  private final Map<LedgerName, Bookmark> bookmarks = new TreeMap<>();
+  private int era;
+  private Interim interim = Interim.NOBODY;
 
   Protection(LedgerConfig config) {
     Branch branch = config.cash() != null ? config.cash() : config.securities();
@@ -135,9 +146,24 @@ public final class Protection {
     return renewing;
   }
 
-  /** Whether its last turn was granted, or an operator's word stands in for that. */
+  /** Whether its last turn was granted, or something stands in for that. */
   public boolean isInForce() {
-    return isGranted() || waived || renewing;
+    return isGranted() || waived || renewing || interim != Interim.NOBODY;
+  }
+
+  /** Nobody, once the turn is granted or an operator has vouched. */
+  public Interim interim() {
+    return waived ? Interim.NOBODY : interim;
+  }
+
+  /** It rises when the ledger gives up a history of which a parent holds a bookmark. */
+  public int era() {
+    return era;
+  }
+
+  /** As a parent. The leader may know of a later one. */
+  public Bookmark bookmarkOf(LedgerName child) {
+    return bookmarks.getOrDefault(child, Bookmark.NONE);
   }
 
   public boolean isWaived() {
@@ -215,11 +241,22 @@ public final class Protection {
         owesTurn |= started.reloaded();
       }
       case Protecting.ControlsLost() -> {}
+      case Protecting.Bookmarks last -> bookmarks.putAll(last.byChild());
+      case Protecting.NewEra next -> era = Math.max(era, next.era());
+      case Protecting.Provisional(CoverTag tag, boolean servesClients) ->
+          allow(tag, servesClients ? Interim.EVERYBODY : Interim.NEIGHBOURS);
+    }
+  }
+
+  private void allow(CoverTag tag, Interim hearers) {
+    if (covered && tag.equals(tag()) && !isGranted()) {
+      interim = hearers;
     }
   }
 
   private void take(Protecting.Turn turn) {
     covered = turn.covers();
+    interim = Interim.NOBODY;
     owesTurn = false;
     renewing = false;
     if (covered) {
@@ -259,6 +296,7 @@ public final class Protection {
   private void grant(CoverTag tag) {
     if (tag.equals(tag()) && !owesTurn) {
       granted = tag;
+      interim = Interim.NOBODY;
       presumed = false;
       keepLast(recent, 1 + PAST_TAGS);
       keepLast(runs, 1 + PAST_RUNS);
@@ -279,6 +317,8 @@ public final class Protection {
   /** After a restore with a loss, a child's tag here may name a run that ended long ago. */
   void forget() {
     childTags.clear();
+    bookmarks.clear();
+    interim = Interim.NOBODY;
     otherChildren = CoverTag.BLANK;
     lodged = CoverTag.BLANK;
     adrift = true;
@@ -303,7 +343,10 @@ public final class Protection {
       Map<LedgerName, Long> childTags,
       long otherChildren,
       boolean presumed,
-      int startedTerm) {}
+      int startedTerm,
+      @Nullable Map<LedgerName, Bookmark> bookmarks,
+      int era,
+      @Nullable Interim interim) {}
 
   Section section() {
     return Section.ofRecord("protection", Stored.class, this::stored, this::restore);
@@ -327,7 +370,10 @@ public final class Protection {
         children,
         otherChildren.bits(),
         presumed,
-        startedTerm);
+        startedTerm,
+        new TreeMap<>(bookmarks),
+        era,
+        interim);
   }
 
   private void restore(Stored stored) {
@@ -344,6 +390,9 @@ public final class Protection {
     haltedBy = stored.haltedBy();
     presumed = stored.presumed();
     startedTerm = stored.startedTerm();
+    bookmarks.putAll(Objects.requireNonNullElse(stored.bookmarks(), Map.of()));
+    era = stored.era();
+    interim = Objects.requireNonNullElse(stored.interim(), Interim.NOBODY);
     stored.childTags().forEach((child, bits) -> childTags.put(child, new CoverTag(bits)));
     otherChildren = new CoverTag(stored.otherChildren());
   }

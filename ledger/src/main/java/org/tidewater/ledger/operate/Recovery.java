@@ -282,6 +282,7 @@ public final class Recovery {
       }
       case Protecting.ControlsLost() -> context.closures().set(null, true);
       case Protecting.Started started -> protection.apply(started);
+      case Protecting.NewEra era -> protection.apply(era);
       case Protecting change -> {
         if (isServing()) {
           protection.apply(change);

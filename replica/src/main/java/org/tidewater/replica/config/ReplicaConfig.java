@@ -10,6 +10,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.port.Sealer;
 
 /**
  * One replica. A replica's number is its place in a list of hosts, so all lists of one ledger's
@@ -19,6 +20,7 @@ import org.tidewater.replica.port.HostId;
  * @param neighbours the same list for each of the ledger's neighbours
  * @param leaders the numbers of the replicas that should lead, best first, or none if any may
  * @param keeper the same at each of its replicas, as is {@code store}
+ * @param bookmarks seals what the ledger leaves with its parents. With no key it leaves nothing
  */
 public record ReplicaConfig(
     LedgerConfig ledger,
@@ -26,10 +28,11 @@ public record ReplicaConfig(
     Map<LedgerName, List<HostId>> neighbours,
     List<Integer> leaders,
     @Nullable KeeperConfig keeper,
-    @Nullable StoreConfig store) {
+    @Nullable StoreConfig store,
+    @Nullable Sealer bookmarks) {
   public ReplicaConfig(
       LedgerConfig ledger, List<HostId> members, Map<LedgerName, List<HostId>> neighbours) {
-    this(ledger, members, neighbours, List.of(), null, null);
+    this(ledger, members, neighbours, List.of(), null, null, null);
   }
 
   public ReplicaConfig {
@@ -46,19 +49,24 @@ public record ReplicaConfig(
   }
 
   public ReplicaConfig ledBy(List<Integer> others) {
-    return new ReplicaConfig(ledger, members, neighbours, others, keeper, store);
+    return new ReplicaConfig(ledger, members, neighbours, others, keeper, store, bookmarks);
   }
 
   public ReplicaConfig keptBy(KeeperConfig other) {
-    return new ReplicaConfig(ledger, members, neighbours, leaders, other, store);
+    return new ReplicaConfig(ledger, members, neighbours, leaders, other, store, bookmarks);
   }
 
   public ReplicaConfig shippingTo(StoreConfig other) {
-    return new ReplicaConfig(ledger, members, neighbours, leaders, keeper, other);
+    return new ReplicaConfig(ledger, members, neighbours, leaders, keeper, other, bookmarks);
+  }
+
+  public ReplicaConfig bookmarkedWith(Sealer sealer) {
+    return new ReplicaConfig(ledger, members, neighbours, leaders, keeper, store, sealer);
   }
 
   ReplicaConfig under(Rules rules) {
-    return new ReplicaConfig(ledger.under(rules), members, neighbours, leaders, keeper, store);
+    return new ReplicaConfig(
+        ledger.under(rules), members, neighbours, leaders, keeper, store, bookmarks);
   }
 
   public LedgerName name() {

@@ -18,7 +18,7 @@ public final class CoverStatus {
       return new KeeperStatus(State.HALTED, 0, obstacleOf(cause));
     } else if (member.keeper() == null && !protection.hasTurned()) {
       return KeeperStatus.NONE;
-    } else if (!protection.isInForce()) {
+    } else if (!protection.isInForce() || protection.interim() == Protection.Interim.NEIGHBOURS) {
       return new KeeperStatus(State.TURNING, 0, null);
     }
     return protection.isCovered()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
@@ -33,6 +34,7 @@ public final class Coverage {
   private final @Nullable RollCall rollCall;
   private final Fence fence = new Fence();
   private final Turns turns;
+  private final OwnBookmarks bookmarks;
   private @Nullable LastLook lastLook;
   private long steppedMillis;
 
@@ -54,6 +56,17 @@ public final class Coverage {
     this.presence = lines.presence();
     this.rollCall = lines.rollCall();
     this.turns = new Turns(member, lines, fence, proposer, mayBeOld, tags, observer);
+    this.bookmarks =
+        new OwnBookmarks(
+            member,
+            lines.bookmarks(),
+            proposer,
+            () -> turns.halt(Protecting.Cause.OUTDATED),
+            mayBeOld);
+  }
+
+  public OwnBookmarks bookmarks() {
+    return bookmarks;
   }
 
   public Turns turns() {
@@ -140,7 +153,11 @@ public final class Coverage {
 
   private void stepFence(long nowMillis) {
     Feed feed = turns.feed();
-    if (!fence.isAwaited() || !turns.isStarted() || !protection.isInForce() || turns.mustTurn()) {
+    if (!fence.isAwaited()
+        || !turns.isStarted()
+        || !protection.isInForce()
+        || turns.mustTurn()
+        || !answersForItself()) {
       return;
     }
     if (protection.isCovered()) {
@@ -156,6 +173,11 @@ public final class Coverage {
     }
   }
 
+  /** Books whose start is unproved pass on claims, but tell no child that it is up to date. */
+  public boolean answersForItself() {
+    return protection.interim() != Protection.Interim.NEIGHBOURS;
+  }
+
   /** Whether answers can leave, or soon will. */
   public boolean isOpen(long nowMillis) {
     return turns.isStarted()
@@ -164,7 +186,10 @@ public final class Coverage {
   }
 
   private boolean isUnlodged() {
-    return protection.hasTurned() && !protection.isLodged() && !protection.isWaived();
+    return protection.hasTurned()
+        && !protection.isLodged()
+        && !protection.isWaived()
+        && protection.interim() != Protection.Interim.EVERYBODY;
   }
 
   private boolean isHolderSilent(long nowMillis) {

@@ -15,7 +15,7 @@ import org.tidewater.replica.wire.LinkFrame;
  * Keeps old books from forgetting a fund, whose payments move no link but its own. Each of an
  * institution's tags bears the number of funds that have joined, under a mask that only its key
  * lifts. No fund is heard before the referee holds a tag that counts it, so restored books can
- * learn from the referee that one is missing.
+ * learn from the referee that one is missing. Bookmarks bear the number too.
  */
 final class RollCall {
   /** The bits of a tag that hold the count. The rest are random, and choose the mask. */
@@ -32,13 +32,22 @@ final class RollCall {
   private final Reminder reminder;
   private final RandomGenerator nonces;
 
+  private final List<BookmarkLine> bookmarks;
   private CoverTag lastRead = CoverTag.NONE;
   private int lastCount;
 
   /** How many funds the referee's tag counts, while the ledger does not serve. */
   private int owed = UNKNOWN;
 
-  RollCall(LedgerReader ledger, LongUnaryOperator masks, LinkEnd referee, RandomGenerator nonces) {
+  private boolean waived;
+
+  RollCall(
+      LedgerReader ledger,
+      LongUnaryOperator masks,
+      LinkEnd referee,
+      RandomGenerator nonces,
+      List<BookmarkLine> bookmarks) {
+    this.bookmarks = bookmarks;
     this.ledger = ledger;
     this.joined = ledger.joined();
     this.masks = masks;
@@ -95,6 +104,7 @@ final class RollCall {
     if (ledger.recovery().isServing()) {
       owed = UNKNOWN;
       reminder.drop();
+      waived = false;
     } else if (owed == UNKNOWN && reminder.question() == null) {
       reminder.ask(LinkFrame.Swap.glance(nonces.nextLong()), nowMillis);
     }
@@ -115,15 +125,23 @@ final class RollCall {
 
   /** Whether books that do not serve are known to lack no fund. */
   private boolean isComplete() {
-    return owed != UNKNOWN && !isShort();
+    return waived
+        || (owed != UNKNOWN && bookmarks.stream().allMatch(BookmarkLine::isRead) && !isShort());
   }
 
   boolean isShort() {
-    return owed > joined.size();
+    return !waived
+        && (owed > joined.size()
+            || (owed != UNKNOWN && bookmarks.stream().anyMatch(this::countsMore)));
+  }
+
+  private boolean countsMore(BookmarkLine line) {
+    Reached reached = line.reached();
+    return reached != null && reached.joined() > joined.size();
   }
 
   /** An operator gives up the funds that are missing. */
   void waive() {
-    owed = 0;
+    waived = true;
   }
 }

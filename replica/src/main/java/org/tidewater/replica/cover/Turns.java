@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -58,6 +59,7 @@ public final class Turns {
   private final @Nullable RootTag rootTag;
   private final @Nullable Presence presence;
   private final @Nullable RollCall rollCall;
+  private final List<BookmarkLine> bookmarks;
   private final Proposer proposer;
   private final RandomGenerator tags;
   private final Observer observer;
@@ -114,6 +116,7 @@ public final class Turns {
     this.rootTag = referee == null && holder != null ? new RootTag(protection, holder) : null;
     this.presence = lines.presence();
     this.rollCall = lines.rollCall();
+    this.bookmarks = lines.bookmarks();
     this.fence = fence;
     this.proposer = proposer;
     this.tags = tags;
@@ -140,12 +143,19 @@ public final class Turns {
 
   /** Whether the ledger may take work. What comes of it may still have to wait at the gate. */
   public boolean isStarted() {
-    if (start == Start.DONE) {
+    if (protection.interim() == Protection.Interim.NEIGHBOURS) {
+      return start != Start.UNTURNED && isRefereeUnheard();
+    } else if (start == Start.DONE) {
       return !isKept() || !protection.isAdrift() || protection.isWaived();
     }
     // Books that were never covered have promised nothing, so claims go on without the referee.
+    return !protection.hasTurned() && isRefereeUnheard();
+  }
+
+  /** While the log says so, the books start no new work. */
+  private boolean isRefereeUnheard() {
     LedgerName name = protection.referee();
-    return !protection.hasTurned() && name != null && recovery.isUnheard(name);
+    return name != null && recovery.isUnheard(name);
   }
 
   boolean isUncovered() {
@@ -230,7 +240,7 @@ public final class Turns {
   }
 
   private void decide(long nowMillis) {
-    if (start == Start.UNGRANTED && protection.isInForce()) {
+    if (start == Start.UNGRANTED && (protection.isGranted() || protection.isWaived())) {
       start = Start.DONE;
     }
     if (start == Start.UNTURNED && member.raft().isMajorityAssured() && !protection.owesTurn()) {
@@ -270,6 +280,8 @@ public final class Turns {
       fence.awaitRenewal();
     } else if (!protection.isGranted() && referee != null && !referee.isAsking()) {
       referee.ask(protection.granted(), protection.tag(), nowMillis);
+    } else if (!protection.isInForce() && isRefereeUnheard()) {
+      startWithoutReferee(nowMillis);
     } else if (!protection.isCovered() && protection.isInForce() && start == Start.DONE) {
       coverWhenReady(nowMillis);
     } else if (referee != null && owesCount()) {
@@ -291,6 +303,18 @@ public final class Turns {
       line.ask(protection.surelyHeld(), protection.tag(), nowMillis);
     } else if (line.isStale(nowMillis)) {
       log(new Protecting.Renewal(newTag()));
+    }
+  }
+
+  /** Disks that show no sign of a loss pass on claims, under a run. Each link checks itself. */
+  private void startWithoutReferee(long nowMillis) {
+    if (protection.isReloaded() || protection.isAdrift()) {
+      return;
+    }
+    if (protection.isCovered()) {
+      log(new Protecting.Provisional(protection.tag(), false));
+    } else if (feed != null && feed.isLevel()) {
+      turn(feed.run(), true, nowMillis);
     }
   }
 
@@ -341,11 +365,11 @@ public final class Turns {
     halting = cause == Protecting.Cause.GIVEN_UP ? null : cause;
   }
 
-  private void halt(Protecting.Cause cause) {
+  void halt(Protecting.Cause cause) {
     halting = cause;
     log(new Protecting.Halted(cause));
     turnByMillis = NEVER;
-    start = Start.UNTURNED;
+    start = isKept() ? Start.UNTURNED : Start.DONE;
     endFeed();
     dropQuestions();
   }
@@ -463,9 +487,20 @@ public final class Turns {
     }
     if (referee == null || protection.isWaived() || referee.hasJustAnswered(nowMillis)) {
       turn(feed.run(), true, nowMillis);
+    } else if (referee.isSilent(nowMillis) && isOtherParentThere(nowMillis)) {
+      CoverTag run = feed.run();
+      turn(run, true, nowMillis);
+      log(new Protecting.Provisional(run, true));
     } else if (!referee.isAsking()) {
       referee.ask(protection.tag(), protection.tag(), nowMillis);
     }
+  }
+
+  private boolean isOtherParentThere(long nowMillis) {
+    return !recovery.awaitsParent()
+        && bookmarks.stream()
+            .anyMatch(
+                line -> !line.parent().equals(protection.referee()) && !line.isOverdue(nowMillis));
   }
 
   private void turn(CoverTag tag, boolean covers, long nowMillis) {

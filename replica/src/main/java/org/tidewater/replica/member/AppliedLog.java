@@ -252,6 +252,11 @@ final class AppliedLog {
     return lineage.includes(applied, entry);
   }
 
+  boolean mayHaveApplied(Position entry) {
+    Position oldest = lineage.termEnds().isEmpty() ? applied : lineage.termEnds().getFirst();
+    return entry.term() < oldest.term() || hasApplied(entry);
+  }
+
   RaftGroup raft() {
     return raft;
   }

@@ -2,6 +2,7 @@ package org.tidewater.replica.member;
 
 import java.util.function.Consumer;
 import org.tidewater.ledger.operate.Protection;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
@@ -12,7 +13,7 @@ import org.tidewater.replica.wire.PeerMessage;
  * has them, which only the leader hears. None are between a turn and its grant.
  *
  * <p>A neighbour would show that a ledger had lost what it was sent, and a client cannot. So what
- * clients are told must also be {@linkplain LodgedWork lodged}.
+ * clients are told must also be {@linkplain LodgedWork lodged}, and within a parent's bookmark.
  */
 public final class Gate {
   private static final int RETRY_MILLIS = 50;
@@ -26,7 +27,10 @@ public final class Gate {
   private final HeldAnswers held = new HeldAnswers();
   private final HeldAnswers unlodged = new HeldAnswers();
   private final boolean hasKeeper;
+  private final boolean placesBookmarks;
   private final long[] told;
+  private final long[] toldBookmarked;
+  private long bookmarked;
   private long cleared = NONE;
   private long askMillis = NEVER;
 
@@ -35,13 +39,16 @@ public final class Gate {
       AppliedLog log,
       Confirmation confirmation,
       boolean hasKeeper,
+      boolean placesBookmarks,
       Runnable wake) {
+    this.placesBookmarks = placesBookmarks;
     this.hasKeeper = hasKeeper;
     this.context = context;
     this.log = log;
     this.confirmation = confirmation;
     this.wake = wake;
     this.told = new long[context.size()];
+    this.toldBookmarked = new long[context.size()];
   }
 
   /** The last entry that is cleared, though it may be yet to be confirmed. */
@@ -69,8 +76,10 @@ public final class Gate {
 
   /** A ledger that never had a keeper takes no tags. */
   private boolean isLodged(long index) {
-    return log.lodged().includes(index)
-        || !(hasKeeper || log.ledger().recovery().protection().hasTurned());
+    Recovery recovery = log.ledger().recovery();
+    // Books that await a parent tell a client only that.
+    return (bookmarked >= index || !placesBookmarks || recovery.awaitsParent())
+        && (log.lodged().includes(index) || !(hasKeeper || recovery.protection().hasTurned()));
   }
 
   /** As {@link #await}, for what a client is to be told. */
@@ -118,8 +127,18 @@ public final class Gate {
   public void clear(long index) {
     cleared = Math.max(cleared, Math.min(index, log.applied().index()));
     held.releaseThrough(clearedIndex());
-    for (int peer = 0; peer < told.length; peer++) {
-      if (peer != context.self() && told[peer] < cleared && log.raft().attends(peer)) {
+    tellThoseBehind(told, cleared);
+  }
+
+  /** At a leader: a parent's bookmark reaches this entry, or no parent can take one. */
+  public void bookmark(long index) {
+    bookmarked = Math.max(bookmarked, index);
+    tellThoseBehind(toldBookmarked, bookmarked);
+  }
+
+  private void tellThoseBehind(long[] heard, long index) {
+    for (int peer = 0; peer < heard.length; peer++) {
+      if (peer != context.self() && heard[peer] < index && log.raft().attends(peer)) {
         tell(peer);
       }
     }
@@ -127,11 +146,13 @@ public final class Gate {
 
   private void tell(int peer) {
     told[peer] = cleared;
-    context.peers().send(peer, new PeerMessage.Cleared(cleared, false));
+    toldBookmarked[peer] = bookmarked;
+    context.peers().send(peer, new PeerMessage.Cleared(cleared, bookmarked, false));
   }
 
   void receive(int peer, PeerMessage.Cleared news) {
     cleared = Math.max(cleared, news.index());
+    bookmarked = Math.max(bookmarked, news.bookmarked());
     if (news.asks()) {
       log.raft().attend(peer);
       tell(peer);
@@ -150,7 +171,7 @@ public final class Gate {
       askMillis = NEVER;
     } else if (askMillis == NEVER || nowMillis >= askMillis) {
       askMillis = nowMillis + RETRY_MILLIS;
-      context.peers().send(leader, new PeerMessage.Cleared(cleared, true));
+      context.peers().send(leader, new PeerMessage.Cleared(cleared, bookmarked, true));
     }
   }
 

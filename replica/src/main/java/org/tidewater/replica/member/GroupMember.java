@@ -25,6 +25,7 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.FitnessMachine.Event;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.port.Sealer;
 import org.tidewater.replica.rejoin.Fork;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.store.ReplicaStore;
@@ -103,7 +104,7 @@ public final class GroupMember {
     Mark mark = host.marks().getOrDefault(config.name(), Mark.NONE);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
-    gate = new Gate(context, log, confirmation, keeper != null, wake);
+    gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
     departure = new Departure(context, log, gate, host.arrival(), observer, wake);
@@ -357,6 +358,16 @@ public final class GroupMember {
   /** Null if none is configured. */
   public @Nullable KeeperLine keeper() {
     return keeper;
+  }
+
+  /** Null if the ledger places no bookmarks. */
+  public @Nullable Sealer bookmarkSealer() {
+    return config.bookmarks();
+  }
+
+  /** True as well of an entry from more terms ago than are remembered. */
+  public boolean mayHaveApplied(Position entry) {
+    return log.mayHaveApplied(entry);
   }
 
   public long nextTimerMillis() {

@@ -51,6 +51,7 @@ final class LodgedWork {
   boolean includes(long index) {
     return lodgedIndex >= index
         || (protection.isCovered() && protection.isLodged())
+        || protection.interim() == Protection.Interim.EVERYBODY
         || protection.isWaived();
   }
 }

@@ -236,6 +236,8 @@ public final class RollbackGuard {
           LinkFrame.Probe _,
           LinkFrame.Swap _,
           LinkFrame.Swapped _,
+          LinkFrame.Place _,
+          LinkFrame.Placed _,
           LinkFrame.Testify _,
           LinkFrame.Testified _,
           LinkFrame.TimeQuery _,

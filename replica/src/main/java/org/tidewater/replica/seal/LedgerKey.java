@@ -24,6 +24,7 @@ public final class LedgerKey {
     /** Entries and bases, for the keeper. */
     KEEP("keep"),
     PASS("pass"),
+    BOOKMARK("bookmark"),
     BACKUP("backup"),
     /** Old postings, for the object store. */
     STORE("store");

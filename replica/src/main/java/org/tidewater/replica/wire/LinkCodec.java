@@ -1,5 +1,6 @@
 package org.tidewater.replica.wire;
 
+import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.protocol.message.MessageRun;
@@ -38,6 +39,11 @@ final class LinkCodec {
         m.next().write(out);
       }
       case LinkFrame.Swapped m -> m.held().write(out.writeByte(41).writeLong(m.nonce()));
+      case LinkFrame.Place m -> {
+        m.previous().write(out.writeByte(42).writeLong(m.nonce()));
+        m.next().write(out);
+      }
+      case LinkFrame.Placed m -> m.held().write(out.writeByte(43).writeLong(m.nonce()));
       case LinkFrame.Testify m ->
           m.request().write(out.writeByte(50).writeLong(m.edition()).writeInt(m.page()));
       case LinkFrame.Testified m ->
@@ -75,6 +81,8 @@ final class LinkCodec {
       case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
       case 40 -> new LinkFrame.Swap(in.readLong(), CoverTag.read(in), CoverTag.read(in));
       case 41 -> new LinkFrame.Swapped(in.readLong(), CoverTag.read(in));
+      case 42 -> new LinkFrame.Place(in.readLong(), Bookmark.read(in), Bookmark.read(in));
+      case 43 -> new LinkFrame.Placed(in.readLong(), Bookmark.read(in));
       case 50 -> {
         long edition = in.readLong();
         int page = in.readInt();

@@ -2,6 +2,7 @@ package org.tidewater.replica.wire;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.protocol.message.Message;
@@ -76,6 +77,18 @@ public sealed interface LinkFrame extends Frame {
 
   /** The tag that the referee holds for the receiver. */
   record Swapped(long nonce, CoverTag held) implements LinkFrame {}
+
+  /** Asks a parent to replace the sender's bookmark, if that is {@code previous}. */
+  record Place(long nonce, Bookmark previous, Bookmark next) implements LinkFrame {
+    /**
+     * Asks who leads. A release that holds bookmarks answers with {@link Placed}, and only then is
+     * sent one. An earlier release takes this for a glance.
+     */
+    public static final Swap CALL = Swap.glance(0);
+  }
+
+  /** The bookmark that a parent holds for the receiver. */
+  record Placed(long nonce, Bookmark held) implements LinkFrame {}
 
   /**
    * From a ledger that is being rebuilt: asks for a page of the receiver's testimony.

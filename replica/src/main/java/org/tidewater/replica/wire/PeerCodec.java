@@ -44,7 +44,10 @@ final class PeerCodec {
         out.writeLong(m.digest());
       }
       case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
-      case PeerMessage.Cleared m -> out.writeByte(43).writeLong(m.index()).writeBoolean(m.asks());
+      case PeerMessage.Cleared m when m.bookmarked() == 0 ->
+          out.writeByte(43).writeLong(m.index()).writeBoolean(m.asks());
+      case PeerMessage.Cleared m ->
+          out.writeByte(44).writeLong(m.index()).writeLong(m.bookmarked()).writeBoolean(m.asks());
       case PeerMessage.StopWanted m -> out.writeByte(70).writeLong(m.next());
       case PeerMessage.Gap m -> out.writeByte(21).writeInt(m.round());
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
@@ -219,7 +222,8 @@ final class PeerCodec {
               in.readInt(),
               Position.read(in),
               in.readLong());
-      case 43 -> new PeerMessage.Cleared(in.readLong(), in.readBoolean());
+      case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
+      case 44 -> new PeerMessage.Cleared(in.readLong(), in.readLong(), in.readBoolean());
       case 42 -> new PeerMessage.OnDisk(Position.read(in));
       default -> throw new MalformedException("no such peer message: " + tag);
     };

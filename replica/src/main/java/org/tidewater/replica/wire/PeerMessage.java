@@ -201,9 +201,10 @@ public sealed interface PeerMessage {
   /**
    * The keeper has the log this far, as the sender has heard.
    *
+   * @param bookmarked how far clients need wait for no parent's bookmark, or 0
    * @param asks an answer there is waiting for more
    */
-  record Cleared(long index, boolean asks) implements PeerMessage {}
+  record Cleared(long index, long bookmarked, boolean asks) implements PeerMessage {}
 
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}

@@ -88,7 +88,7 @@ class PacketCodecTest {
                 new PeerMessage.Forward(1, 5, 2, 4, 3, requests),
                 new PeerMessage.Gap(5),
                 new PeerMessage.StopWanted(7),
-                new PeerMessage.Cleared(6, true),
+                new PeerMessage.Cleared(6, 0, true),
                 new PeerMessage.OnDisk(position),
                 new PeerMessage.Check(PeerMessage.Check.Kind.KEPT, 9, position, -8),
                 new PeerMessage.Digest(new Position(3, 9), -7, true),

@@ -126,10 +126,12 @@ final class RunningHost implements AutoCloseable {
     List<ReplicaConfig> replicas = new ArrayList<>();
     for (ReplicaConfig bare : host.replicas()) {
       LedgerKey key = files.keys().of(bare.name());
+      ReplicaConfig keyed =
+          bare.bookmarkedWith(key.sealer(LedgerKey.Use.BOOKMARK, new SecureRandom()));
       ReplicaConfig kept =
           files.keeper() == null
-              ? bare
-              : bare.keptBy(
+              ? keyed
+              : keyed.keptBy(
                   new KeeperConfig(
                       KeptBy.HOST, key.sealer(LedgerKey.Use.KEEP, new SecureRandom())));
       replicas.add(

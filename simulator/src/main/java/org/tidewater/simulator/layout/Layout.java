@@ -122,7 +122,9 @@ public record Layout(
     }
     LedgerKey key = keyOf(replica.name());
     Sealer sealer = key.sealer(LedgerKey.Use.KEEP, new SplittableRandom(host.hashCode()));
-    return replica.keptBy(new KeeperConfig(keeper, sealer));
+    return replica
+        .keptBy(new KeeperConfig(keeper, sealer))
+        .bookmarkedWith(key.sealer(LedgerKey.Use.BOOKMARK, new SplittableRandom(host.hashCode())));
   }
 
   public static LedgerKey keyOf(LedgerName ledger) {

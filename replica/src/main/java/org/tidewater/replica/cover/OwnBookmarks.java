@@ -1,0 +1,212 @@
+package org.tidewater.replica.cover;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Protecting;
+import org.tidewater.ledger.operate.Protection;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.wire.LinkFrame;
+
+/**
+ * A leader's bookmarks at its parents. A client hears only of work that one of them reaches, so
+ * books that have lost such work are found out, even if the keeper has lost it too.
+ */
+public final class OwnBookmarks {
+  /** The beat must not depend on the ledger's work, which the parent would then see. */
+  private static final int BEAT_MILLIS = 50;
+
+  private record Deferred(LedgerName parent, Class<?> kind) {}
+
+  private final GroupMember member;
+  private final Recovery recovery;
+  private final Proposer proposer;
+  private final Runnable halt;
+  private final boolean mayBeOld;
+
+  /** The referee comes last, since it holds the tags. */
+  private final List<BookmarkLine> lines;
+
+  private final Map<Deferred, Runnable> deferred = new LinkedHashMap<>();
+
+  /** It is placed only once it is cleared, or books from a whole run could lack it. */
+  private @Nullable Reached uncleared;
+
+  private @Nullable Reached cleared;
+  private long beatMillis;
+  private long loggedIndex;
+
+  OwnBookmarks(
+      GroupMember member,
+      List<BookmarkLine> lines,
+      Proposer proposer,
+      Runnable halt,
+      boolean mayBeOld) {
+    this.member = member;
+    this.recovery = member.ledger().recovery();
+    this.lines = lines;
+    this.proposer = proposer;
+    this.halt = halt;
+    this.mayBeOld = mayBeOld;
+  }
+
+  /**
+   * A parent's word lets books serve, so it waits until that parent's bookmark has been answered
+   * for. Returns whether it does. {@code again} is then run later.
+   */
+  public boolean defers(LedgerName neighbour, LinkFrame frame, Runnable again) {
+    boolean waits =
+        (frame instanceof LinkFrame.Positions
+                || frame instanceof LinkFrame.Swapped
+                || frame instanceof LinkFrame.Testified)
+            && !isSettled(neighbour);
+    if (waits) {
+      deferred.put(new Deferred(neighbour, frame.getClass()), again);
+    }
+    return waits;
+  }
+
+  private boolean isSettled(LedgerName neighbour) {
+    BookmarkLine line = lineTo(neighbour);
+    return line == null || (line.isRead() && lostAt(line) == null);
+  }
+
+  private @Nullable BookmarkLine lineTo(LedgerName neighbour) {
+    return lines.stream().filter(line -> line.parent().equals(neighbour)).findAny().orElse(null);
+  }
+
+  private @Nullable Reached lostAt(BookmarkLine line) {
+    Reached reached = line.reached();
+    return reached != null && !reached.equals(cleared) && reached.isLostTo(member) ? reached : null;
+  }
+
+  /** Returns whether the frame was about a bookmark. */
+  public boolean receive(LedgerName neighbour, int replica, LinkFrame frame, long nowMillis) {
+    boolean isOfEarlierRelease =
+        frame instanceof LinkFrame.Swapped answer && answer.nonce() == LinkFrame.Place.CALL.nonce();
+    BookmarkLine line =
+        isOfEarlierRelease || frame instanceof LinkFrame.Placed ? lineTo(neighbour) : null;
+    if (line == null) {
+      return false;
+    } else if (!(frame instanceof LinkFrame.Placed answer)) {
+      line.hearOfEarlierRelease(nowMillis);
+    } else if (line.receive(replica, answer, nowMillis)
+        && cleared != null
+        && lostAt(line) == null) {
+      line.ask(cleared, nowMillis);
+    }
+    return true;
+  }
+
+  /** Only books that are {@code current} place any. Returns when more is due. */
+  public long step(boolean current, long nowMillis) {
+    if (lines.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    boolean sound = true;
+    for (BookmarkLine line : lines) {
+      Reached lost = lostAt(line);
+      if (lost != null) {
+        answerFor(lost);
+      } else if (!line.isRead()) {
+        line.ask(null, nowMillis);
+      }
+      sound &= lost == null && (line.isRead() || !mayBeOld || line.isSilent(nowMillis));
+    }
+    long due = resumeDeferred() ? nowMillis : Long.MAX_VALUE;
+    if (current && sound) {
+      follow();
+      place(nowMillis);
+      openGate(nowMillis);
+      due = Math.min(due, beatMillis);
+    } else {
+      cleared = null;
+    }
+    for (BookmarkLine line : lines) {
+      due = Math.min(due, line.step(nowMillis));
+    }
+    return due;
+  }
+
+  /** Returns whether there were any. */
+  private boolean resumeDeferred() {
+    int before = deferred.size();
+    for (Deferred frame : List.copyOf(deferred.keySet())) {
+      if (isSettled(frame.parent())) {
+        requireNonNull(deferred.remove(frame)).run();
+      }
+    }
+    return deferred.size() < before;
+  }
+
+  private void answerFor(Reached lost) {
+    if (member.appliedIndex() < loggedIndex) {
+      return;
+    }
+    switch (recovery.stage()) {
+      case FROM_BACKUP, HALTED -> {}
+      case SERVING -> halt.run();
+      case CONFIRMING, BEHIND, REBUILDING -> {
+        LedgerReader ledger = member.ledger();
+        if (lost.controls() != ledger.controls() && !ledger.closures().isDraining()) {
+          proposer.propose(new Protecting.ControlsLost());
+        }
+        proposer.propose(new Protecting.NewEra(lost.era() + 1));
+      }
+    }
+    loggedIndex = member.raft().last().index();
+  }
+
+  private void follow() {
+    long index = member.gate().clearedIndex();
+    if (uncleared != null && uncleared.position().index() <= index) {
+      cleared = uncleared;
+      uncleared = null;
+    }
+    if (cleared == null || !cleared.position().equals(member.applied())) {
+      if (index >= member.appliedIndex()) {
+        cleared = Reached.by(member);
+      } else if (uncleared == null) {
+        uncleared = Reached.by(member);
+      }
+    }
+  }
+
+  private void place(long nowMillis) {
+    if (nowMillis < beatMillis) {
+      return;
+    }
+    beatMillis = nowMillis + BEAT_MILLIS - Math.floorMod(nowMillis, BEAT_MILLIS);
+    for (BookmarkLine line : lines) {
+      line.ask(cleared, nowMillis);
+      if (!line.isOverdue(nowMillis)) {
+        break;
+      }
+    }
+  }
+
+  private void openGate(long nowMillis) {
+    // With no grant, a bookmark is all that keeps old disks from starting without the keeper.
+    boolean doesWithout = recovery.protection().interim() == Protection.Interim.NOBODY;
+    for (BookmarkLine line : lines) {
+      member.gate().bookmark(indexAt(line));
+      doesWithout &= line.isSilent(nowMillis);
+    }
+    if (doesWithout) {
+      member.gate().bookmark(member.gate().clearedIndex());
+    }
+  }
+
+  private long indexAt(BookmarkLine line) {
+    Reached reached = line.reached();
+    return reached == null || reached.era() != recovery.protection().era()
+        ? 0
+        : reached.position().index();
+  }
+}

@@ -1,0 +1,58 @@
+package org.tidewater.replica.cover;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Bookmark;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.port.Sealer;
+
+/**
+ * What a {@link Bookmark} says.
+ *
+ * @param millis the log's time, which tells apart two histories that have used the same position
+ * @param controls the fingerprint of what operators had forbidden
+ * @param joined how many children had been admitted
+ */
+record Reached(int era, Position position, long millis, long controls, int joined) {
+  private static final byte[] CONTEXT = {1};
+
+  static Reached by(GroupMember member) {
+    LedgerReader ledger = member.ledger();
+    return new Reached(
+        ledger.recovery().protection().era(),
+        member.applied(),
+        ledger.nowMillis(),
+        ledger.controls(),
+        ledger.joined().size());
+  }
+
+  /** All have one size, and no two are alike. */
+  Bookmark seal(Sealer sealer) {
+    ByteWriter out = new ByteWriter().writeInt(era);
+    position.write(out);
+    out.writeLong(millis).writeLong(controls).writeInt(joined);
+    return Bookmark.of(sealer.seal(CONTEXT, out.toArray()));
+  }
+
+  /** Null unless this ledger sealed it. */
+  static @Nullable Reached open(Bookmark bookmark, Sealer sealer) {
+    return sealer
+        .open(CONTEXT, bookmark.sealed())
+        .map(ByteReader::new)
+        .map(in ->
+            new Reached(
+                in.readInt(), Position.read(in), in.readLong(), in.readLong(), in.readInt()))
+        .orElse(null);
+  }
+
+  /** Whether those books lack this, and no operator has given it up. */
+  boolean isLostTo(GroupMember member) {
+    int own = member.ledger().recovery().protection().era();
+    return era > own
+        || (era == own
+            && (millis > member.ledger().nowMillis() || !member.mayHaveApplied(position)));
+  }
+}

@@ -1,0 +1,92 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.replica.Rig.BUYER;
+import static org.tidewater.replica.Rig.CSD;
+import static org.tidewater.replica.Rig.RESERVE;
+import static org.tidewater.replica.Rig.SELLER;
+
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.wire.LinkFrame;
+
+/** What a ledger may do under a turn that its referee is not there to grant. */
+class AbsentRefereeTest extends KeptNetwork {
+  private static boolean isBetween(Rig.Sent frame, LedgerName from, LedgerName to) {
+    return frame.from().ledger().equals(from) && frame.to().ledger().equals(to);
+  }
+
+  @Test
+  void aLedgerThatCrashesWithASecretPassesItOnWithoutItsReferee() {
+    rig.run(2_000);
+    rig.drop =
+        frame ->
+            frame.from().ledger().equals(CSD)
+                && frame.content() instanceof LinkFrame.Messages batch
+                && batch.messages().stream().anyMatch(Message.Settled.class::isInstance);
+    Orders.trade(rig, "trade");
+    rig.runUntil(() -> rig.sentSince(rig.nowMillis - 1).stream().anyMatch(rig.drop));
+    rig.group(RESERVE).forEach(Machine::kill);
+    restart(CSD);
+    rig.drop = _ -> false;
+
+    Orders.awaitStatus(rig, SELLER, "trade", Status.SETTLED);
+    Orders.awaitStatus(rig, BUYER, "trade", Status.SETTLED);
+    assertServesNobody(CSD);
+
+    wipe(CSD);
+    rig.group(RESERVE).forEach(Machine::start);
+    ALL.forEach(ledger -> open(ledger, "served"));
+    assertTrades("later");
+  }
+
+  @Test
+  void itsTimersRunTooUnderAnyLeader() {
+    Orders.expectInVain(rig, SELLER, "due", 20_000);
+    rig.group(RESERVE).forEach(Machine::kill);
+    restart(SELLER);
+    rig.run(5_000);
+    rig.leader(SELLER).kill();
+    long sinceMillis = rig.wallMillis();
+    rig.run(30_000);
+
+    assertThat(rig.leader(SELLER).replica().inspect().nowMillis()).isGreaterThan(sinceMillis);
+  }
+
+  @Test
+  void oldBooksServeNobodyMeanwhileAndHaltOnceItIsBack() {
+    Runnable rollBack = snapshot(SELLER);
+    keeper.cutOff.add(SELLER);
+    rig.drop = frame -> isBetween(frame, SELLER, CSD);
+    open(SELLER, "lost");
+    rig.drop = frame -> isBetween(frame, SELLER, RESERVE);
+    rollBack.run();
+    keeper.cutOff.clear();
+    rig.run(5_000);
+    assertThat(rig.leader(SELLER).replica().inspect().recovery().awaitsParent()).isTrue();
+    assertServesNobody(SELLER);
+
+    rig.drop = _ -> false;
+
+    await(SELLER, State.HALTED);
+  }
+
+  @Test
+  void uncoveredDisksDoNotHideWhatWasConfirmedWithNoGrant() {
+    keeper.cutOff.add(SELLER);
+    await(SELLER, State.UNCOVERED);
+    rig.drop = frame -> isBetween(frame, SELLER, RESERVE);
+    Runnable rollBack = snapshot(SELLER);
+    keeper.cutOff.clear();
+    await(SELLER, State.COVERED);
+    open(SELLER, "confirmed");
+    keeper.cutOff.add(SELLER);
+    rollBack.run();
+    rig.drop = _ -> false;
+
+    await(SELLER, State.HALTED);
+  }
+}

@@ -1,0 +1,218 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.replica.Rig.CSD;
+import static org.tidewater.replica.Rig.RESERVE;
+import static org.tidewater.replica.Rig.SELLER;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.tidewater.ledger.command.Bookmark;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Fitness;
+import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.LinkFrame;
+
+/** A parent's bookmark shows work that the ledger's machines and its keeper have all lost. */
+class BookmarksTest extends KeptNetwork {
+  private void emptyKeeper() {
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+  }
+
+  private void assertHalts(LedgerName ledger) {
+    rig.run(8_000);
+    assertThat(rig.leader(ledger).replica().fitness()).isEqualTo(Fitness.HALTED);
+    assertServesNobody(ledger);
+  }
+
+  @ParameterizedTest
+  @FieldSource("ALL")
+  void aRollbackWithTheKeeperIsNoticedThoughNoTagFollowedTheWork(LedgerName ledger) {
+    Runnable rollBack = snapshot(ledger);
+    rig.commit(rig.followers(ledger).getFirst(), Orders.open("confirmed"));
+    emptyKeeper();
+    rollBack.run();
+
+    rig.runUntil(() -> {
+      assertThat(rig.group(ledger)).noneMatch(machine -> machine.replica().isOpen());
+      return status(ledger).state() == State.HALTED;
+    });
+  }
+
+  private void haltByALoggedBookmark() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "confirmed");
+    rig.group(SELLER).forEach(Machine::kill);
+    rig.run(300);
+    restart(CSD);
+    restart(RESERVE);
+    emptyKeeper();
+    rollBack.run();
+
+    assertHalts(SELLER);
+  }
+
+  @Test
+  void andIfTheOtherParentWasDownMeanwhile() {
+    rig.group(CSD).forEach(Machine::kill);
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "confirmed");
+    emptyKeeper();
+    rollBack.run();
+    rig.group(CSD).forEach(Machine::start);
+
+    assertHalts(SELLER);
+  }
+
+  @Test
+  void soIsThatOfAnUncoveredLedgerWithItsReferee() {
+    keeper.kill();
+    ALL.forEach(ledger -> await(ledger, State.UNCOVERED));
+    // Or the depository would find the referee out.
+    rig.drop = frame -> frame.from().ledger().equals(RESERVE) && frame.to().ledger().equals(CSD);
+    rig.run(2_000);
+    List<Machine> machines =
+        Stream.of(SELLER, RESERVE).flatMap(one -> rig.group(one).stream()).toList();
+    List<MemoryDisk> old = machines.stream().map(machine -> machine.disk.backup()).toList();
+
+    open(SELLER, "confirmed");
+    machines.forEach(machine -> machine.restartWith(old.get(machines.indexOf(machine))));
+    rig.drop = _ -> false;
+
+    assertHalts(SELLER);
+  }
+
+  @Test
+  void andThatOfALedgerWithNoKeeperEachTimeItsLossIsAccepted() {
+    Rig bare = Orders.funded(Rig.network(1));
+    List<Machine> group = bare.group(SELLER);
+    group.forEach(machine -> machine.placeBookmarks("seller"));
+    bare.run(2_000);
+    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
+    group.forEach(machine -> machine.restartWith(machine.disk));
+
+    for (int time = 0; time < 2; time++) {
+      bare.run(3_000);
+      assertThat(bare.leader(SELLER).replica().fitness()).isEqualTo(Fitness.SERVING);
+      bare.commit(bare.leader(SELLER), Orders.open("local"));
+      group.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine)).backup()));
+      bare.run(5_000);
+      assertThat(bare.leader(SELLER).replica().fitness()).isEqualTo(Fitness.HALTED);
+      assertThat(bare.leader(SELLER).replica().acceptLoss()).isTrue();
+    }
+  }
+
+  @Test
+  void theLoggedBookmarkOfAHistoryThatWasGivenUpHaltsNobody() {
+    haltByALoggedBookmark();
+    rig.runUntil(() -> rig.leader(SELLER).replica().acceptLoss());
+    open(SELLER, "since");
+
+    restart(CSD);
+    rig.run(5_000);
+
+    assertHas(SELLER, "since");
+  }
+
+  @Test
+  void theRightDisksServeAfterOldOnesWereFoundOut() {
+    List<Machine> group = rig.group(SELLER);
+    List<MemoryDisk> right = group.stream().map(machine -> machine.disk).toList();
+    haltByALoggedBookmark();
+
+    group.forEach(machine -> machine.restartWith(right.get(group.indexOf(machine))));
+
+    assertHas(SELLER, "confirmed");
+  }
+
+  @Test
+  void aRestoreComesBackDrainedThoughEveryMarkHasGoneBackToo() throws IOException {
+    List<Machine> group = rig.group(SELLER);
+    rig.run(2_000);
+    group.forEach(machine -> machine.keepsMark = true);
+    restart(SELLER);
+    group.forEach(machine -> machine.keepsMark = false);
+    await(SELLER, State.COVERED);
+    MemoryDisk backup = rig.backUp(SELLER);
+    rig.commit(rig.leader(SELLER), new Command.RequireTotals(true, Revision.ANY));
+    emptyKeeper();
+
+    group.forEach(one -> one.restartWith(one.equals(group.getLast()) ? backup : new MemoryDisk()));
+
+    await(SELLER, State.COVERED);
+    assertThat(rig.leader(SELLER).replica().inspect().closures().isDraining()).isTrue();
+  }
+
+  @Test
+  void aParentGetsAsManyOfOneSizeWhateverTheWork() {
+    rig.run(1_000);
+    assertThat(placedInTwoSeconds(20)).isEqualTo(placedInTwoSeconds(0)).hasSize(40);
+  }
+
+  private List<String> placedInTwoSeconds(int writes) {
+    long sinceMillis = rig.nowMillis;
+    for (int i = 0; i < writes; i++) {
+      rig.leader(SELLER).replica().submit(List.of(Orders.open("local")), _ -> {});
+      rig.run(37);
+    }
+    rig.runUntil(() -> rig.nowMillis >= sinceMillis + 2_000);
+    Map<Bookmark, String> seen = new LinkedHashMap<>();
+    for (Rig.Sent frame : rig.sentSince(sinceMillis)) {
+      if (frame.from().ledger().equals(SELLER)
+          && frame.content() instanceof LinkFrame.Place place) {
+        seen.put(
+            place.next(), (frame.atMillis() - sinceMillis) + " " + place.next().sealed().length);
+      }
+    }
+    return List.copyOf(seen.values());
+  }
+
+  @Test
+  void parentsOfAnEarlierReleaseAreSentNoneAndKeepNobodyWaiting() {
+    List<Rig.Sent> answers = new ArrayList<>();
+    rig.drop =
+        frame -> {
+          boolean isCall =
+              frame.from().ledger().equals(SELLER) && frame.content().equals(LinkFrame.Place.CALL);
+          if (isCall) {
+            var glance = new LinkFrame.Swapped(LinkFrame.Place.CALL.nonce(), CoverTag.NONE);
+            answers.add(
+                new Rig.Sent(
+                    0,
+                    frame.to(),
+                    frame.from(),
+                    new Envelope(
+                        SELLER,
+                        frame.to().ledger(),
+                        rig.group(frame.to().ledger()).indexOf(frame.to()),
+                        glance)));
+          }
+          return isCall;
+        };
+    long sinceMillis = rig.nowMillis;
+    restart(SELLER);
+    rig.runUntil(() -> !answers.isEmpty());
+    answers.forEach(Rig.Sent::deliver);
+    long calledMillis = rig.nowMillis;
+
+    open(SELLER, "served");
+
+    assertThat(rig.nowMillis - calledMillis).isLessThan(200);
+    assertThat(rig.sentSince(sinceMillis))
+        .noneMatch(
+            frame -> frame.from().ledger().equals(SELLER) && frame.is(LinkFrame.Place.class));
+  }
+}
