@@ -9,6 +9,7 @@ import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 
@@ -74,7 +75,7 @@ final class Applier {
       case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);
 
-      case Command.Recovering finding -> recover(finding);
+      case Command.Recovering finding -> recover(finding, timeMillis);
       case Command.Widen widen -> parts.parties.widen(widen);
       case Command.SyncTime sync ->
           parts.lag.syncs().note(sync.millis(), parts.context.nowMillis());
@@ -91,13 +92,17 @@ final class Applier {
     return result;
   }
 
-  private void recover(Command.Recovering finding) {
+  private void recover(Command.Recovering finding, long timeMillis) {
+    boolean wasConfirming = parts.recovery.stage() == Recovery.Stage.CONFIRMING;
     boolean awaited = parts.recovery.awaitsParent();
     if (finding instanceof Rebuilding step) {
       parts.rebuild.apply(step);
     } else {
       parts.recovery.apply(finding);
       parts.rebuild.concludeIfDue();
+    }
+    if (wasConfirming && parts.recovery.isServing()) {
+      parts.journal.noteLossUntil(timeMillis);
     }
     if (awaited && !parts.recovery.awaitsParent()) {
       parts.reception.lostWork().endWhatWaited();

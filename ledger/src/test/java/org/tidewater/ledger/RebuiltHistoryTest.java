@@ -19,6 +19,7 @@ import org.tidewater.ledger.audit.ParentStatement;
 import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
@@ -65,6 +66,18 @@ class RebuiltHistoryTest extends RebuildFixture {
     assertThat(history.isInDoubt(new StatementQuery(null, null, betweenMillis, laterMillis)))
         .isTrue();
     assertThat(history.isInDoubt(new StatementQuery(null, null, 0, laterMillis))).isFalse();
+  }
+
+  @Test
+  void soDoesOneAfterARestoreThatNeedsNoRebuild() {
+    rebuild("beta");
+    StatementQuery period = new StatementQuery(null, null, 0, net.nowMillis + 1_000);
+    net.nowMillis += 2_000;
+    net.apply("beta", new Command.Restored());
+    List.of("cust2", "bank2")
+        .forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
+
+    assertThat(net.ledgers.get("beta").historyOf(null).isInDoubt(period)).isTrue();
   }
 
   private Set<Findings.Check> faults(long fromMillis, long toMillis, long error) {

@@ -76,6 +76,8 @@ record LiveUpgrade(
     List<LedgerName> uncovered = group.awaitKeeper();
     if (uncovered.isEmpty()) {
       folder.releases().name(NetworkFolder.firstRulesOf(operator), RULES);
+      // Nothing is staged any more, so no replica need start under the last release again.
+      var _ = group.cancel();
     } else {
       progress.accept(
           "Warning: no keeper covers %s. Keep the last release until one does, and then run this again"

@@ -30,6 +30,7 @@ import org.tidewater.replica.ship.Shipper;
 import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.server.bucket.ObjectStore;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
@@ -49,7 +50,8 @@ public final class Restore {
       Path dataDirectory,
       Path authority,
       Path certificate,
-      String operator) {}
+      String operator,
+      FixedSettings settings) {}
 
   private Restore() {}
 
@@ -87,6 +89,10 @@ public final class Restore {
       checkNotReplaced(place, Cards.read(configFile.resolveSibling(Cards.GIVEN)));
       known.keep(place.host(), cards);
       LedgerReader restored = backup.restore(place.ledger(), data.disk(place.host()), admitted);
+      if (releases.has(place.ledger().rules().toString())) {
+        // By this, another release that starts the process knows which jar to run.
+        data.writeOnce(place.host() + ".json", ConfigFiles.toJson(place.settings()));
+      }
       Heap.warnIfFull(restored);
       return restored.recovery().forgotten().stream().map(Newcomer::name).toList();
     }
@@ -176,7 +182,8 @@ public final class Restore {
               configFile.resolveSibling(
                   requireNonNull(config.operators().get(config.operator())).authority()),
               configFile.resolveSibling(config.certificate()),
-              config.operator());
+              config.operator(),
+              FixedSettings.of(config, loop));
         }
       }
     }

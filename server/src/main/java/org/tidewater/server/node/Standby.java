@@ -177,7 +177,7 @@ final class Standby {
 
       @Override
       public void cancel() throws IOException {
-        releases.unstage();
+        releases.unstage(OWN);
       }
     };
   }

@@ -101,8 +101,18 @@ public record Releases(Path folder) {
     return folder.resolve(NEXT).toFile().lastModified();
   }
 
-  /** The jar stays, in case the switch to it has just been logged. */
-  public void unstage() throws IOException {
+  /**
+   * The jar stays, in case the switch to it has just been logged. If it is the one that is running,
+   * the upgrade has ended, and an emptied disk starts under it.
+   */
+  public void unstage(String running) throws IOException {
+    if (named(NEXT).equals(Optional.of(running))) {
+      Optional<String> earlier = named(FIRST).filter(rules -> !rules.equals(running));
+      if (earlier.isPresent()) {
+        name(BEFORE, earlier.get());
+      }
+      name(FIRST, running);
+    }
     Files.deleteIfExists(folder.resolve(NEXT));
   }
 }
