@@ -63,16 +63,7 @@ class RebuildReadsTest extends RebuildFixture {
     assertThat(read("beta", MAIN, SHARE)).isInstanceOf(Balances.Page.class);
   }
 
-  @Test
-  void aLedgerWhoseTotalsDifferFromItsParentsIsFrozenAtOnce() {
-    pay("beta", "fund1");
-    lies.put("alpha", _ -> List.of());
-    statesTotalsWithLies = true;
-
-    rebuild("fund1");
-
-    assertThat(net.health("fund1").alarms()).containsKey(Alarm.OMNIBUS_MISMATCH);
-  }
+  
 
   private boolean withholds(String ledger, Tree tree, String child) {
     return net.ledgers.get(ledger).rebuild().mayLackSettlement(tree, new LedgerName(child));

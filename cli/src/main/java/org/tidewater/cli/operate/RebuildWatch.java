@@ -33,7 +33,7 @@ public final class RebuildWatch {
     if (now.alarms().keySet().containsAll(Set.of("rebuilt", "omnibus_mismatch"))) {
       throw new IOException(
           now.ledger()
-              + " is rebuilt, but frozen: its totals differ from its omnibus at a parent. See omnibus_mismatch in docs/operate/alarms.md");
+              + " does not serve: its rebuilt totals differ from its omnibus at a parent. See omnibus_mismatch in docs/operate/alarms.md");
     }
     boolean unconfirmed = now.alarms().containsKey("unconfirmed");
     unconfirmedSince =

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.book;
 
+import org.tidewater.protocol.value.Scope;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.Cutoff;
@@ -16,15 +17,19 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param seal the parent's
  * @param decision at a root, with the payer's posting of a trade
  * @param rebuilt whether a rebuild made the posting, which is then not in the order of any link
+ * @param scope who decided it, where an institution or a fund could not otherwise tell
  */
 public record Receipt(
-    Cutoff cutoff, Via via, Seal seal, @Nullable Decision decision, boolean rebuilt) {
+    Cutoff cutoff, Via via, Seal seal, @Nullable Decision decision, boolean rebuilt, @Nullable Scope scope) {
   // Flags below the cut-off's distance from the posting's time.
   private static final int HAS_VIA = 1;
   private static final int HAS_SEAL = 2;
   private static final int HAS_DECISION = 4;
   private static final int REBUILT = 8;
   private static final int FLAG_BITS = 4;
+
+/** No ledger keeps both, so a scope is stored as a decision at a position that no link has. */
+private static final long SCOPE_FOLLOWS = 0;
 
   /** The position of a trade's DECIDED on the roots' link, and the other root's memo. */
   public record Decision(long position, Memo memo) {}
@@ -33,7 +38,7 @@ public record Receipt(
     int flags =
         (via.isPresent() ? HAS_VIA : 0)
             | (seal.isPresent() ? HAS_SEAL : 0)
-            | (decision != null ? HAS_DECISION : 0)
+            | (decision != null || scope != null ? HAS_DECISION : 0)
             | (rebuilt ? REBUILT : 0);
     Compact.writeNear((cutoff.epochMillis() - postedMillis) << FLAG_BITS | flags, 0, out);
     if (via.isPresent()) {
@@ -45,16 +50,17 @@ public record Receipt(
     if (decision != null) {
       Compact.writeNumber(decision.position(), out);
       decision.memo().write(out);
-    }
+    } else if (scope != null) { Compact.writeNumber(SCOPE_FOLLOWS, out); scope.write(out); }
   }
 
   public static Receipt read(long postedMillis, ByteReader in) {
     long word = Compact.readNear(in, 0);
-    return new Receipt(
-        new Cutoff(postedMillis + (word >> FLAG_BITS)),
-        (word & HAS_VIA) == 0 ? Via.NONE : Via.read(in),
-        (word & HAS_SEAL) == 0 ? Seal.NONE : Seal.read(in),
-        (word & HAS_DECISION) == 0 ? null : new Decision(Compact.readNumber(in), Memo.read(in)),
-        (word & REBUILT) != 0);
+    Via via = (word & HAS_VIA) == 0 ? Via.NONE : Via.read(in);
+Seal seal = (word & HAS_SEAL) == 0 ? Seal.NONE : Seal.read(in);
+boolean hasMore = (word & HAS_DECISION) != 0;
+long position = hasMore ? Compact.readNumber(in) : SCOPE_FOLLOWS;
+return new Receipt(new Cutoff(postedMillis + (word >> FLAG_BITS)), via, seal,
+ position == SCOPE_FOLLOWS ? null : new Decision(position, Memo.read(in)), (word & REBUILT) != 0,
+ hasMore && position == SCOPE_FOLLOWS ? Scope.read(in) : null);
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.Scope;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +83,11 @@ public record Testimony(List<Item> items, @Nullable End end) {
 
   /**
    * It was booked, by the SETTLED at this position, or at 0 if only a ledger further down has it.
+   *
+   * @param scope as the parent sees it. Null outside an institution, or if it is forgotten
    */
-  public record Posted(long position, Settlement settlement, Via via, Seal seal) implements Item {}
+  public record Posted(long position, Settlement settlement, Via via, Seal seal, @Nullable Scope scope) implements Item {
+  public Posted(long position, Settlement settlement, Via via, Seal seal) { this(position, settlement, via, seal, null); } }
 
   /** From a child: a lock, or with no cut-off an EXPECT, that has had no outcome. */
   public record Open(
@@ -102,11 +106,8 @@ public record Testimony(List<Item> items, @Nullable End end) {
    */
   public record Undecided(Attempt attempt) implements Item {}
 
-  /** From a parent: the asker's balances in a tree, each weighted by its asset. */
-  public record Total(Tree tree, long weightedSum) implements Item {
-    /** The first level of the links that has it. */
-    public static final int LEVEL = 2;
-  }
+  /** What the sender's end of the link has in a tree, with each balance weighted by its asset. */
+ public record Total(Tree tree, long weightedSum) implements Item {}
 
   /** From the depository: a child says that it has booked this attempt, and has no seal to show. */
   public record Hearsay(Cutoff cutoff, Secret secret) implements Item {
@@ -170,7 +171,13 @@ public record Testimony(List<Item> items, @Nullable End end) {
     return position <= LAST_POSITION;
   }
 
-  public void write(ByteWriter out) {
+  /** Without what level 2 has added. */
+public Testimony atFirstLevel() {
+return new Testimony(items.stream().filter(item -> !(item instanceof Total))
+.map(item -> item instanceof Posted one ? new Posted(one.position(), one.settlement(), one.via(), one.seal()) : item).toList(), end);
+}
+
+public void write(ByteWriter out) {
     out.writeList(items, Testimony::writeItem).writeNullable(end, End::write);
   }
 
@@ -181,9 +188,9 @@ public record Testimony(List<Item> items, @Nullable End end) {
   public static void writeItem(Item item, ByteWriter out) {
     switch (item) {
       case Posted posted -> {
-        posted.settlement().write(out.writeByte(1).writeLong(posted.position()));
+        posted.settlement().write(out.writeByte(posted.scope() == null ? 1 : 8).writeLong(posted.position()));
         posted.via().write(out);
-        posted.seal().write(out);
+        posted.seal().write(out); if (posted.scope() != null) { posted.scope().write(out); }
       }
       case Open open -> {
         open.hash().write(out.writeByte(2));
@@ -211,7 +218,8 @@ public record Testimony(List<Item> items, @Nullable End end) {
   public static Item readItem(ByteReader in) {
     return switch (in.readByte()) {
       case 1 -> new Posted(in.readLong(), Settlement.read(in), Via.read(in), Seal.read(in));
-      case 2 ->
+      case 8 -> new Posted(in.readLong(), Settlement.read(in), Via.read(in), Seal.read(in), Scope.read(in));
+case 2 ->
           new Open(
               HashLock.read(in),
               in.readNullable(Cutoff::read),

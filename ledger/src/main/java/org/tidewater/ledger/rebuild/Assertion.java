@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Scope;
 import java.util.Comparator;
 import java.util.OptionalInt;
 import org.tidewater.ledger.command.Testimony;
@@ -66,7 +68,9 @@ record Assertion(
         attempt().cutoff(), ((Testimony.Posted) item).settlement().secret());
   }
 
-  Via via() {
+  @Nullable Scope scope() { return item instanceof Testimony.Open open ? open.terms().scope() : ((Testimony.Posted) item).scope(); }
+
+Via via() {
     return item instanceof Testimony.Open open ? open.via() : ((Testimony.Posted) item).via();
   }
 }

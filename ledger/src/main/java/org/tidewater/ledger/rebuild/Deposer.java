@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Scope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -155,7 +156,7 @@ final class Deposer {
         below.add(
             new Testimony.Decided(0, new Message.Decided(due.attempt(), due.settlement.secret())));
       } else if (!due.local && isParentIn(due.leg().tree())) {
-        below.add(new Testimony.Posted(0, due.settlement, Via.NONE, Seal.NONE));
+        below.add(new Testimony.Posted(0, due.settlement, Via.NONE, Seal.NONE, Scopes.forParent(config, due.scope)));
       }
     }
   }
@@ -218,7 +219,7 @@ final class Deposer {
             config.isFund() ? open.terms().atParent() : open.terms(),
             via,
             Seal.NONE)
-        : new Testimony.Posted(0, ((Testimony.Posted) one.item()).settlement(), via, Seal.NONE);
+        : new Testimony.Posted(0, ((Testimony.Posted) one.item()).settlement(), via, Seal.NONE, Scopes.forParent(config, one.scope()));
   }
 
   private Deposition depose(Postings postings, List<Testimony.Item> items, Testimony.End end) {
@@ -266,7 +267,7 @@ final class Deposer {
     Settlement settlement = new Settlement(attempt, proof.secret(), kind, direction, leg);
     int holder =
         posting.account().isOmnibus() ? HolderCode.of(posting.account().child()) : HolderCode.OWN;
-    boolean isHub = config.role().isHub();
+    boolean isHub = config.role().isHub(); Scope scope = Scopes.of(config, cause, receipt);
     if (toChild) {
       // The child has lost its seal, and this ledger may be the next to need it.
       int other = cause.parentPosition() == 0 ? HolderCode.UNKNOWN : HolderCode.ABOVE;
@@ -276,7 +277,7 @@ final class Deposer {
               : context
                   .seals()
                   .seal(new Seals.Subject(holder, position, attempt, kind, direction, leg), other);
-      return new Testimony.Posted(position, settlement, receipt.via(), seal);
+      return new Testimony.Posted(position, settlement, receipt.via(), seal, scope);
     }
     Via via =
         isHub
@@ -287,6 +288,6 @@ final class Deposer {
                     attempt.hash(),
                     settlement.isDebit() ? attempt.cutoff().epochMillis() : 0)
             : Via.NONE;
-    return new Testimony.Posted(position, settlement, via, receipt.seal());
+    return new Testimony.Posted(position, settlement, via, receipt.seal(), Scopes.forParent(config, scope));
   }
 }

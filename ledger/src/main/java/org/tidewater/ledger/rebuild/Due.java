@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Scope;
 import java.util.Comparator;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.command.Settlement;
@@ -50,9 +52,13 @@ final class Due {
     BOOKED
   }
 
-  final Settlement settlement;
+  private static final int LOCAL = 1;
+private static final int HAS_SCOPE = 2;
+
+final Settlement settlement;
   final boolean local;
   Stage stage = Stage.NEW;
+@Nullable Scope scope;
 
   /** Whose it is, and who is on its other side, as {@link HolderCode}s. */
   int holder = HolderCode.UNKNOWN;
@@ -85,7 +91,9 @@ final class Due {
     return settlement.leg();
   }
 
-  /** The first to be named stays. */
+  void learn(@Nullable Scope stated) { scope = scope == null ? stated : scope; }
+
+/** The first to be named stays. */
   void name(int code) {
     holder = holder == HolderCode.UNKNOWN ? code : holder;
   }
@@ -96,18 +104,18 @@ final class Due {
     return new SuspenseEntry.Placing(
         local ? 0 : abovePosition,
         bookedPosition,
-        new Receipt(attempt().cutoff(), via, seal, decision, true));
+        new Receipt(attempt().cutoff(), via, seal, decision, true, scope));
   }
 
   void write(ByteWriter out) {
     settlement.write(out);
-    out.writeBoolean(local).writeEnum(stage).writeInt(holder).writeInt(other);
+    out.writeByte((local ? LOCAL : 0) | (scope == null ? 0 : HAS_SCOPE)).writeEnum(stage).writeInt(holder).writeInt(other);
     seal.write(out.writeLong(abovePosition).writeLong(shownPosition).writeLong(bookedPosition));
-    via.write(out);
+    via.write(out); if (scope != null) { scope.write(out); }
   }
 
   static Due read(ByteReader in) {
-    Due due = new Due(Settlement.read(in), in.readBoolean());
+    Settlement settlement = Settlement.read(in); int flags = in.readByte(); Due due = new Due(settlement, (flags & LOCAL) != 0);
     due.stage = in.readEnum(Stage.values());
     due.holder = in.readInt();
     due.other = in.readInt();
@@ -115,7 +123,7 @@ final class Due {
     due.shownPosition = in.readLong();
     due.bookedPosition = in.readLong();
     due.seal = Seal.read(in);
-    due.via = Via.read(in);
+    due.via = Via.read(in); due.scope = (flags & HAS_SCOPE) == 0 ? null : Scope.read(in);
     return due;
   }
 }

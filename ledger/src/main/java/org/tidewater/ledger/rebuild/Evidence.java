@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Scope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -135,7 +136,7 @@ final class Evidence {
                     .seals()
                     .holderOf(posted.via(), settlement.attempt(), settlement.direction())));
         due.abovePosition = posted.position();
-        due.seal = posted.seal();
+        due.seal = posted.seal(); due.learn(Scopes.fromParent(context.config(), posted.scope()));
       }
       case Testimony.Awaited leg when from.isChild -> await(leg, HolderCode.of(from.name()));
       case Testimony.Hearsay word when across -> hearsay.put(word.secret().hash(), word);
@@ -202,8 +203,9 @@ final class Evidence {
             settlement.direction(),
             settlement.leg());
     OptionalInt other = context.seals().open(posted.seal(), subject);
-    if (other.isEmpty() || posted.position() == Seals.OF_LOCKED) {
-      Due.Key key = Due.Key.of(settlement, !context.config().role().isHub());
+    Scope scope = Scopes.fromChild(context.config(), posted.scope());
+if (other.isEmpty() || posted.position() == Seals.OF_LOCKED) {
+      Due.Key key = Due.Key.of(settlement, !context.config().role().isHub() && !Scopes.isAbove(scope));
       add(
           new Assertion(
               child.name(), key, settlement.kind(), settlement.leg(), OptionalInt.empty(), posted));
@@ -212,7 +214,7 @@ final class Evidence {
       due.name(code);
       due.other = witnesses.known(other.getAsInt());
       due.shownPosition = posted.position();
-      due.via = posted.via();
+      due.via = posted.via(); due.learn(scope);
     }
   }
 

@@ -285,7 +285,7 @@ final class Inference {
     due.name(witnesses.known(isOwnedUpTo ? fitting.getFirst().code() : awaiter));
     for (Assertion one : fitting) {
       if (one.code() == due.holder) {
-        due.via = one.via();
+        due.via = one.via(); due.learn(role == Role.INSTITUTION ? one.scope() : null);
         if (one.item() instanceof Testimony.Posted posted) {
           due.shownPosition = Math.max(due.shownPosition, posted.position());
           evidence.remove(one);
@@ -382,7 +382,7 @@ final class Inference {
     return isForCashRoot
         ? evidence.isUndecided(posted) || isLegless(posted)
         : !witnesses.of(posted).listens()
-            && (role.isRoot() || (!role.isHub() && isNews(posted)))
+            && (role.isRoot() || (posted.key().local() && isNews(posted)))
             && isUnbooked(posted)
             && !evidence.rulings.containsKey(posted.key().hash());
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Scope;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +40,7 @@ final class LooseEnds {
   private final Witnesses witnesses;
   private final Evidence evidence;
   private final Renumbering renumbering;
-  final Searches searches;
+  final Searches searches; final Agreement agreement;
 
   /**
    * The parents that were lost with whoever decides, until they hear that all below have spoken.
@@ -64,7 +65,7 @@ final class LooseEnds {
     this.workings = workings;
     this.witnesses = witnesses;
     this.evidence = evidence;
-    this.renumbering = renumbering;
+    this.renumbering = renumbering; this.agreement = new Agreement(context, book, suspense);
     this.searches =
         new Searches(
             context,
@@ -117,10 +118,11 @@ final class LooseEnds {
     }
     restarts++;
     disownWhatIsClaimed();
-    new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches).run();
+    Restatement restatement = new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches); restatement.run();
     for (Witness witness : resumed) {
       if (witness.listens()) {
-        witness.link.send(new Message.Resumed());
+        agreement.compareWithChild(witness, () -> restatement.unknownTo(witness));
+witness.link.send(new Message.Resumed());
         reopen(witness.link);
       }
     }
@@ -133,10 +135,8 @@ final class LooseEnds {
       // A child has booked it, and the parent did not state it.
       Settlement leg = offset.settlement().opposite();
 
-      if (isFirst && context.config().isFund()) {
-        report(leg);
-      }
-      searches.seekForChild(leg.attempt().hash(), leg.direction(), leg.leg());
+      Scope scope = offset.posting().receipt().scope(); if (isFirst && context.config().isFund()) { report(leg, scope); }
+      searches.seekForChild(leg.attempt().hash(), leg.direction(), leg.leg(), scope);
     }
     evidence.asserted().forEach(this::seekAbove);
     if (isFirst) {
@@ -170,23 +170,23 @@ final class LooseEnds {
     int code = HolderCode.of(late.name());
     evidence.dues.values().stream()
         .filter(due -> due.holder == code && !due.local && due.abovePosition == 0)
-        .forEach(due -> report(due.settlement));
+        .forEach(due -> report(due.settlement, due.scope));
     evidence.unmatched(late).forEach(this::seekAbove);
   }
 
-  private void seekAbove(Assertion one) {
+  private void seekAbove(Assertion one) { Scope scope = Scopes.fromChild(context.config(), one.scope());
     if (!one.key().local() && one.item() instanceof Testimony.Posted posted) {
-      report(posted.settlement());
+      report(posted.settlement(), scope);
     }
     if (!one.key().local() || !one.isOpen()) {
-      searches.seekForChild(one.key().hash(), one.key().direction(), one.leg());
+      searches.seekForChild(one.key().hash(), one.key().direction(), one.leg(), scope);
     }
   }
 
-  private void report(Settlement leg) {
+  private void report(Settlement leg, @Nullable Scope scope) {
     LedgerName parent = searches.parentIn(leg.leg().tree());
     if (parent != null && toldOfLack.contains(parent)) {
-      searches.report(leg);
+      searches.report(leg, scope);
     }
   }
 
@@ -215,9 +215,9 @@ final class LooseEnds {
     } else if (message instanceof Message.Resumed) {
       return noteWhole(sender);
     } else if (message
-        instanceof Message.Restated(var attempt, var secret, var kind, var direction, var leg)) {
+        instanceof Message.Restated(var attempt, var secret, var kind, var direction, var leg, var scope)) {
       Settlement settlement = new Settlement(attempt, secret, kind, direction, leg);
-      return takeFromParent(sender, settlement) || takeFromChild(sender, settlement);
+      return takeFromParent(sender, settlement, Scopes.fromParent(context.config(), scope)) || takeFromChild(sender, settlement, Scopes.fromChild(context.config(), scope));
     } else if (message instanceof Message.Echo(var asset)) {
       return suspense.takeEcho(sender.neighbour(), asset);
     } else if (message instanceof Message.Seek seek) {
@@ -277,20 +277,17 @@ final class LooseEnds {
     return child != null;
   }
 
-  private boolean takeFromParent(Link sender, Settlement leg) {
+  private boolean takeFromParent(Link sender, Settlement leg, @Nullable Scope scope) {
     if (!sender.neighbour().equals(searches.parentIn(leg.leg().tree()))) {
       return false;
     }
     if (leg.isDebit()) {
       sender.send(new Message.Echo(leg.leg().asset()));
     }
-    if (evidence.assertions.containsKey(leg.attempt().hash())) {
-      evidence.due(leg, false).abovePosition = context.messagePosition();
-      restate(List.of(), false);
-    } else {
-      Due due = new Due(leg, false);
-      due.abovePosition = context.messagePosition();
-      suspense.add(new SuspenseEntry(leg, due.placing(), false, null));
+    boolean isAsserted = evidence.assertions.containsKey(leg.attempt().hash());
+Due due = isAsserted ? evidence.due(leg, false) : new Due(leg, false);
+due.abovePosition = context.messagePosition(); due.learn(scope);
+if (isAsserted) { restate(List.of(), false); } else { suspense.add(new SuspenseEntry(leg, due.placing(), false, null));
       workings.offer(leg.attempt().hash());
       suspense.park();
     }
@@ -303,7 +300,7 @@ final class LooseEnds {
   }
 
   /** From a ledger that answered this child late. It counts for no more than it would have then. */
-  private boolean takeFromChild(Link sender, Settlement leg) {
+  private boolean takeFromChild(Link sender, Settlement leg, @Nullable Scope scope) {
     Witness child = witnesses.find(sender.neighbour());
     if (child == null || !child.isChild || !child.lacksSome()) {
       return false;
@@ -311,10 +308,9 @@ final class LooseEnds {
     if (suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()) != null) {
       return true;
     }
-    if (context.config().role().isHub()) {
-      report(leg);
+    if (context.config().role().isHub() || Scopes.isAbove(scope)) { report(leg, scope);
     } else {
-      evidence.take(child, new Testimony.Posted(0, leg, Via.NONE, Seal.NONE));
+      evidence.take(child, new Testimony.Posted(0, leg, Via.NONE, Seal.NONE, scope));
       restate(List.of(), false);
     }
     return true;

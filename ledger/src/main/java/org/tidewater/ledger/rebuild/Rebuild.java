@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -102,8 +103,7 @@ public final class Rebuild {
     this.evidence = new Evidence(context, witnesses);
     this.looseEnds =
         new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
-    this.doubts = new Doubts(context, witnesses, evidence, looseEnds.searches, suspense);
-    this.agreement = new Agreement(context, book, suspense);
+    this.agreement = looseEnds.agreement; this.doubts = new Doubts(context, witnesses, evidence, looseEnds.searches, suspense, agreement);
   }
 
   /** Why an operator cannot begin one, or null. */
@@ -143,7 +143,7 @@ public final class Rebuild {
     lostUntilMillis = Math.max(begin.timeMillis(), lostFromMillis);
     waitsForChildren = true;
     witnesses.askAll(lostUntilMillis, lostFromMillis);
-    evidence.begin();
+    evidence.begin(); agreement.begin();
     workings.awaitedLegs().forEach(leg -> evidence.await(leg, HolderCode.OWN));
   }
 
@@ -236,7 +236,10 @@ public final class Rebuild {
     spendCutoffs();
     recovery.endRebuild();
     looseEnds.conclude();
-    agreement.check();
+    if (!agreement.holdsWithParents()) {
+links.all().forEach(link -> link.become(Link.State.SHUT));
+context.raise(Alarm.OMNIBUS_MISMATCH);
+recovery.fallBehind(); }
   }
 
   private void spendCutoffs() {
@@ -412,7 +415,9 @@ public final class Rebuild {
             + absent().size()
             + looseEnds.searches.waiting()
             + Math.max(evidence.assertions.size(), evidence.undecided.size());
-    return open == 0 || isRebuilding() ? Map.of() : Map.of(Alarm.SUSPENSE, open);
+    Map<Alarm, Long> alarms = new TreeMap<>(Map.of(Alarm.SUSPENSE, open, Alarm.CHILD_DIFFERS, agreement.disputes()));
+alarms.values().removeIf(count -> count == 0 || isRebuilding());
+return alarms;
   }
 
   /** Why these balances would be untrue, or null. */

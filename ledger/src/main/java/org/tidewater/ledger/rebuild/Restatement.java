@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -82,7 +83,13 @@ final class Restatement {
     forgetWhatIsDone();
   }
 
-  private boolean findOutcome(Assertion open) {
+  /** What takes a child's books to its omnibus: the outcomes just sent, less its postings that are held. */
+Stream<Settlement> unknownTo(Witness child) {
+return Stream.concat(lacking.getOrDefault(child, Map.of()).keySet().stream().map(due -> due.settlement),
+evidence.unmatched(child).filter(one -> !one.isOpen()).map(one -> ((Testimony.Posted) one.item()).settlement().opposite()));
+}
+
+private boolean findOutcome(Assertion open) {
     Witness child = witnesses.of(open);
     Map<Due, Assertion> its = lacking.computeIfAbsent(child, _ -> new LinkedHashMap<>());
     Due outcome =
@@ -327,9 +334,10 @@ final class Restatement {
 
   private void place(Due due, Witness child) {
     if (due.stage == Due.Stage.SUSPENDED) {
-      due.abovePosition = suspense.takeBack(due.settlement) ? due.abovePosition : 0;
+      due.abovePosition = suspense.takeBack(due.settlement, due.scope) ? due.abovePosition : 0;
     } else if (!due.local && due.abovePosition == 0) {
-      var _ = suspense.takeBack(due.settlement); // An earlier rebuild knew nothing of this child.
+      // An earlier rebuild knew nothing of this child.
+ var _ = suspense.takeBack(due.settlement, due.scope);
     }
     due.bookedPosition = due.shownPosition != 0 ? due.shownPosition : child.link.skip();
     due.stage = Due.Stage.BOOKED;

@@ -107,22 +107,19 @@ public final class Searches {
   }
 
   /** Seeks a leg that a child has shown. */
-  void seekForChild(HashLock hash, Direction direction, Leg leg) {
-    if (doubted.contains(leg.tree())) {
+  void seekForChild(HashLock hash, Direction direction, Leg leg, @Nullable Scope scope) { if (doubted.contains(leg.tree()) && !Scopes.HERE.equals(scope)) {
       var _ =
           seek(
               new Message.Seek(
-                  hash, direction, leg, Scope.NETWORK, false, Message.Seek.Knows.HASH_AND_AMOUNT));
+                  hash, direction, leg, Objects.requireNonNullElse(scope, Scope.NETWORK), false, Message.Seek.Knows.HASH_AND_AMOUNT));
     }
   }
 
   /** Passes up a late word that this leg was booked, which a search for it then follows. */
-  void report(Settlement leg) {
-    doubted.add(leg.leg().tree());
-    sendIfOpen(
-        requireNonNull(parentIn(leg.leg().tree())),
-        new Message.Restated(leg.attempt(), leg.secret(), leg.kind(), leg.direction(), leg.leg()));
-  }
+  void report(Settlement leg, @Nullable Scope scope) {
+doubted.add(leg.leg().tree());
+LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
+sendIfOpen(parent, leg.restated(Scopes.forParent(context.config(), scope), context.levels().with(parent))); }
 
   /** Its instruction has ended. */
   public void forget(Message.Seek seek) {

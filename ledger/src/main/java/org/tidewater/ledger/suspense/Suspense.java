@@ -1,5 +1,6 @@
 package org.tidewater.ledger.suspense;
 
+import org.tidewater.protocol.value.Scope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -180,7 +181,7 @@ public final class Suspense {
         book.credit(inSuspense(credit), entry.posting().causeOf(credit, null));
         add(
             new SuspenseEntry(
-                credit, SuspenseEntry.Placing.inside(credit), true, null, entry.isOffset()));
+                credit, SuspenseEntry.Placing.inside(credit, entry.posting().receipt().scope()), true, null, entry.isOffset()));
       }
     }
   }
@@ -310,10 +311,10 @@ public final class Suspense {
    *
    * @return whether nothing had been posted for it
    */
-  public boolean takeBack(Settlement settlement) {
+  public boolean takeBack(Settlement settlement, @Nullable Scope scope) {
     SuspenseEntry entry =
         find(settlement.attempt().hash(), settlement.direction(), settlement.leg());
-    SuspenseEntry.Placing inside = SuspenseEntry.Placing.inside(settlement);
+    SuspenseEntry.Placing inside = SuspenseEntry.Placing.inside(settlement, scope);
     if (entry == null) {
       add(new SuspenseEntry(settlement.opposite(), inside, false, null, true));
       return false;
@@ -404,7 +405,7 @@ public final class Suspense {
       unechoed.merge(omnibus(child.neighbour(), one.leg().asset()), 1, Integer::sum);
     }
     child.send(
-        new Message.Restated(one.attempt(), one.secret(), one.kind(), one.direction(), one.leg()));
+        one.restated(entry.posting().receipt().scope(), context.levels().with(child.neighbour())));
     book.omnibusOf(child.neighbour()).markPosted(one.leg().asset(), child.sent());
     var placing =
         new SuspenseEntry.Placing(

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.suspense;
 
+import org.tidewater.protocol.value.Scope;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
@@ -41,9 +42,11 @@ public record SuspenseEntry(
   /** A settlement's positions on links, and what is kept with it. */
   public record Placing(long parentPosition, long childPosition, Receipt receipt) {
     /** Of a posting that only corrects this ledger's own books. */
-    public static Placing inside(Settlement settlement) {
+    public static Placing inside(Settlement settlement) { return inside(settlement, null); }
+
+static Placing inside(Settlement settlement, @Nullable Scope scope) {
       return new Placing(
-          0, 0, new Receipt(settlement.attempt().cutoff(), Via.NONE, Seal.NONE, null, true));
+          0, 0, new Receipt(settlement.attempt().cutoff(), Via.NONE, Seal.NONE, null, true, scope));
     }
 
     public Cause causeOf(Settlement settlement, Cause.@Nullable Origin origin) {

@@ -49,7 +49,7 @@ public final class MessageCodec {
     0, 34, 41, 161, 10
   };
 
-  /** Added to the tag of a message that ends with its via, its seal or its memo. */
+  /** Added to the tag of a message that ends with its via, its seal, its memo or its scope. */
   static final int MARKED = 0x40;
 
   /** The same for every byte, marked types included. */
@@ -59,6 +59,7 @@ public final class MessageCodec {
     mayBeMarked(Integer.BYTES, 1, 5, 18, 19);
     mayBeMarked(Long.BYTES, 6, 9);
     mayBeMarked(Memo.BYTES, 8, 20);
+    mayBeMarked(1, 38);
   }
 
   private MessageCodec() {}
@@ -153,9 +154,10 @@ public final class MessageCodec {
         m.words().forEach(out::writeLong);
       }
       case Message.Restated m -> {
-        m.attempt().cutoff().write(out.writeByte(38));
+        m.attempt().cutoff().write(out.writeByte(marked(38, m.scope() != null)));
         m.secret().write(out);
         m.leg().write(out.writeEnum(m.kind()).writeEnum(m.direction()));
+ if (m.scope() != null) { m.scope().write(out); }
       }
       case Message.Seek m -> writeSeek(m, out.writeByte(39));
       case Message.Echo m -> m.asset().write(out.writeByte(46));
@@ -321,7 +323,7 @@ public final class MessageCodec {
             secret,
             Kind.read(in),
             Direction.read(in),
-            Leg.read(in));
+            Leg.read(in), marked ? Scope.read(in) : null);
       }
       case 46 -> new Message.Echo(Asset.read(in));
       case 39 -> readSeek(in);

@@ -29,6 +29,11 @@ public record Scope(int stepsUp) {
     return isInternal() ? internal(stepsUp - 1) : this;
   }
 
+  /** The same scope as a fund below sees it. */
+  public Scope atChild() {
+    return isInternal() ? internal(stepsUp + 1) : this;
+  }
+
   public void write(ByteWriter out) {
     out.writeByte(toByte());
   }

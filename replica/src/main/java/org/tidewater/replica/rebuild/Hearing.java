@@ -32,7 +32,7 @@ public final class Hearing {
 
   private static final class Place {
     final long id;
-    long edition;
+    long edition = Editions.NONE_YET;
     int page;
     long askAtMillis;
 
