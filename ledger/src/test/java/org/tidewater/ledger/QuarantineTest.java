@@ -281,13 +281,13 @@ class QuarantineTest extends RebuildFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aMoveThatASettlementHasOvertakenCanBeSentOnceMore(boolean areCleared) {
+  void aMoveThatASettlementHasOvertakenIsBookedOnTheOperatorsWord(boolean areCleared) {
     net.fund("beta", SHARE, 40);
     Reference sale = instruct("sale", order(Side.DELIVER, MAIN, deadline));
     backUp();
     Leg shares = new Leg(SHARE, new Amount(40));
     Reference out = instruct("out", new Order.Move(MAIN, OTHER, shares));
-    Command move = sent.getLast();
+    
     Handle purchase = trade("beta", 40, 400);
     sellToGamma(sale);
 
@@ -297,7 +297,7 @@ class QuarantineTest extends RebuildFixture {
     if (areCleared) {
       goOn("beta");
     }
-    send(move);
+    assertThat(decideMove("beta", out, true)).isEqualTo(Result.DONE);
 
     assertThat(sharesOfOther()).isEqualTo(40);
   }

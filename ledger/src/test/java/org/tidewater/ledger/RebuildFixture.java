@@ -1,5 +1,10 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.oversight.Proposal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -103,7 +108,12 @@ abstract class RebuildFixture {
         new Command.Instruct(CLIENT, purchase.first.reference(), purchase.first.order(), null));
   }
 
-  void begin(String lost) {
+  Result decideMove(String ledger, Reference reference, boolean approves) {
+Proposal waiting = net.ledgers.get(ledger).proposals().waiting("", net.nowMillis)
+.filter(one -> ((Command.Instruct) one.request()).reference().equals(reference)).findFirst().orElseThrow();
+return net.apply(ledger, new Access.FromFile(CLIENT, Rights.OPERATOR, new Approving.Decide(waiting.id(), approves))); }
+
+void begin(String lost) {
     net.goBack(lost, backups.get(lost));
     net.apply(lost, new Command.Restored());
     net.apply(lost, new Rebuilding.Begin(net.nowMillis, List.of()));

@@ -69,26 +69,7 @@ class RebuildTest extends RebuildFixture {
     net.assertEverythingEnds();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "refused-move-is-booked-after-rebuild",
-      withExceptions = AssertionError.class)
-  void aMoveThatWasRefusedInTheLostSpanIsRefusedAgain() {
-    AccountPath client = new AccountPath("client");
-    net.apply("beta", new Command.Open(client));
-    backUp();
-    Order order = new Order.Move(MAIN, client, new Leg(SHARE, new Amount(40)));
-    Command.Instruct move =
-        new Command.Instruct(TestNetwork.CLIENT, new Reference("too-soon"), order, null);
-    net.apply("beta", move);
-    Handle purchase = trade("beta", 40, 400);
-
-    rebuild("beta");
-    sendAgain(purchase);
-    goOn("beta");
-
-    assertThat(net.apply("beta", move)).isInstanceOf(Result.Refused.class);
-  }
+  
 
   @Test
   void whatHasBeenSpentIsNotSpentAgainWhileItsDebitIsInSuspense() {

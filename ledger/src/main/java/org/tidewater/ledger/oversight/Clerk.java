@@ -16,7 +16,10 @@ public interface Clerk {
   /** What an instruction would be told, or DONE if it would be new. */
   Result rehearse(Command.Request request, long nowMillis);
 
-  /** Makes this the answer to every copy of a move or of a request for a credential. */
+  /** The same for a move that is waiting, were it approved now. */
+Result rehearseApproved(Command.Request move);
+
+/** Makes this the answer to every copy of a move or of a request for a credential. */
   void refuseForGood(Command.Request request, Result.Refused answer);
 
   /** Whether this reference has been accepted or refused. */

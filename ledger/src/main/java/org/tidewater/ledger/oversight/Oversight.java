@@ -1,5 +1,7 @@
 package org.tidewater.ledger.oversight;
 
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.suspense.DoubtfulMoves;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
@@ -31,7 +33,8 @@ import org.tidewater.ledger.posting.Journal;
 public final class Oversight {
   private static final long LAPSE_MILLIS = 24 * 3_600_000L;
   private static final Result AWAITS = new Result.Refused(Refusal.AWAITS_APPROVAL, Field.NONE);
-  private static final Result.Refused REJECTED =
+  private static final Result IN_DOUBT = new Result.Refused(Refusal.MOVE_IN_DOUBT, Field.NONE);
+private static final Result.Refused REJECTED =
       new Result.Refused(Refusal.NOT_APPROVED, Field.NONE);
   private static final Result.Refused LAPSED =
       new Result.Refused(Refusal.APPROVAL_LAPSED, Field.NONE);
@@ -44,7 +47,7 @@ public final class Oversight {
   private final Journal journal;
   private final Credentials credentials;
   private final Predicate<Command.Request> isSoAlready;
-  private final Clerk clerk;
+  private final Clerk clerk; private final DoubtfulMoves doubts;
 
   /**
    * {@code isSoAlready} tells an account, a credential or a card about which nothing can change.
@@ -54,7 +57,7 @@ public final class Oversight {
       Journal journal,
       Credentials credentials,
       Predicate<Command.Request> isSoAlready,
-      Clerk clerk) {
+      Clerk clerk, DoubtfulMoves doubts) { this.doubts = doubts;
     this.context = context;
     this.journal = journal;
     this.credentials = credentials;
@@ -112,7 +115,7 @@ public final class Oversight {
     boolean isCopy = earlier.isAskedBy(request);
     return switch (earlier.state()) {
       case WAITING ->
-          isCopy ? AWAITS : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+          isCopy ? whyItWaits(earlier.request(), earlier.madeMillis()) : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
       case REJECTED -> {
         Result answer =
             isCopy ? REJECTED : new Result.Refused(Refusal.REFERENCE_REFUSED, Field.REFERENCE);
@@ -259,7 +262,7 @@ public final class Oversight {
     if (request instanceof Command.Instruct move) {
       return !list.isOutOfTurn()
           && (list.ahead() == null
-              ? rule.covers(move.order(), context.rulebook()) && isNew(move)
+              ? (rule.covers(move.order(), context.rulebook()) && isNew(move)) || isInDoubt(move)
               : mayQueue(move));
     }
     return rule.on()
@@ -284,7 +287,20 @@ public final class Oversight {
     };
   }
 
-  private boolean isNew(Command.Instruct request) {
+  private boolean isInDoubt(Command.Instruct move) {
+return context.isInQuarantine() && !clerk.hasAnswered(move.client(), move.reference()) && doubts.isInDoubt(move.order(), clerk.rehearse(move, context.nowMillis())); }
+
+private boolean mayHaveLostItsAnswer(Command.Request request, long madeMillis) { return request instanceof Command.Instruct && doubts.concerns(madeMillis); }
+
+private Result whyItWaits(Command.Request request, long madeMillis) { return mayHaveLostItsAnswer(request, madeMillis) ? IN_DOUBT : AWAITS; }
+
+/** A move in doubt takes an operator, who need be a second person only under four eyes. */
+private @Nullable Refusal whyUnfitToApprove(Proposal proposal, Sender sender) {
+boolean isInDoubt = mayHaveLostItsAnswer(proposal.request(), proposal.madeMillis());
+if (isInDoubt && sender.rights() != Rights.OPERATOR) { return Refusal.FORBIDDEN; }
+return sender.mayBe(proposal.maker()) && (!isInDoubt || proposals.rule().on()) ? Refusal.OWN_PROPOSAL : null; }
+
+private boolean isNew(Command.Instruct request) {
     return clerk.rehearse(request, context.nowMillis()) instanceof Result.Done;
   }
 
@@ -299,12 +315,14 @@ public final class Oversight {
         sender,
         request,
         context.nowMillis() + LAPSE_MILLIS);
-    return AWAITS;
+    if (request instanceof Command.Instruct move && context.isInQuarantine()) { doubts.note(move.order()); }
+return whyItWaits(request, context.nowMillis());
   }
 
   private void ask(String id, Sender maker, Command.Request request, long lapsesMillis) {
     Proposal ahead = list.ahead();
-    Proposal.Place place =
+    if (ahead != null && !proposals.rule().on() && doubts.concerns(ahead.madeMillis())) { doubts.extendToNow(); }
+Proposal.Place place =
         ahead == null ? Proposal.Place.first(id) : proposals.endOf(ahead.place().queue());
     Proposal asked =
         new Proposal(
@@ -323,8 +341,7 @@ public final class Oversight {
     Proposal.State wanted = word.approves() ? Proposal.State.APPROVED : Proposal.State.REJECTED;
     if (proposal == null || !proposal.isFor(sender.rights(), sender.subtree())) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
-    } else if (word.approves() && sender.mayBe(proposal.maker())) {
-      return new Result.Refused(Refusal.OWN_PROPOSAL, Field.NONE);
+    } Refusal unfit = word.approves() ? whyUnfitToApprove(proposal, sender) : null; if (unfit != null) { return new Result.Refused(unfit, Field.NONE);
     } else if (proposal.state() != Proposal.State.WAITING) {
       return proposal.state() == wanted
           ? Result.DONE
@@ -339,7 +356,10 @@ public final class Oversight {
       return new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE);
     } else if (word.approves() && proposals.ahead(proposal.place(), context.nowMillis()) != null) {
       return new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE);
-    }
+    } else if (word.approves() && proposal.request() instanceof Command.Instruct move && doubts.concerns(proposal.madeMillis())
+&& clerk.rehearseApproved(asListed(move)) instanceof Result.Refused refused && doubts.isInDoubt(move.order(), refused)) {
+return refused; // It goes on waiting, since what had funded it may be yet to come.
+}
     record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);
     if (!(result instanceof Result.Refused refused)) {

@@ -455,7 +455,7 @@ return alarms;
   }
 
   public List<Section> sections() {
-    return List.of(Section.flat("rebuild", this::write, this::restore), agreement.section());
+    return List.of(Section.flat("rebuild", this::write, this::restore), agreement.section(), suspense.moves().section());
   }
 
   private void write(ByteWriter out) {

@@ -50,22 +50,20 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class Suspense {
 
-  private record Pocket(AccountPath account, Asset asset) {}
+  
 
   private final Context context;
   private final Book book;
   private final NavigableMap<HashLock, List<SuspenseEntry>> entries = new TreeMap<>();
 
   /** The debits that wait for a credit to each account. */
-  private final Map<Pocket, NavigableSet<HashLock>> waiting =
-      new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
+  private final Map<Pocket, NavigableSet<HashLock>> waiting = new TreeMap<>();
 
   private final Allocations allocated = new Allocations();
-  private final MarkIndex marks;
+  private final MarkIndex marks; private final DoubtfulMoves moves;
 
   /** How many debits each child has been handed and has yet to echo. */
-  private final Map<Pocket, Integer> unechoed =
-      new TreeMap<>(Comparator.comparing(Pocket::account).thenComparing(Pocket::asset));
+  private final Map<Pocket, Integer> unechoed = new TreeMap<>();
 
   /** How many credits of each asset there are. */
   private final Map<Asset, Integer> credits = new TreeMap<>();
@@ -77,7 +75,7 @@ public final class Suspense {
   public Suspense(Context context, Book book) {
     this.context = context;
     this.book = book;
-    this.marks = new MarkIndex(context);
+    this.marks = new MarkIndex(context); this.moves = new DoubtfulMoves(context, book);
   }
 
   /** It hears of each entry that goes, or is about to be replaced. */
@@ -246,7 +244,9 @@ public final class Suspense {
         .toList();
   }
 
-  public MarkIndex marks() {
+  public DoubtfulMoves moves() { return moves; }
+
+public MarkIndex marks() {
     return marks;
   }
 
@@ -351,7 +351,7 @@ public final class Suspense {
       give(
           child == null ? entry : handDown(entry, child),
           new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
-      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
+      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis())); if (context.isInQuarantine()) { moves.note(split); }
     }
     boolean done =
         allocated.under(request.hash()).stream()
@@ -429,8 +429,7 @@ public final class Suspense {
   private void writeAllocated(ByteWriter out) {
     out.writeInt(unechoed.size());
     unechoed.forEach((pocket, count) -> {
-      pocket.account().write(out);
-      pocket.asset().write(out);
+      pocket.write(out);
       out.writeInt(count);
     });
     out.writeNullable(account, AccountPath::write);
@@ -439,7 +438,7 @@ public final class Suspense {
 
   private void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      unechoed.put(new Pocket(AccountPath.read(in), Asset.read(in)), in.readInt());
+      unechoed.put(Pocket.read(in), in.readInt());
     }
     account = in.readNullable(AccountPath::read);
     if (account != null) {

@@ -52,7 +52,7 @@ public final class LostWork {
   }
 
   public Quarantines quarantines() {
-    return new Quarantines(context, parties, this, rivals);
+    return new Quarantines(context, parties, this, rivals, suspense.moves());
   }
 
   Traces traces() {
@@ -252,7 +252,7 @@ public final class LostWork {
                   0,
                   nowMillis)
               : nowMillis;
-      return vetting.check(request, drawn, asOfMillis).map(this::provisionalIfShort);
+      return vetting.check(request, drawn, asOfMillis);
     }
     long thenMillis = settled.cutoff().epochMillis() - context.ladder().furthestCutoffMillis();
     return vetting
@@ -298,15 +298,7 @@ public final class LostWork {
     return isHalfFound(row) && !row.quarantine().stops();
   }
 
-  /**
-   * A rebuild books settlements out of their order with moves. So a move that is sent again may
-   * lack funds only until the rest is booked.
-   */
-  private Result.Refused provisionalIfShort(Result.Refused refused) {
-    return refused.reason() == Refusal.INSUFFICIENT_BALANCE && context.isRaised(Alarm.REBUILT)
-        ? new Result.Refused(Refusal.SHORT_AFTER_REBUILD, refused.field())
-        : refused;
-  }
+  
 
   /**
    * Puts its reference's mark in the secret of an issuer by ticket. A copy with another deadline
@@ -348,7 +340,8 @@ public final class LostWork {
     if (suspense.wasEverUsed()) {
       findHashOf(row);
     }
-    // One that comes late may have a rival that comes later still.
+    if (context.isInQuarantine()) { suspense.moves().note(row.order()); }
+// One that comes late may have a rival that comes later still.
     if (context.isInQuarantine()
         || (isHalfFound(row) && suspense.holds(row.hash()) && rivals.mayShareItsHash(row))) {
       row.become(Quarantine.IN_FORCE);

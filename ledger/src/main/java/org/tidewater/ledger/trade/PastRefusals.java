@@ -85,15 +85,11 @@ final class PastRefusals {
 
   /** A number that was never given out shows nothing of when its request was sent. */
   private boolean isNewTry(Command.Instruct request, StoredRefusal latest) {
-    return isProvisional(latest)
-        || (latest.number() <= request.afterRefusal()
-            && request.afterRefusal() <= archive.lastRefusal(request.client()));
+    return latest.number() <= request.afterRefusal()
+            && request.afterRefusal() <= archive.lastRefusal(request.client());
   }
 
-  /** It is kept only so that a batch which follows that move can go on. */
-  private static boolean isProvisional(StoredRefusal refusal) {
-    return refusal.answer().reason() == Refusal.SHORT_AFTER_REBUILD;
-  }
+  
 
   /** Even a refusal that is only repeated is numbered anew, since it too ends every earlier try. */
   void note(Command.Instruct request, Result.Refused refused) {
@@ -172,7 +168,7 @@ final class PastRefusals {
   }
 
   private static boolean isForGood(@Nullable StoredRefusal refusal) {
-    return refusal != null && refusal.number() == StoredRefusal.FOR_GOOD && !isProvisional(refusal);
+    return refusal != null && refusal.number() == StoredRefusal.FOR_GOOD ;
   }
 
   private static long countAfter(@Nullable StoredRefusal latest) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.suspense.DoubtfulMoves;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,9 +18,9 @@ public final class Quarantines {
   private final Context context;
   private final Parties parties;
   private final LostWork lostWork;
-  private final Rivals rivals;
+  private final Rivals rivals; private final DoubtfulMoves moves;
 
-  Quarantines(Context context, Parties parties, LostWork lostWork, Rivals rivals) {
+  Quarantines(Context context, Parties parties, LostWork lostWork, Rivals rivals, DoubtfulMoves moves) { this.moves = moves;
     this.rivals = rivals;
     this.context = context;
     this.parties = parties;
@@ -30,7 +31,7 @@ public final class Quarantines {
   public void impose() {
     for (PartyRow row : parties.oldestFirst()) {
       if (!row.isFinished() && row.quarantine() != Quarantine.RULED_OUT) {
-        row.become(Quarantine.IN_FORCE);
+        row.become(Quarantine.IN_FORCE); moves.note(row.order());
         if (row.hasListing() && !parties.naming().matching().isBound(row.number())) {
           parties.naming().enterAgain(row);
         }
@@ -40,11 +41,11 @@ public final class Quarantines {
 
   /** By clearing the alarms an operator says that the desks have sent everything again. */
   Result clearAlarms(Revision seen) {
-    Revision before = context.alarmRevision();
+    Revision before = context.alarmRevision(); boolean wasInQuarantine = context.isInQuarantine();
     Result result = context.clearAlarms(seen);
     if (!context.alarmRevision().equals(before)) {
       lift();
-    }
+    } if (wasInQuarantine && !context.isInQuarantine()) { moves.endQuarantine(); }
     return result;
   }
 
