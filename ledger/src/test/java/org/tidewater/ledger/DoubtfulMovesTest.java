@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Asset;

@@ -418,7 +418,7 @@ return refused; // It goes on waiting, since what had funded it may be yet to co
     if (result instanceof Result.Accepted accepted
         ? accepted.created()
         : result instanceof Result.Done && !repeats) {
-      record(Actions.of(sender, request));
+      record(Actions.of(sender, request)); if (request instanceof Command.Instruct sent && context.isInQuarantine()) { doubts.noteCreditOf(sent.order()); }
     }
     return result;
   }

@@ -70,13 +70,15 @@ final class Deposer {
   Deposition whileServing(
       Postings postings,
       Collection<Relay> relays,
-      Set<Attempt> held,
+      Evidence evidence,
       List<Testimony.Item> totals,
       boolean sure,
       boolean lacksSome) {
     List<Testimony.Item> open = new ArrayList<>(totals);
     if (toOtherRoot) {
-      held.forEach(attempt -> open.add(new Testimony.Undecided(attempt)));
+      evidence.undecided.forEach(attempt -> open.add(new Testimony.Undecided(attempt)));
+// These have no posting yet, and the cut has dropped any DECIDED that was on its way.
+evidence.legless.values().forEach(trade -> open.add(new Testimony.Decided(0, trade.decision())));
     }
     for (Relay relay : relays) {
       if (toOtherRoot) {

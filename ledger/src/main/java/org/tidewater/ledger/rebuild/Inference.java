@@ -41,10 +41,13 @@ final class Inference {
   private final boolean otherRootIsSure;
   private final long booksMillis;
 
+/** At the depository: whether it answered a lost cash root before it had heard everybody. */
+final boolean cashRootAwaitsMore;
+
   /** What the new dues will add to each omnibus. */
   private final Map<Holding, Long> gains = new LinkedHashMap<>();
 
-  Inference(LedgerConfig config, Book book, Witnesses witnesses, Evidence evidence) {
+  Inference(LedgerConfig config, Book book, Witnesses witnesses, Evidence evidence, boolean cashRootAwaitsMore) { this.cashRootAwaitsMore = cashRootAwaitsMore;
     this.role = config.role();
     this.book = book;
     this.witnesses = witnesses;
@@ -312,7 +315,7 @@ final class Inference {
       return evidence.isUndecided(open)
           || (open.isExpect()
               && !childrenAreSure
-              && witnesses.cashRootLacksSome()
+              && witnesses.otherRootLacksSome()
               && !evidence.rulings.containsKey(open.key().hash()));
     }
     boolean sharesAreFree =
@@ -380,14 +383,18 @@ final class Inference {
   boolean awaitsRuling(Assertion posted) {
     boolean isForCashRoot = role == Role.DEPOSITORY && posted.kind() == Kind.TRADE;
     return isForCashRoot
-        ? evidence.isUndecided(posted) || isLegless(posted)
+        ? evidence.isUndecided(posted) || isLegless(posted) || isNewsToTheCashRoot(posted)
         : !witnesses.of(posted).listens()
             && (role.isRoot() || (posted.key().local() && isNews(posted)))
             && isUnbooked(posted)
             && !evidence.rulings.containsKey(posted.key().hash());
   }
 
-  /**
+  /** At the depository: whether a posting has come too late to be passed on to a lost cash root. */
+boolean isNewsToTheCashRoot(Assertion posted) {
+return cashRootAwaitsMore && !witnesses.of(posted).listens() && isUnbooked(posted) && !evidence.rulings.containsKey(posted.key().hash()); }
+
+/**
    * At the cash root: whether it is the cash of a trade that an operator may yet rule settled, and
    * that the depository has forgotten. The buyer may have no more than an EXPECT there.
    */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Scope;
 import java.util.Collection;
 import java.util.List;
@@ -89,17 +90,15 @@ final class LooseEnds {
 
   /** The ledger has heard enough, and has dropped its own records. */
   void conclude() {
-    searches.startAfresh();
+    if (context.config().role() == Role.DEPOSITORY && !witnesses.lacksSomeBelow()) { toldOfLack.clear(); }
+searches.startAfresh();
     restate(witnesses.all(), true);
     hearOutLateChildren();
   }
 
   void hearLate(Witness child) {
     passUpWordOf(child);
-    // The depository must first hear of the trades that this child shows.
-    if (!context.config().role().isRoot()) {
-      tellIfWhole();
-    }
+    tellIfWhole();
     hearOutLateChildren();
   }
 
@@ -118,7 +117,7 @@ final class LooseEnds {
     }
     restarts++;
     disownWhatIsClaimed();
-    Restatement restatement = new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches); restatement.run();
+    Restatement restatement = new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches, inference()); restatement.run();
     for (Witness witness : resumed) {
       if (witness.listens()) {
         agreement.compareWithChild(witness, () -> restatement.unknownTo(witness));
@@ -147,7 +146,9 @@ witness.link.send(new Message.Resumed());
     tellIfWhole();
   }
 
-  /** No child's bare word takes a leg from an instruction that has claimed it. */
+  private Inference inference() { return new Inference(context.config(), book, witnesses, evidence, context.config().role() == Role.DEPOSITORY && !toldOfLack.isEmpty()); }
+
+/** No child's bare word takes a leg from an instruction that has claimed it. */
   private void disownWhatIsClaimed() {
     for (Due due : evidence.dues.values()) {
       HashLock hash = due.attempt().hash();
@@ -191,13 +192,18 @@ witness.link.send(new Message.Resumed());
   }
 
   private void tellIfWhole() {
-    if (witnesses.children().allMatch(Witness::hasSpoken)) {
+    if (!toldOfLack.isEmpty() && hasToldAll()) {
       toldOfLack.forEach(parent -> links.get(parent).send(new Message.Resumed()));
       toldOfLack.clear();
     }
   }
 
-  private void hearOutLateChildren() {
+  /** The other root must first hear of the trades that a late child shows. */
+private boolean hasToldAll() {
+if (!context.config().role().isRoot()) { return witnesses.children().allMatch(Witness::hasSpoken); }
+Inference inference = inference(); return !witnesses.lacksSomeBelow() && evidence.asserted().stream().noneMatch(one -> one.kind() == Kind.TRADE && !one.isOpen() && inference.isNewsToTheCashRoot(one)); }
+
+private void hearOutLateChildren() {
     for (Witness late : witnesses.all()) {
       if (late.unsettledEnd != null && evidence.unmatched(late).noneMatch(searches::awaitsParent)) {
         late.end = late.unsettledEnd;
@@ -231,7 +237,10 @@ witness.link.send(new Message.Resumed());
     } else if (message instanceof Message.Hold(var attempt) && wasForgotten(sender, attempt)) {
       evidence.undecided.add(attempt);
       return true;
-    } else if (evidence.undecided.isEmpty()
+    } else if (message instanceof Message.Decided proof && isLateNews(sender, proof.attempt())) {
+if (!evidence.decided.containsKey(proof.attempt()) && !evidence.ended.contains(proof.attempt())) { evidence.take(new Testimony.Decided(0, proof)); restate(List.of(), false); }
+return true;
+} else if (evidence.undecided.isEmpty()
         || !sender.neighbour().equals(context.config().otherRoot())) {
       return false;
     } else if (message instanceof Message.Decided decided
@@ -244,7 +253,7 @@ witness.link.send(new Message.Resumed());
     } else if (!(message instanceof Message.Release release
         && evidence.undecided.remove(release.attempt()))) {
       return false;
-    }
+    } else { evidence.ended.add(release.attempt()); }
     restate(List.of(), false);
     return true;
   }
@@ -256,7 +265,10 @@ witness.link.send(new Message.Resumed());
         && attempt.cutoff().epochMillis() <= context.aftermath().spentCutoffMillis();
   }
 
-  /** The depository's proof may cross the word of this ledger's operator. */
+  private boolean isLateNews(Link sender, Attempt attempt) {
+return context.config().role() == Role.CENTRAL_BANK && sender.neighbour().equals(context.config().otherRoot()) && witnesses.otherRootLacksSome() && !evidence.undecided.contains(attempt); }
+
+/** The depository's proof may cross the word of this ledger's operator. */
   private boolean bearsOutRuling(Link sender, Message.Decided proof) {
     return context.config().role() == Role.CENTRAL_BANK
         && sender.neighbour().equals(context.config().otherRoot())
@@ -339,7 +351,7 @@ if (isAsserted) { restate(List.of(), false); } else { suspense.add(new SuspenseE
 
   private Result decide(Clearing.Decide word) {
     Boolean earlier = evidence.rulings.get(word.hash());
-    Inference inference = new Inference(context.config(), book, witnesses, evidence);
+    Inference inference = inference();
     Testimony.Decided legless = word.settled() ? evidence.legless.get(word.hash()) : null;
     if (earlier == null || earlier != word.settled()) {
       Refusal refusal =

@@ -277,7 +277,15 @@ recovery.fallBehind(); }
         && (request.received() > link.sent() || request.acknowledged() > link.received());
   }
 
-  private void cut(Link link, Testimony.Request request) {
+  /**
+ * Whether this ledger has just come back from a loss on the word of books that their operator now
+ * gives up. Both ends may then have forgotten the same settlements.
+ */
+private boolean wasMendedByTheseBooks(Testimony.Request request, Link link) {
+return context.isInQuarantine() && !context.config().role().isRoot() && context.config().trusts(link.neighbour())
+&& link.state() == Link.State.OPEN && link.received() <= request.sent(); }
+
+private void cut(Link link, Testimony.Request request) {
     link.partedAfter(request.since());
     Witness witness = witnesses.find(link.neighbour());
     if (isRebuilding() && witness != null) {
@@ -288,16 +296,13 @@ recovery.fallBehind(); }
             request.rootIsLost()
                 && context.config().role().isHub()
                 && witnesses.noteThatRootIsLost();
-        looseEnds.toldOfLack.add(link.neighbour());
-      }
-      if (witness.listens()) {
+        looseEnds.toldOfLack.add(link.neighbour()); } else if (context.config().role() == Role.DEPOSITORY) { looseEnds.toldOfLack.add(link.neighbour()); } if (witness.listens()) {
         // It has since lost the cut that it answered from.
         witness.end = null;
         witness.request = witness.request.again(link.sent());
       }
     } else if (!recovery.isServing()
-        || isAhead(request, link)
-        || recovery.protection().isReloaded()) {
+        || isAhead(request, link) || wasMendedByTheseBooks(request, link) || recovery.protection().isReloaded()) {
       recovery.fallBehind();
     } else {
       link.cut(request.id(), Math.max(request.sent(), request.received()));
@@ -326,7 +331,7 @@ recovery.fallBehind(); }
       // An institution has lost what its own clients were told.
       boolean sure = role != Role.INSTITUTION && witnesses.children().allMatch(Witness::isSure);
       return context.config().trusts(asker) && role != Role.CENTRAL_BANK && hasHeardChildren()
-          ? deposer.whileRebuilding(postings.get(), workings, evidence, sure, witnesses.lacksSome())
+          ? deposer.whileRebuilding(postings.get(), workings, evidence, sure, witnesses.lacksSomeBelow())
           : null;
     }
     boolean outcomesToCome =
@@ -341,8 +346,7 @@ recovery.fallBehind(); }
         ? deposer.whileServing(
             postings.get(),
             workings.relays(),
-            evidence.undecided,
-            agreement.stateTo(asker),
+            evidence, agreement.stateTo(asker),
             isAll,
             mayYetLearnOfTrades(asker))
         : null;
@@ -351,8 +355,7 @@ recovery.fallBehind(); }
   /** Whether the asker is the depository, and this cash root was rebuilt without some ledger. */
   private boolean mayYetLearnOfTrades(LedgerName asker) {
     return context.config().role() == Role.CENTRAL_BANK
-        && asker.equals(context.config().otherRoot())
-        && witnesses.lacksSome();
+        && asker.equals(context.config().otherRoot()) && witnesses.lacksSomeBelow();
   }
 
   private boolean holdsRecordOf(LedgerName child) {

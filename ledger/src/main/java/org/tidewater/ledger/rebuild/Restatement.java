@@ -54,7 +54,7 @@ final class Restatement {
       Witnesses witnesses,
       Evidence evidence,
       Renumbering renumbering,
-      Searches searches) {
+      Searches searches, Inference inference) {
     this.context = context;
     this.book = book;
     this.suspense = suspense;
@@ -62,7 +62,7 @@ final class Restatement {
     this.evidence = evidence;
     this.renumbering = renumbering;
     this.searches = searches;
-    this.inference = new Inference(context.config(), book, witnesses, evidence);
+    this.inference = inference;
   }
 
   void run() {
@@ -184,7 +184,7 @@ private boolean findOutcome(Assertion open) {
                 due.attempt(),
                 due.settlement.secret(),
                 context.seals().memo(due.attempt(), due.leg(), due.holder, due.other)));
-        due.abovePosition = roots.sent();
+        due.abovePosition = roots.sent(); evidence.ended.add(due.attempt());
         evidence.undecided.remove(due.attempt());
       }
     }
@@ -207,14 +207,12 @@ private boolean findOutcome(Assertion open) {
     }
   }
 
-  /** A child that answers late may show the seal of a trade that the cash root holds. */
-  private void tellCashRoot() {
-    for (Due due : evidence.dues.values()) {
-      if (due.settlement.kind() == Kind.TRADE && evidence.undecided.remove(due.attempt())) {
-        rootsLink().send(new Message.Decided(due.attempt(), due.settlement.secret()));
-      }
-    }
-  }
+  /** A child that answers late may show a trade that the cash root holds, or has forgotten. */
+private void tellCashRoot() {
+for (Due due : evidence.dues.values()) {
+boolean isNews = inference.cashRootAwaitsMore && due.stage == Due.Stage.NEW && due.settlement.isDebit() && due.abovePosition == 0;
+if (due.settlement.kind() == Kind.TRADE && (evidence.undecided.remove(due.attempt()) || isNews)) {
+rootsLink().send(new Message.Decided(due.attempt(), due.settlement.secret())); evidence.ended.add(due.attempt()); } } }
 
   private Link rootsLink() {
     return requireNonNull(witnesses.find(context.config().otherRoot())).link;
@@ -379,7 +377,7 @@ private boolean findOutcome(Assertion open) {
         .values()
         .removeIf(due -> {
           Witness child = witnesses.childWith(due.holder);
-          return child == null ? !awaitsSome || due.holder == HolderCode.OWN : !child.isAbsent();
+          return child == null ? !awaitsSome || due.holder == HolderCode.OWN : !child.lacksSome();
         });
     if (!awaitsSome) {
       evidence.unsent.clear();

@@ -169,16 +169,12 @@ final class Witnesses {
     return all().stream().filter(witness -> witness.isChild);
   }
 
-  /** Whether a child, or a ledger further down, may yet show a settlement. */
-  boolean lacksSome() {
-    return !byName.isEmpty() && (children().anyMatch(Witness::lacksSome) || cashRootLacksSome());
-  }
+  /** Whether a ledger below, or at a root one in the other tree, may yet show a settlement. */
+boolean lacksSome() { return !byName.isEmpty() && (lacksSomeBelow() || otherRootLacksSome()); }
 
-  /** At the depository: whether a ledger in the other tree may yet show that a trade settled. */
-  boolean cashRootLacksSome() {
-    Witness cashRoot = config.role() == Role.DEPOSITORY ? find(config.otherRoot()) : null;
-    return cashRoot != null && !cashRoot.isAbsent() && cashRoot.lacksSome();
-  }
+boolean lacksSomeBelow() { return children().anyMatch(Witness::lacksSome); }
+
+boolean otherRootLacksSome() { Witness root = find(config.otherRoot()); return root != null && !root.isAbsent() && root.lacksSome(); }
 
   void write(ByteWriter out) {
     out.writeList(

@@ -48,7 +48,12 @@ public final class DoubtfulMoves {
     }
   }
 
-  void note(@Nullable Split leg) {
+  /** Another desk's move may have come before this one, which has just been booked. */
+public void noteCreditOf(Order order) {
+if (order instanceof Order.Move(_, AccountPath to, Leg leg)) { note(Split.of(leg.asset(), leg.amount(), to)); }
+else if (order instanceof Order.Issue(AccountPath to, Leg leg)) { note(Split.of(leg.asset(), leg.amount(), to)); } }
+
+void note(@Nullable Split leg) {
     if (leg == null) {
       return;
     }

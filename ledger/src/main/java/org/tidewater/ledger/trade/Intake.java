@@ -106,7 +106,7 @@ record Intake(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     parties.allocator().pauses().stir(request.entropy());
     refusals.noteDate(request);
-    PartyRow row = startParty(request, order, drawn);
+    PartyRow row = startParty(request, order, drawn); if (order.amendment() == 0 && !row.isFinished() && references.wasOvertakenByAControl(request)) { var _ = lostWork.cancel(row, credentials.subtreeOf(request.client())); }
     context.runErrands();
     return row.isFinished()
         ? requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE))

@@ -55,7 +55,9 @@ public final class LostWork {
     return new Quarantines(context, parties, this, rivals, suspense.moves());
   }
 
-  Traces traces() {
+  boolean mayHaveLegsAbove() { return context.isInQuarantine() && searches.areNeeded(); }
+
+Traces traces() {
     return traces;
   }
 

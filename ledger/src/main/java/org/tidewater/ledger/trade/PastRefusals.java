@@ -149,7 +149,9 @@ final class PastRefusals {
     }
   }
 
-  Result.@Nullable Refused binding(Control control, ClientId sender) {
+  boolean wasControlled(Command.Instruct request) { return USED_BY_CONTROL.equals(binding(Subject.of(request))); }
+
+Result.@Nullable Refused binding(Control control, ClientId sender) {
     return sender.equals(control.client()) ? null : binding(Subject.controlBy(sender, control));
   }
 

@@ -1,5 +1,8 @@
 package org.tidewater.simulator.oracle;
 
+import org.tidewater.protocol.value.Amount;
+import java.util.HashMap;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -56,31 +59,39 @@ public final class RebuildJudge {
     }
   }
 
-  private record Pocket(LedgerName ledger, AccountPath account, Asset asset) {}
+  record Pocket(LedgerName ledger, AccountPath account, Asset asset) {}
 
   private final Cluster cluster;
   private final Set<HashLock> witnessed = new HashSet<>();
 
   private final Map<Paper, Status> told = new LinkedHashMap<>();
 
-  public RebuildJudge(Cluster cluster) {
+  private final LostReadsJudge reads;
+
+/** What a party that lost nothing had settled, though the ledger that decided it was lost. */
+private final List<Runnable> survived = new ArrayList<>();
+
+public RebuildJudge(Cluster cluster, LostReadsJudge reads) { this.reads = reads;
     this.cluster = cluster;
   }
 
-  /**
-   * Notes what the ledgers that are about to be struck have settled, though it was decided
-   * elsewhere.
-   */
-  public void beforeLossOf(Set<LedgerName> victims, List<Paper> papers) {
-    for (Paper paper : papers) {
-      if (paper.request().order() instanceof Order.Settle order
-          && isSettled(paper)
-          && !victims.contains(deciderOf(paper.ledger(), order))) {
-        witnessed.add(outcomeOf(paper).hash());
-        told.put(paper, Status.SETTLED);
-      }
-    }
-  }
+  /** Notes what has settled, unless all who could know of it are about to be struck. */
+public void beforeLossOf(Set<LedgerName> victims, List<Paper> papers) {
+Map<HashLock, Long> prices = pricesIn(papers);
+for (Paper paper : papers) {
+ if (paper.request().order() instanceof Order.Settle order && isSettled(paper)) {
+  HashLock hash = requireNonNull(outcomeOf(paper).hash());
+  Runnable note = () -> {
+    witnessed.add(hash);
+    told.put(paper, Status.SETTLED);
+    if (order.byName() == null || prices.containsKey(hash)) {
+    post(paper, prices.get(hash), (pocket, units) -> reads.expect(pocket, hash, units)); }
+  };
+  if (!victims.contains(deciderOf(paper.ledger(), order))) { note.run(); } else if (!victims.contains(paper.ledger())) { survived.add(note); }
+ } } }
+
+/** Every ledger has now been heard. */
+public void afterRebuilds() { survived.forEach(Runnable::run); survived.clear(); }
 
   private LedgerName deciderOf(LedgerName ledger, Order.Settle order) {
     Tree tree = order.cash() != null ? Tree.CASH : Tree.SECURITIES;
@@ -110,10 +121,8 @@ public final class RebuildJudge {
     return found != null && found.status() == Status.SETTLED;
   }
 
-  /** The books would not do, since they may hold a cancel that was never acknowledged. */
-  public void wasToldCancelled(Paper paper) {
-    told.put(paper, Status.CANCELLED);
-  }
+  /** The books would not do, since they may hold an answer that was never given. */
+public void wasTold(Paper paper, Status status) { told.put(paper, status); }
 
   private void judgeWhatWasTold() {
     told.forEach((paper, status) -> {
@@ -128,14 +137,13 @@ public final class RebuildJudge {
   public void judge(List<Paper> papers) {
     judgeWhatWasTold();
     Map<HashLock, Integer> sides = new TreeMap<>();
-    Map<Pocket, Long> expected = new LinkedHashMap<>();
-    Map<HashLock, Long> prices = pricesIn(papers);
+    
     witnessed.forEach(hash -> sides.put(hash, 0));
     for (Paper paper : papers) {
       if (isSettled(paper)) {
         Optional.ofNullable(outcomeOf(paper).hash())
             .ifPresent(hash -> sides.merge(hash, 1, Integer::sum));
-        post(paper, prices, (pocket, units) -> expected.merge(pocket, units, Long::sum));
+        
       }
     }
     sides.forEach((hash, count) -> {
@@ -144,30 +152,20 @@ public final class RebuildJudge {
             "after a rebuild, " + hash + " has settled for " + count + " of its parties");
       }
     });
-    Set<Asset> assets = new TreeSet<>(expected.keySet().stream().map(Pocket::asset).toList());
-    for (LedgerName ledger : cluster.topology().names()) {
-      Set<Asset> overdrawn = overdrawnAt(ledger, expected);
-      // The ledger rightly refuses to read those.
-      expected
-          .keySet()
-          .removeIf(one -> one.ledger().equals(ledger) && overdrawn.contains(one.asset()));
-      if (overdrawn.isEmpty()) {
-        subtractBalances(ledger, null, expected);
-      } else {
-        assets.stream()
-            .filter(asset -> !overdrawn.contains(asset))
-            .forEach(asset -> subtractBalances(ledger, asset, expected));
-      }
-    }
-    expected.values().removeIf(units -> units == 0);
+    Map<Pocket, Long> expected = balancesAfter(papers); cluster.topology().names().forEach(ledger -> subtractBalances(ledger, expected)); expected.values().removeIf(units -> units == 0);
     if (!expected.isEmpty()) {
       throw Promise.CONSERVATION.broken("after a rebuild, these lack so much: " + expected);
     }
   }
 
-  private void subtractBalances(LedgerName ledger, @Nullable Asset asset, Map<Pocket, Long> from) {
+  private Map<Pocket, Long> balancesAfter(List<Paper> papers) {
+Map<Pocket, Long> balances = new LinkedHashMap<>(); Map<HashLock, Long> prices = pricesIn(papers);
+papers.stream().filter(this::isSettled).forEach(paper -> post(paper, prices.get(outcomeOf(paper).hash()), (pocket, units) -> balances.merge(pocket, units, Long::sum)));
+return balances; }
+
+private void subtractBalances(LedgerName ledger, Map<Pocket, Long> from) {
     Balances read =
-        cluster.books(ledger).allBalances(new BalanceQuery(null, null, asset, 1, null, 1)).get();
+        cluster.books(ledger).allBalances(new BalanceQuery(null, null, null, 1, null, 1)).get();
     if (!(read instanceof Balances.Page page)) {
       throw Promise.CONSERVATION.broken(ledger + " answers " + read);
     }
@@ -179,75 +177,17 @@ public final class RebuildJudge {
     }
   }
 
-  /** Whether it is a debit that an instruction has claimed, and that its accounts cannot pay. */
-  public static boolean awaitsFunds(SuspenseEntry entry) {
-    return entry.owner() != null && entry.owner().origin() != null;
-  }
-
   /**
-   * An instruction may have paid with what an internal trade brought in, which was lost for good. A
-   * debit may wait only if the outcomes really do overdraw one of its accounts.
-   */
-  private Set<Asset> overdrawnAt(LedgerName ledger, Map<Pocket, Long> expected) {
-    Set<Asset> assets = new TreeSet<>();
-    for (SuspenseEntry entry :
-        cluster
-            .books(ledger)
-            .rebuild()
-            .suspense()
-            .after(null)
-            .filter(RebuildJudge::awaitsFunds)
-            .toList()) {
-      Split owed = requireNonNull(entry.owner()).split();
-      if (!cluster.topology().names(LedgerKind.INSTITUTION).contains(ledger)
-          || owed.allocations().stream()
-              .allMatch(share ->
-                  expected.getOrDefault(new Pocket(ledger, share.account(), owed.asset()), 0L)
-                      >= 0)) {
-        throw Promise.CONSERVATION.broken(ledger + " should be able to pay " + entry);
-      }
-      assets.add(owed.asset());
-    }
-    return assets;
-  }
+ * What the outcomes take from accounts beyond what they bring. An instruction may have paid with what an internal trade brought in, which was lost for good.
+ */
+public void forEachOverdraft(List<Paper> papers, BiConsumer<LedgerName, Split> action) {
+balancesAfter(papers).forEach((pocket, units) -> {
+if (units < 0 && !cluster.topology().names(LedgerKind.INSTITUTION).contains(pocket.ledger())) { throw Promise.CONSERVATION.broken("the outcomes overdraw " + pocket); }
+else if (units < 0 && !pocket.account().isOmnibus()) { action.accept(pocket.ledger(), Split.of(pocket.asset(), new Amount(-units), pocket.account())); } }); }
 
-  /** Of a network at rest: an account that lacks a settlement which was told has no fresh read. */
-  public void judgeReads() {
-    told.forEach((paper, status) -> {
-      Instruction now = lookUp(paper);
-      boolean hasALeg = isSettled(paper) || (now != null && now.isDecided());
-      if (status == Status.SETTLED
-          && !hasALeg
-          && paper.request().order() instanceof Order.Settle order) {
-        for (Split leg : Stream.of(order.gives(), order.gets()).filter(Objects::nonNull).toList()) {
-          if (hasFreshRead(paper.ledger(), leg.allocations().getFirst().account(), leg.asset())) {
-            throw Promise.CONSERVATION.broken(
-                "a fresh read of %s lacks %s".formatted(leg.asset(), paper.request().reference()));
-          }
-        }
-      }
-    });
-  }
-
-  /** Follows the SYNCs that such a read would send. */
-  private boolean hasFreshRead(LedgerName ledger, AccountPath account, Asset asset) {
-    LedgerName asker = null;
-    for (LedgerName at = ledger; at != null; ) {
-      LedgerReader books = cluster.books(at);
-      if (books.rebuild().mayLackSettlement(asset.tree(), asker)) {
-        return false;
-      }
-      LedgerName next = books.syncTarget(asset.tree(), asker);
-      asker = at;
-      at = next;
-    }
-    return cluster.books(ledger).balances(new BalanceQuery(account, null, asset, 0, null, 1))
-        instanceof Balances.Page;
-  }
-
-  /** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */
+/** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */
   private Map<HashLock, Long> pricesIn(List<Paper> papers) {
-    Map<HashLock, Long> prices = new TreeMap<>();
+    Map<HashLock, Long> prices = new HashMap<>();
     for (Paper paper : papers) {
       if (paper.request().order() instanceof Order.Settle order
           && order.holdsSecret()
@@ -258,7 +198,7 @@ public final class RebuildJudge {
     return prices;
   }
 
-  private void post(Paper paper, Map<HashLock, Long> prices, BiConsumer<Pocket, Long> books) {
+  private void post(Paper paper, @Nullable Long price, BiConsumer<Pocket, Long> books) {
     LedgerName ledger = paper.ledger();
     switch (paper.request().order()) {
       case Order.Issue(AccountPath to, Leg leg) ->
@@ -271,8 +211,8 @@ public final class RebuildJudge {
       }
       case Order.Settle order -> {
         Split gives = order.gives();
-        if (gives != null && order.byName() != null && order.mayBid()) {
-          gives = gives.totalling(prices.getOrDefault(outcomeOf(paper).hash(), gives.units()));
+        if (gives != null && price != null && order.byName() != null && order.mayBid()) {
+          gives = gives.totalling(price);
         }
         post(ledger, order.scope(), gives, -1, books);
         post(ledger, order.scope(), order.gets(), 1, books);

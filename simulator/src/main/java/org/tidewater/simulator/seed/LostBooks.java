@@ -1,5 +1,10 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.simulator.oracle.LostReadsJudge;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -31,7 +36,7 @@ import org.tidewater.simulator.world.SimulatedMachine;
  * rebuilt. It has a network of its own, because the other judges allow no loss at all.
  */
 public final class LostBooks {
-  private static final int BUSY_MILLIS = 1_500;
+  private static final int BUSY_MILLIS = 1_500; private static final int READ_EVERY_MILLIS = 400;
 
   /** What a ledger has left. */
   private enum Remains {
@@ -45,10 +50,13 @@ public final class LostBooks {
   private final Cluster cluster;
   private final PaperTrail clients;
   private final NightShift operators;
-  private final RebuildJudge judge;
+  private final RebuildJudge judge; private final LostReadsJudge reads;
 
   /** Otherwise alarms are cleared before anything is sent again, which no lost cancel survives. */
   private final boolean keepsToTheRunbook;
+
+private final Set<LedgerName> rolledBack = new LinkedHashSet<>();
+private boolean isOver;
 
   public LostBooks(Dice dice) {
     this.dice = dice;
@@ -60,7 +68,7 @@ public final class LostBooks {
     clients = new PaperTrail(simulation, dice.fork("clients"));
     operators = new NightShift(simulation, clients, dice.fork("operators").percent(30));
     keepsToTheRunbook = dice.fork("runbook").percent(60);
-    judge = new RebuildJudge(cluster);
+    reads = new LostReadsJudge(cluster, dice.fork("reads")); judge = new RebuildJudge(cluster, reads);
   }
 
   public Simulation simulation() {
@@ -73,36 +81,62 @@ public final class LostBooks {
     if (keepsToTheRunbook) {
       clients.drawControls(dice.fork("controls"));
     }
-    for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
+    keepReading();
+for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
         simulation.after(dice.nextInt(BUSY_MILLIS), clients::dealOnce);
       }
       strike(drawVictims());
-      operators.finish();
-      judge.judgeReads();
-      if (!keepsToTheRunbook) {
+      operators.finish(); excuseUnnoticedRollbacks();
+      judge.afterRebuilds(); reads.read(100); simulation.runFor(READ_EVERY_MILLIS);
+      if (!keepsToTheRunbook) { clients.sendBookedMovesAgain();
         operators.clearAlarms();
       }
       simulation.oracle().audit();
-      clients.sendAllAgain();
+      clients.sendAllAgain(); if (keepsToTheRunbook) { clients.sendRefusedMovesAgain(); }
       operators.clearAlarms();
-      clients.chooseAmongRivals();
+      clients.chooseAmongRivals(); var _ = operators.decideMoves();
     }
-    operators.demandEmptySuspense();
-    simulation.heal();
-    clients.toldCancelled().forEach(judge::wasToldCancelled);
+    isOver = true;
+operators.demandEmptySuspense(entry -> entry.owner() != null);
+simulation.heal();
+makeGoodLostInternalTrades();
+operators.demandEmptySuspense(_ -> false);
+clients.forEachAnswer(judge::wasTold);
     judge.judge(clients.papers());
     simulation.oracle().judge(List.of());
   }
 
-  private Set<LedgerName> drawVictims() {
+  /** See journal/bugs/old-directories-unnoticed.md. */
+private void excuseUnnoticedRollbacks() {
+for (LedgerName ledger : rolledBack) { LedgerReader books = cluster.books(ledger); Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
+if (!alarms.contains(Alarm.REBUILT) && !alarms.contains(Alarm.RESTORED)) { clients.forgetAnswersOf(ledger); } }
+rolledBack.clear(); }
+
+private void keepReading() { if (!isOver) { reads.read(10); simulation.after(READ_EVERY_MILLIS, this::keepReading); } }
+
+/** Nothing is paid in but what a confirmed move needs, or the outcomes prove to be overdrawn. */
+private void makeGoodLostInternalTrades() {
+Map<LedgerName, List<Order.Move>> unfunded = operators.decideMoves();
+for (int tries = 0; tries < 3 && !unfunded.isEmpty(); tries++) {
+fundOverdrafts();
+unfunded.forEach((ledger, moves) -> moves.forEach(move -> clients.topUp(ledger, Split.of(move.leg().asset(), move.leg().amount(), move.from()))));
+awaitTopUps(); unfunded = operators.decideMoves(); }
+fundOverdrafts(); }
+
+private void fundOverdrafts() { judge.forEachOverdraft(List.copyOf(clients.papers()), clients::topUp); awaitTopUps(); }
+
+private void awaitTopUps() { simulation.runUntil("every top-up is instructed", clients::isAnswered); simulation.heal(); }
+
+/** Any set, but most often a few neighbours. They are in the order of their backups. */
+private Set<LedgerName> drawVictims() { if (dice.percent(25)) { List<LedgerName> all = dice.shuffled(cluster.topology().names()); return new LinkedHashSet<>(all.subList(0, dice.between(1, all.size()))); }
     List<LedgerName> victims = new ArrayList<>(List.of(dice.pick(cluster.topology().names())));
     while (dice.percent(45)) {
       victims.add(
           dice.pick(
               dice.percent(70) ? neighboursOf(dice.pick(victims)) : cluster.topology().names()));
     }
-    return new LinkedHashSet<>(victims);
+    return new LinkedHashSet<>(dice.shuffled(victims));
   }
 
   private List<LedgerName> neighboursOf(LedgerName ledger) {
@@ -113,15 +147,13 @@ public final class LostBooks {
     Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
     for (LedgerName victim : victims) {
       simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
-      blows.put(victim, prepare(victim, victims));
+      blows.put(victim, prepare(victim, drawRemains(victim, victims, blows.keySet())));
     }
     simulation.runFor(dice.anyScale(1, BUSY_MILLIS / 3));
     LedgerName first = victims.iterator().next();
-    if (dice.percent(60)) {
+    for (int left = dice.pick(List.of(0, 0, 1, 1, 3)); left > 0; left--) {
       // So that one neighbour sees outcomes that another does not.
-      simulation
-          .faults()
-          .cutOneWay(cluster.group(first), cluster.group(dice.pick(neighboursOf(first))));
+      var _ = cutALinkOf(victims);
       simulation.runFor(dice.anyScale(5, 200));
     }
     judge.beforeLossOf(victims, clients.papers());
@@ -131,6 +163,9 @@ public final class LostBooks {
     });
     operators.workFor(dice.pick(List.of(250, 250, 15_000)));
     simulation.faults().healAll();
+for (int left = dice.pick(List.of(0, 0, 1, 3)); left > 0; left--) {
+operators.workFor(dice.nextInt(3_000));
+Fault cut = cutALinkOf(victims); operators.workFor(dice.anyScale(250, 12_000)); cut.heal(); }
     for (int left = dice.pick(List.of(0, 0, 3)); left > 0; left--) {
       operators.workFor(dice.nextInt(3_000));
       cluster
@@ -141,17 +176,22 @@ public final class LostBooks {
     }
   }
 
-  /** Fixes what the ledger will have left, and returns the blow. */
-  private Supplier<Fault> prepare(LedgerName ledger, Set<LedgerName> victims) {
+  private Fault cutALinkOf(Set<LedgerName> victims) {
+LedgerName victim = dice.pick(List.copyOf(victims));
+List<LedgerName> ends = dice.shuffled(List.of(victim, dice.pick(neighboursOf(victim))));
+return simulation.faults().cutOneWay(cluster.group(ends.getFirst()), cluster.group(ends.getLast())); }
+
+/** Fixes what the ledger will have left, and returns the blow. */
+  private Supplier<Fault> prepare(LedgerName ledger, Remains remains) {
     KeeperFaults faults = simulation.faults().ofKeepers();
-    Remains remains = drawRemains(ledger, victims);
+    
     simulation.world().trace().note(() -> ledger + " will have only its " + remains);
     return switch (remains) {
       case BACKUP -> {
         byte[] backup = backUp(ledger);
         yield () -> faults.restore(ledger, backup);
       }
-      case OLD_DISKS -> {
+      case OLD_DISKS -> { rolledBack.add(ledger);
         Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
         cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
         yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));
@@ -167,15 +207,15 @@ public final class LostBooks {
   }
 
   /**
-   * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old.
+   * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old. Nor can a child with older books tell a ledger that decides.
    */
-  private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims) {
+  private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims, Set<LedgerName> older) {
     if (dice.nextBoolean()) {
       return Remains.BACKUP;
     } else if (!cluster.keepers().isEmpty()) {
       return Remains.LATE_KEEPER;
     }
-    return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts)
+    return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts) || (!cluster.layout().config(ledger).role().isHub() && neighboursOf(ledger).stream().anyMatch(older::contains))
         ? Remains.BACKUP
         : Remains.OLD_DISKS;
   }

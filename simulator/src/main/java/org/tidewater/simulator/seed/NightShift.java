@@ -1,5 +1,9 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.oversight.Proposal;
+import org.tidewater.ledger.suspense.SuspenseEntry;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -77,7 +81,8 @@ final class NightShift {
           List.of(new Command.Restrict(null, false, books.closures().of(null).revision())),
           _ -> {});
     }
-    int waited = waitedMillis.merge(leader.name(), POLL_MILLIS, Integer::sum);
+    if (recovery.stage() == Recovery.Stage.BEHIND && books.health(books.nowMillis()).alarms().containsKey(Alarm.OMNIBUS_MISMATCH)) { throw Promise.CONSERVATION.broken(leader.name() + " is rebuilt, and differs from a parent"); }
+int waited = waitedMillis.merge(leader.name(), POLL_MILLIS, Integer::sum);
     boolean rebuilds =
         switch (recovery.stage()) {
           case SERVING -> {
@@ -211,10 +216,23 @@ final class NightShift {
     return false;
   }
 
-  /**
-   * Once clients have sent everything again. The judge must account for a debit that awaits funds.
-   */
-  void demandEmptySuspense() {
+  /** Asks the desks what each waiting move was first told. Returns those that still lack funds. */
+Map<LedgerName, List<Order.Move>> decideMoves() {
+Map<LedgerName, List<Order.Move>> before; Map<LedgerName, List<Order.Move>> waiting = Map.of();
+do { before = waiting; waiting = new TreeMap<>();
+simulation.runUntil("every group is whole", cluster::isWhole);
+for (LedgerName ledger : cluster.topology().names()) {
+LedgerReader books = cluster.books(ledger);
+for (Proposal one : books.proposals().waiting("", books.nowMillis()).toList()) {
+Command.Instruct move = (Command.Instruct) one.request();
+waiting.computeIfAbsent(ledger, _ -> new ArrayList<>()).add((Order.Move) move.order());
+clients.call(ledger, new Approving.Decide(one.id(), clients.wasBooked(move.reference())), _ -> {}); } }
+simulation.runUntil("every move is decided", clients::isAnswered);
+} while (!waiting.equals(before));
+return waiting; }
+
+/** Once clients have sent everything again, only what is {@code excused} may be left. */
+  void demandEmptySuspense(Predicate<SuspenseEntry> excused) {
     Supplier<List<String>> left =
         () ->
             cluster.topology().names().stream()
@@ -224,7 +242,7 @@ final class NightShift {
                         .rebuild()
                         .suspense()
                         .after(null)
-                        .filter(entry -> !RebuildJudge.awaitsFunds(entry))
+                        .filter(excused.negate())
                         .map(entry ->
                             ledger + " has " + entry.settlement() + " for " + entry.owner()))
                 .toList();

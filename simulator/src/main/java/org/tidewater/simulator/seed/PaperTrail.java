@@ -1,5 +1,9 @@
 package org.tidewater.simulator.seed;
 
+import java.util.function.Predicate;
+import org.tidewater.ledger.command.Refusal;
+import java.util.function.Function;
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,7 +63,9 @@ final class PaperTrail {
   private final List<RebuildJudge.Paper> papers = new ArrayList<>();
   private final Map<Reference, List<Control>> controls = new HashMap<>();
 
-  private final Set<Reference> cancelled = new HashSet<>();
+  
+/** Each cancel that was confirmed, and each move's first answer, with a refusal as a cancel. */
+private final Map<Reference, Status> told = new HashMap<>();
 
   /** Each was cancelled, and its ticket or its terms were then used again. */
   private final Set<Reference> replaced = new HashSet<>();
@@ -82,9 +88,12 @@ final class PaperTrail {
     return papers;
   }
 
-  Stream<RebuildJudge.Paper> toldCancelled() {
-    return papers.stream().filter(paper -> cancelled.contains(paper.request().reference()));
-  }
+  void forEachAnswer(BiConsumer<RebuildJudge.Paper, Status> action) {
+for (RebuildJudge.Paper paper : papers) { Status status = told.get(paper.request().reference()); if (status != null) { action.accept(paper, status); } } }
+
+void forgetAnswersOf(LedgerName ledger) { papers.stream().filter(paper -> paper.ledger().equals(ledger)).forEach(paper -> told.remove(paper.request().reference())); }
+
+boolean wasBooked(Reference move) { return told.get(move) == Status.SETTLED; }
 
   boolean isAnswered() {
     return pending == 0;
@@ -150,7 +159,10 @@ final class PaperTrail {
               new Order.Move(
                   accounts.getFirst(), accounts.getLast(), new Leg(asset, new Amount(7))),
               _ -> {});
-      case 1, 2, 3 ->
+      case 4 -> {
+List<AccountPath> its = dice.shuffled(accountsOf(institutions.getFirst()));
+send(institutions.getFirst(), new Order.Move(its.getFirst(), its.getLast(), new Leg(SCARCE, new Amount(dice.between(10, 45)))), _ -> {}); }
+case 1, 2, 3 ->
           transfer(holders.getFirst(), holders.getLast(), asset, dice.between(2, 50), false);
       default -> trade(institutions.getFirst(), institutions.getLast());
     }
@@ -175,12 +187,17 @@ final class PaperTrail {
   }
 
   private void transfer(
-      LedgerName payer, LedgerName receiver, Asset asset, long units, boolean isBlock) {
-    deal(
+      LedgerName payer, LedgerName receiver, Asset asset, long units, boolean isBlock) { transfer(payer, receiver, ledger -> split(ledger, asset, units, isBlock)); }
+
+/** The root pays these accounts so much. From now on, nothing new is held or cancelled. */
+void topUp(LedgerName receiver, Split lacked) { whims = null;
+transfer(topology.root(lacked.asset().tree()), receiver, ledger -> ledger.equals(receiver) ? lacked : Split.of(lacked.asset(), lacked.leg().amount(), Simulation.mainAccount(ledger))); }
+
+private void transfer(LedgerName payer, LedgerName receiver, Function<LedgerName, Split> legAt) { deal(
         receiver,
         payer,
         (ledger, scope, deadline) -> {
-          Split leg = split(ledger, asset, units, isBlock);
+          Split leg = legAt.apply(ledger);
           boolean isCash = leg.asset().tree() == Tree.CASH;
           return new Order.Settle(
               ledger.equals(payer) ? Side.DELIVER : Side.RECEIVE,
@@ -287,7 +304,7 @@ final class PaperTrail {
               first,
               last -> {
                 if (last.status() == Status.CANCELLED) {
-                  cancelled.add(first.reference());
+                  told.put(first.reference(), Status.CANCELLED);
                 }
                 if (isReplaced && last.status() == Status.CANCELLED) {
                   replaced.add(first.reference());
@@ -325,11 +342,20 @@ final class PaperTrail {
       }
     }
     simulation.runUntil("all that was replaced is sent again", this::isAnswered);
-    List.copyOf(papers).forEach(this::sendAgain);
-    simulation.runUntil("all is sent again", this::isAnswered);
+    sendAgain(paper -> !isRefusedMove(paper));
   }
 
-  private void sendAgain(RebuildJudge.Paper paper) {
+  /** A desk that is late with its trades must still send its moves before the alarms are cleared. */
+void sendBookedMovesAgain() { sendAgain(paper -> wasBooked(paper.request().reference())); }
+
+/** They must follow whatever had taken their funds. */
+void sendRefusedMovesAgain() { sendAgain(this::isRefusedMove); }
+
+private boolean isRefusedMove(RebuildJudge.Paper paper) { return paper.request().order() instanceof Order.Move && told.get(paper.request().reference()) == Status.CANCELLED; }
+
+private void sendAgain(Predicate<RebuildJudge.Paper> which) { List.copyOf(papers).stream().filter(which).forEach(this::sendAgain); simulation.runUntil("all is sent again", this::isAnswered); }
+
+private void sendAgain(RebuildJudge.Paper paper) {
     Consumer<Instruction> release =
         now -> {
           if (now.standing() != null && now.standing().held() && !now.cancelRequested()) {
@@ -380,7 +406,8 @@ final class PaperTrail {
     call(
         paper.ledger(),
         paper.request(),
-        result -> {
+        result -> { if (paper.request().order() instanceof Order.Move && !(result instanceof Result.Refused refused && refused.reason() == Refusal.MOVE_IN_DOUBT)) {
+told.putIfAbsent(paper.request().reference(), result instanceof Result.Accepted ? Status.SETTLED : Status.CANCELLED); }
           if (result instanceof Result.Accepted(Instruction now, _)) {
             accepted.accept(now);
           }
