@@ -50,6 +50,10 @@ public final class Context {
 
   private long nowMillis;
   private long upgradedMillis;
+
+/** False in books of 0.4.0, which traded as usual while {@link Alarm#RESTORED} stood. */
+private boolean hasNotedALoss;
+
   private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
@@ -217,13 +221,13 @@ public final class Context {
   /** Only the latest loss's alarm stays, so that nobody takes an earlier one's span for it. */
   public void noteLoss(boolean isRebuilt) {
     alarms.remove(Alarm.REBUILT);
-    alarms.remove(Alarm.RESTORED);
+    alarms.remove(Alarm.RESTORED); hasNotedALoss = true;
     raise(isRebuilt ? Alarm.REBUILT : Alarm.RESTORED);
   }
 
   /** Whether work was lost, and no operator has said since that it has all been sent again. */
   public boolean isInQuarantine() {
-    return isRaised(Alarm.REBUILT) || isRaised(Alarm.RESTORED);
+    return isRaised(Alarm.REBUILT) || (hasNotedALoss && isRaised(Alarm.RESTORED));
   }
 
   public boolean isRaised(Alarm alarm) {
@@ -292,7 +296,7 @@ public final class Context {
       Map<Limit, Integer> raisedLimits,
       Revision alarmRevision,
       Map<Alarm, Long> alarms,
-      long upgradedMillis) {}
+      long upgradedMillis, boolean hasNotedALoss) {}
 
   public List<Section> sections() {
     return List.of(
@@ -308,7 +312,7 @@ public final class Context {
 
   private Stored stored() {
     return new Stored(
-        nowMillis, limits.raised(), alarmRevision, new EnumMap<>(alarms), upgradedMillis);
+        nowMillis, limits.raised(), alarmRevision, new EnumMap<>(alarms), upgradedMillis, hasNotedALoss);
   }
 
   private void restore(Stored stored) {
@@ -316,6 +320,6 @@ public final class Context {
     limits.restore(stored.raisedLimits());
     alarmRevision = stored.alarmRevision();
     alarms.putAll(stored.alarms());
-    upgradedMillis = stored.upgradedMillis();
+    upgradedMillis = stored.upgradedMillis(); hasNotedALoss = stored.hasNotedALoss();
   }
 }

@@ -23,7 +23,7 @@ record Doubts(
       return false;
     }
     // One that has forgotten nothing has shown every record that could be its own.
-    boolean mayBeAnyones = !witness.isSure();
+    boolean mayBeAnyones = witness.mayHaveForgotten();
     return agreement.isDisputed(child) || searches.hasStray(child, mayBeAnyones, assets)
         || (mayBeAnyones && !(evidence.undecided.isEmpty() && evidence.legless.isEmpty()))
         || ((mayBeAnyones || witness.assertions > 0)

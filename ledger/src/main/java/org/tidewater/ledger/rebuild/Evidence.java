@@ -318,7 +318,9 @@ if (other.isEmpty() || posted.position() == Seals.OF_LOCKED) {
     return !assertedOf(hash).isEmpty() || (next != null && next.hash().equals(hash));
   }
 
-  /** What is left once a {@link Restatement} has run. */
+  boolean holdsAny() { return !assertions.isEmpty() || !undecided.isEmpty(); }
+
+/** What is left once a {@link Restatement} has run. */
   List<Rebuild.Held> held() {
     List<Rebuild.Held> held = new ArrayList<>();
     for (Assertion one : asserted()) {

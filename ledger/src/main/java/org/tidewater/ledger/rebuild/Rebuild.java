@@ -442,7 +442,7 @@ return alarms;
   public @Nullable LedgerName doubtedParent(Tree tree, @Nullable LedgerName asker) {
     Witness child = witnesses.find(asker);
     return looseEnds.searches.isDoubted(tree)
-            && (asker == null || (child != null && !child.isSure()))
+            && (asker == null || (child != null && child.mayHaveForgotten()))
         ? looseEnds.searches.parentIn(tree)
         : null;
   }

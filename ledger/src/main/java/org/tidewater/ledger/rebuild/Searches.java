@@ -134,8 +134,7 @@ sendIfOpen(parent, leg.restated(Scopes.forParent(context.config(), scope), conte
   private boolean mayDecideMore() {
     return !context.config().role().isHub()
         && (witnesses.lacksSome()
-            || !evidence.assertions.isEmpty()
-            || !evidence.undecided.isEmpty()
+            || evidence.holdsAny()
             || !evidence.legless.isEmpty());
   }
 
@@ -301,7 +300,7 @@ sendIfOpen(parent, leg.restated(Scopes.forParent(context.config(), scope), conte
       return evidence.rulings.getOrDefault(seek.hash(), true);
     }
     return !evidence.rulings.containsKey(seek.hash())
-        && (evidence.holds(seek.hash())
+        && (evidence.holds(seek.hash()) || (!seek.knowsHash() && seek.isPatient() && evidence.holdsAny())
             || (isDecidedHere(seek) && seek.isPatient() && witnesses.lacksSome()));
   }
 

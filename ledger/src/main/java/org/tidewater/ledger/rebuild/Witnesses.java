@@ -70,7 +70,10 @@ final class Witnesses {
       return end != null && end.sure();
     }
 
-    /** Whether it holds its records itself, and waits to be told how each ended. */
+    /** A custodian that is sure of its clients' outcomes may still have lost those of its own accounts. */
+boolean mayHaveForgotten() { return !isSure() || !listens(); }
+
+/** Whether it holds its records itself, and waits to be told how each ended. */
     boolean listens() {
       return end != null && !end.rebuilding();
     }

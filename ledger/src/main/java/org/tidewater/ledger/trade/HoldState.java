@@ -25,7 +25,9 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   private static final List<Cause> CAUSES =
       List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK, Cause.LOOK_ALIKE, Cause.REJECTED);
 
-  static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
+  private static final long LEAP = 1_000_000;
+
+static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
 
   HoldState(@Nullable Subtree placedBy, Revision revision) {
     this(placedBy, revision, Cause.HOLD);
@@ -45,7 +47,19 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return heldBy(sender, Cause.LOST_WORK);
   }
 
-  HoldState asLookAlike() {
+  /** Its revision leaps, so that a release from before the loss can be told from a new one. */
+HoldState afterLoss() { return new HoldState(placedBy, new Revision(revision.number() + LEAP), cause); }
+
+boolean isLaterThanLossOf(Revision seen) { return !seen.equals(Revision.ANY) && seen.number() / LEAP < revision.number() / LEAP; }
+
+/** A release that is sent again is only counted, since its instruction may have expired since. */
+HoldState sentAgain(Control.Hold change, Subtree sender) {
+if (change.revision().number() % LEAP != changes()) { return this; }
+return change.held() ? heldBy(sender) : doubtedBy(sender); }
+
+long changes() { return revision.number() % LEAP; }
+
+HoldState asLookAlike() {
     return heldBy(Subtree.WHOLE, Cause.LOOK_ALIKE);
   }
 

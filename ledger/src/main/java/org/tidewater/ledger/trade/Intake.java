@@ -129,7 +129,8 @@ record Intake(
     if (stopped) {
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
     }
-    if (order.byName() != null) {
+    hold = context.isInQuarantine() ? hold.afterLoss() : hold;
+if (order.byName() != null) {
       return parties.arrivals().startByName(request, hold, 0);
     }
     HashLock hash = drawn != null ? drawn : requireNonNull(order.ticket()).hash();

@@ -21,7 +21,7 @@ public final class Precautions {
   public void take() {
     reception.lostWork().quarantines().impose();
     // The hold that was lost may have been anyone's, so no desk may release this one.
-    parties.holdAll(_ -> true, HoldState::doubtedBy);
+    parties.holdAll(_ -> true, (hold, sender) -> hold.doubtedBy(sender).afterLoss());
     parties.allocator().pauses().policies().forgetAll();
     reception.credentials().revokeAllAfterRestore();
     reception.proposals().dropOperatorsRequests();

@@ -65,7 +65,7 @@ record Rivals(Parties parties, Archive archive) {
   boolean wasNeverReleased(PartyRow row) {
     return row.isCancelRequested()
         && row.order().held()
-        && row.hold().revision().equals(Revision.FIRST.next())
+        && row.hold().changes() == 1
         && hasRival(row);
   }
 

@@ -36,7 +36,7 @@ import org.tidewater.simulator.world.SimulatedMachine;
  * rebuilt. It has a network of its own, because the other judges allow no loss at all.
  */
 public final class LostBooks {
-  private static final int BUSY_MILLIS = 1_500; private static final int READ_EVERY_MILLIS = 400;
+  private static final int BUSY_MILLIS = 1_500; private static final int READ_EVERY_MILLIS = 400; private static final int OUTCOMES_MILLIS = 60_000;
 
   /** What a ledger has left. */
   private enum Remains {
@@ -98,10 +98,9 @@ for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
       clients.chooseAmongRivals(); var _ = operators.decideMoves();
     }
     isOver = true;
-operators.demandEmptySuspense(entry -> entry.owner() != null);
-simulation.heal();
+operators.demandEmptySuspense(entry -> entry.owner() != null); awaitOutcomes();
 makeGoodLostInternalTrades();
-operators.demandEmptySuspense(_ -> false);
+operators.demandEmptySuspense(_ -> false); simulation.heal();
 clients.forEachAnswer(judge::wasTold);
     judge.judge(clients.papers());
     simulation.oracle().judge(List.of());
@@ -120,13 +119,15 @@ private void makeGoodLostInternalTrades() {
 Map<LedgerName, List<Order.Move>> unfunded = operators.decideMoves();
 for (int tries = 0; tries < 3 && !unfunded.isEmpty(); tries++) {
 fundOverdrafts();
-unfunded.forEach((ledger, moves) -> moves.forEach(move -> clients.topUp(ledger, Split.of(move.leg().asset(), move.leg().amount(), move.from()))));
-awaitTopUps(); unfunded = operators.decideMoves(); }
+unfunded.forEach((ledger, moves) -> moves.forEach(move -> clients.topUp(ledger, Split.of(move.leg().asset(), move.leg().amount(), move.from())))); awaitOutcomes(); unfunded = operators.decideMoves(); }
 fundOverdrafts(); }
 
-private void fundOverdrafts() { judge.forEachOverdraft(List.copyOf(clients.papers()), clients::topUp); awaitTopUps(); }
+private void fundOverdrafts() { judge.forEachOverdraft(List.copyOf(clients.papers()), clients::topUp); awaitOutcomes(); }
 
-private void awaitTopUps() { simulation.runUntil("every top-up is instructed", clients::isAnswered); simulation.heal(); }
+private void awaitOutcomes() {
+simulation.runUntil("all is instructed", clients::isAnswered);
+// Whatever is still open then is named by the judge of leftovers.
+var _ = cluster.pollUntil(() -> cluster.isWhole() && cluster.topology().names().stream().allMatch(ledger -> cluster.books(ledger).openWeight() == 0), OUTCOMES_MILLIS); }
 
 /** Any set, but most often a few neighbours. They are in the order of their backups. */
 private Set<LedgerName> drawVictims() { if (dice.percent(25)) { List<LedgerName> all = dice.shuffled(cluster.topology().names()); return new LinkedHashSet<>(all.subList(0, dice.between(1, all.size()))); }
