@@ -1,101 +1,125 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.TestNetwork.Handle;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Access;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.AccountPath;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
-import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
+
 /** The same moves come again after a loss, whichever of them had been refused. */
 class DoubtfulMovesTest extends RebuildFixture {
-private static final AccountPath OTHER = new AccountPath("other");
-private static final Result IN_DOUBT = new Result.Refused(Refusal.MOVE_IN_DOUBT, Field.NONE);
+  private static final AccountPath OTHER = new AccountPath("other");
+  private static final Result IN_DOUBT = new Result.Refused(Refusal.MOVE_IN_DOUBT, Field.NONE);
 
-private final Command.Instruct early = move("early", SHARE, 20);
-private final Command.Instruct later = move("later", SHARE, 20);
+  private final Command.Instruct early = move("early", SHARE, 20);
+  private final Command.Instruct later = move("later", SHARE, 20);
 
-@BeforeEach
-void open() { net.apply("beta", new Command.Open(OTHER)); backUp(); }
+  @BeforeEach
+  void open() {
+    net.apply("beta", new Command.Open(OTHER));
+    backUp();
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void eachKeepsItsFirstAnswerThoughTheRebuildBooksThePurchaseFirst(boolean wasRefused) {
-Handle sale = net.sell("alpha", 40, 400);
-net.buy("beta", sale);
-backups.put("beta", net.ledgers.get("beta").snapshot());
-if (!wasRefused) { net.run(); }
-assertThat(net.apply("beta", early) instanceof Result.Refused).isEqualTo(wasRefused);
-net.run();
-net.apply("beta", later);
-long before = sharesOfOther();
-rebuild("beta");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachKeepsItsFirstAnswerThoughTheRebuildBooksThePurchaseFirst(boolean wasRefused) {
+    Handle sale = net.sell("alpha", 40, 400);
+    net.buy("beta", sale);
+    backups.put("beta", net.ledgers.get("beta").snapshot());
+    if (!wasRefused) {
+      net.run();
+    }
+    assertThat(net.apply("beta", early) instanceof Result.Refused).isEqualTo(wasRefused);
+    net.run();
+    net.apply("beta", later);
+    long before = sharesOfOther();
+    rebuild("beta");
 
-assertThat(List.of(net.apply("beta", early), net.apply("beta", later))).containsOnly(IN_DOUBT);
-net.restoreTwin("beta");
-goOn("beta");
-assertThat(net.apply("beta", early)).as("a late copy").isEqualTo(IN_DOUBT);
-assertThat(net.balance("beta", SHARE)).isEqualTo(40);
+    assertThat(List.of(net.apply("beta", early), net.apply("beta", later))).containsOnly(IN_DOUBT);
+    net.restoreTwin("beta");
+    goOn("beta");
+    assertThat(net.apply("beta", early)).as("a late copy").isEqualTo(IN_DOUBT);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(40);
 
-decideMove("beta", early.reference(), !wasRefused);
-decideMove("beta", later.reference(), true);
-assertThat(net.apply("beta", early) instanceof Result.Refused).isEqualTo(wasRefused);
-assertThat(sharesOfOther()).isEqualTo(before);
-}
+    decideMove("beta", early.reference(), !wasRefused);
+    decideMove("beta", later.reference(), true);
+    assertThat(net.apply("beta", early) instanceof Result.Refused).isEqualTo(wasRefused);
+    assertThat(sharesOfOther()).isEqualTo(before);
+  }
 
-@Test
-void oneThatIsShortWaitsAndNeitherALateCopyNorAnEarlyApprovalEndsThat() {
-Handle purchase = trade("beta", 40, 400);
-rebuild("beta");
-sendAgain(purchase);
+  @Test
+  void oneThatIsShortWaitsAndNeitherALateCopyNorAnEarlyApprovalEndsThat() {
+    Handle purchase = trade("beta", 40, 400);
+    rebuild("beta");
+    sendAgain(purchase);
 
-assertThat(net.apply("beta", later)).isEqualTo(IN_DOUBT);
-assertThat(decideMove("beta", later.reference(), true)).extracting("reason").isEqualTo(Refusal.INSUFFICIENT_BALANCE);
-goOn("beta");
+    assertThat(net.apply("beta", later)).isEqualTo(IN_DOUBT);
+    assertThat(decideMove("beta", later.reference(), true))
+        .extracting("reason")
+        .isEqualTo(Refusal.INSUFFICIENT_BALANCE);
+    goOn("beta");
 
-assertThat(net.apply("beta", later)).isEqualTo(IN_DOUBT);
-assertThat(decideMove("beta", later.reference(), true)).isEqualTo(Result.DONE);
-assertThat(sharesOfOther()).isEqualTo(20);
-}
+    assertThat(net.apply("beta", later)).isEqualTo(IN_DOUBT);
+    assertThat(decideMove("beta", later.reference(), true)).isEqualTo(Result.DONE);
+    assertThat(sharesOfOther()).isEqualTo(20);
+  }
 
-@Test
-void onlyOneThatWasFundedAtEveryMomentIsBookedAtOnce() {
-trade("beta", 40, 400);
-rebuild("beta");
+  @Test
+  void onlyOneThatWasFundedAtEveryMomentIsBookedAtOnce() {
+    trade("beta", 40, 400);
+    rebuild("beta");
 
-assertThat(net.apply("beta", move("ample", EURO, 600))).isInstanceOf(Result.Accepted.class);
-assertThat(net.apply("beta", move("spent", EURO, 1))).isEqualTo(IN_DOUBT);
-}
+    assertThat(net.apply("beta", move("ample", EURO, 600))).isInstanceOf(Result.Accepted.class);
+    assertThat(net.apply("beta", move("spent", EURO, 1))).isEqualTo(IN_DOUBT);
+  }
 
-@Test
-void noTraderCanApproveIt() {
-rebuild("beta");
-net.apply("beta", early);
-String id = net.ledgers.get("beta").proposals().waiting("", net.nowMillis).findFirst().orElseThrow().id();
+  @Test
+  void noTraderCanApproveIt() {
+    rebuild("beta");
+    net.apply("beta", early);
+    String id =
+        net.ledgers
+            .get("beta")
+            .proposals()
+            .waiting("", net.nowMillis)
+            .findFirst()
+            .orElseThrow()
+            .id();
 
-assertThat(net.apply("beta", new Access.FromFile(new ClientId("colleague"), Rights.TRADER, new Approving.Decide(id, true))))
-.extracting("reason").isEqualTo(Refusal.FORBIDDEN);
-}
+    assertThat(
+            net.apply(
+                "beta",
+                new Access.FromFile(
+                    new ClientId("colleague"), Rights.TRADER, new Approving.Decide(id, true))))
+        .extracting("reason")
+        .isEqualTo(Refusal.FORBIDDEN);
+  }
 
-private long sharesOfOther() { return net.holding("beta", OTHER, SHARE).balance().units(); }
+  private long sharesOfOther() {
+    return net.holding("beta", OTHER, SHARE).balance().units();
+  }
 
-private static Command.Instruct move(String reference, Asset asset, long units) {
-Order order = new Order.Move(TestNetwork.MAIN, OTHER, new Leg(asset, new Amount(units)));
-return new Command.Instruct(TestNetwork.CLIENT, new Reference(reference), order, null); }
+  private static Command.Instruct move(String reference, Asset asset, long units) {
+    Order order = new Order.Move(TestNetwork.MAIN, OTHER, new Leg(asset, new Amount(units)));
+    return new Command.Instruct(TestNetwork.CLIENT, new Reference(reference), order, null);
+  }
 }

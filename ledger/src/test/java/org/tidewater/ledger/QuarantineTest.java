@@ -287,7 +287,7 @@ class QuarantineTest extends RebuildFixture {
     backUp();
     Leg shares = new Leg(SHARE, new Amount(40));
     Reference out = instruct("out", new Order.Move(MAIN, OTHER, shares));
-    
+
     Handle purchase = trade("beta", 40, 400);
     sellToGamma(sale);
 

@@ -1,10 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.Access;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.oversight.Proposal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -18,12 +13,17 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Rebuilding;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
@@ -109,11 +109,20 @@ abstract class RebuildFixture {
   }
 
   Result decideMove(String ledger, Reference reference, boolean approves) {
-Proposal waiting = net.ledgers.get(ledger).proposals().waiting("", net.nowMillis)
-.filter(one -> ((Command.Instruct) one.request()).reference().equals(reference)).findFirst().orElseThrow();
-return net.apply(ledger, new Access.FromFile(CLIENT, Rights.OPERATOR, new Approving.Decide(waiting.id(), approves))); }
+    Proposal waiting =
+        net.ledgers
+            .get(ledger)
+            .proposals()
+            .waiting("", net.nowMillis)
+            .filter(one -> ((Command.Instruct) one.request()).reference().equals(reference))
+            .findFirst()
+            .orElseThrow();
+    return net.apply(
+        ledger,
+        new Access.FromFile(CLIENT, Rights.OPERATOR, new Approving.Decide(waiting.id(), approves)));
+  }
 
-void begin(String lost) {
+  void begin(String lost) {
     net.goBack(lost, backups.get(lost));
     net.apply(lost, new Command.Restored());
     net.apply(lost, new Rebuilding.Begin(net.nowMillis, List.of()));

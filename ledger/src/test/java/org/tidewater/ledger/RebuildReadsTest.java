@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -62,8 +61,6 @@ class RebuildReadsTest extends RebuildFixture {
     assertThat(read("beta", MAIN, EURO)).isEqualTo(IN_DOUBT);
     assertThat(read("beta", MAIN, SHARE)).isInstanceOf(Balances.Page.class);
   }
-
-  
 
   private boolean withholds(String ledger, Tree tree, String child) {
     return net.ledgers.get(ledger).rebuild().mayLackSettlement(tree, new LedgerName(child));

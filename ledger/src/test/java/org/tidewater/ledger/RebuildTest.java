@@ -10,15 +10,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Rebuilding;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
@@ -30,9 +27,7 @@ import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Leg;
 
 class RebuildTest extends RebuildFixture {
   @ParameterizedTest
@@ -68,8 +63,6 @@ class RebuildTest extends RebuildFixture {
         .containsExactly(40L, 600L);
     net.assertEverythingEnds();
   }
-
-  
 
   @Test
   void whatHasBeenSpentIsNotSpentAgainWhileItsDebitIsInSuspense() {

@@ -1,10 +1,10 @@
 package org.tidewater.ledger.book;
 
-import org.tidewater.protocol.value.Scope;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
@@ -20,7 +20,12 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param scope who decided it, where an institution or a fund could not otherwise tell
  */
 public record Receipt(
-    Cutoff cutoff, Via via, Seal seal, @Nullable Decision decision, boolean rebuilt, @Nullable Scope scope) {
+    Cutoff cutoff,
+    Via via,
+    Seal seal,
+    @Nullable Decision decision,
+    boolean rebuilt,
+    @Nullable Scope scope) {
   // Flags below the cut-off's distance from the posting's time.
   private static final int HAS_VIA = 1;
   private static final int HAS_SEAL = 2;
@@ -28,8 +33,8 @@ public record Receipt(
   private static final int REBUILT = 8;
   private static final int FLAG_BITS = 4;
 
-/** No ledger keeps both, so a scope is stored as a decision at a position that no link has. */
-private static final long SCOPE_FOLLOWS = 0;
+  /** No ledger keeps both, so a scope is stored as a decision at a position that no link has. */
+  private static final long SCOPE_FOLLOWS = 0;
 
   /** The position of a trade's DECIDED on the roots' link, and the other root's memo. */
   public record Decision(long position, Memo memo) {}
@@ -50,17 +55,24 @@ private static final long SCOPE_FOLLOWS = 0;
     if (decision != null) {
       Compact.writeNumber(decision.position(), out);
       decision.memo().write(out);
-    } else if (scope != null) { Compact.writeNumber(SCOPE_FOLLOWS, out); scope.write(out); }
+    } else if (scope != null) {
+      Compact.writeNumber(SCOPE_FOLLOWS, out);
+      scope.write(out);
+    }
   }
 
   public static Receipt read(long postedMillis, ByteReader in) {
     long word = Compact.readNear(in, 0);
     Via via = (word & HAS_VIA) == 0 ? Via.NONE : Via.read(in);
-Seal seal = (word & HAS_SEAL) == 0 ? Seal.NONE : Seal.read(in);
-boolean hasMore = (word & HAS_DECISION) != 0;
-long position = hasMore ? Compact.readNumber(in) : SCOPE_FOLLOWS;
-return new Receipt(new Cutoff(postedMillis + (word >> FLAG_BITS)), via, seal,
- position == SCOPE_FOLLOWS ? null : new Decision(position, Memo.read(in)), (word & REBUILT) != 0,
- hasMore && position == SCOPE_FOLLOWS ? Scope.read(in) : null);
+    Seal seal = (word & HAS_SEAL) == 0 ? Seal.NONE : Seal.read(in);
+    boolean hasMore = (word & HAS_DECISION) != 0;
+    long position = hasMore ? Compact.readNumber(in) : SCOPE_FOLLOWS;
+    return new Receipt(
+        new Cutoff(postedMillis + (word >> FLAG_BITS)),
+        via,
+        seal,
+        position == SCOPE_FOLLOWS ? null : new Decision(position, Memo.read(in)),
+        (word & REBUILT) != 0,
+        hasMore && position == SCOPE_FOLLOWS ? Scope.read(in) : null);
   }
 }

@@ -173,7 +173,8 @@ public enum Refusal {
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
   HALF_FOUND(
       "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
-  MOVE_IN_DOUBT("the ledger has lost work, and cannot tell whether it had booked or refused this; it is booked if an operator approves it within a day; send the same request again to learn whether it was"),
+  MOVE_IN_DOUBT(
+      "the ledger has lost work, and cannot tell whether it had booked or refused this; it is booked if an operator approves it within a day; send the same request again to learn whether it was"),
   MAY_LACK_A_SETTLEMENT(
       "a settlement of this asset is in suspense or held, and may be this account's; send its instruction again, or have an operator allocate or decide it"),
   UNLISTED_FRACTION(

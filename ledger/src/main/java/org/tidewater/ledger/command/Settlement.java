@@ -1,14 +1,14 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.Dialect;
-import org.tidewater.protocol.message.Message;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -37,11 +37,12 @@ public record Settlement(Attempt attempt, Secret secret, Kind kind, Direction di
   }
 
   /** For a neighbour that speaks this level. The scope is as the link's upper end sees it. */
-public Message.Restated restated(@Nullable Scope scope, int level) {
-return new Message.Restated(attempt, secret, kind, direction, leg, level < Dialect.PRIVATE_LEVEL ? null : scope);
-}
+  public Message.Restated restated(@Nullable Scope scope, int level) {
+    return new Message.Restated(
+        attempt, secret, kind, direction, leg, level < Dialect.PRIVATE_LEVEL ? null : scope);
+  }
 
-public void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     secret.write(out);
     attempt.cutoff().write(out);
     leg.write(out.writeEnum(kind).writeEnum(direction));

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.Scope;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
@@ -86,8 +86,13 @@ public record Testimony(List<Item> items, @Nullable End end) {
    *
    * @param scope as the parent sees it. Null outside an institution, or if it is forgotten
    */
-  public record Posted(long position, Settlement settlement, Via via, Seal seal, @Nullable Scope scope) implements Item {
-  public Posted(long position, Settlement settlement, Via via, Seal seal) { this(position, settlement, via, seal, null); } }
+  public record Posted(
+      long position, Settlement settlement, Via via, Seal seal, @Nullable Scope scope)
+      implements Item {
+    public Posted(long position, Settlement settlement, Via via, Seal seal) {
+      this(position, settlement, via, seal, null);
+    }
+  }
 
   /** From a child: a lock, or with no cut-off an EXPECT, that has had no outcome. */
   public record Open(
@@ -107,7 +112,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
   public record Undecided(Attempt attempt) implements Item {}
 
   /** What the sender's end of the link has in a tree, with each balance weighted by its asset. */
- public record Total(Tree tree, long weightedSum) implements Item {}
+  public record Total(Tree tree, long weightedSum) implements Item {}
 
   /** From the depository: a child says that it has booked this attempt, and has no seal to show. */
   public record Hearsay(Cutoff cutoff, Secret secret) implements Item {
@@ -172,12 +177,19 @@ public record Testimony(List<Item> items, @Nullable End end) {
   }
 
   /** Without what level 2 has added. */
-public Testimony atFirstLevel() {
-return new Testimony(items.stream().filter(item -> !(item instanceof Total))
-.map(item -> item instanceof Posted one ? new Posted(one.position(), one.settlement(), one.via(), one.seal()) : item).toList(), end);
-}
+  public Testimony atFirstLevel() {
+    return new Testimony(
+        items.stream()
+            .filter(item -> !(item instanceof Total))
+            .map(item ->
+                item instanceof Posted one
+                    ? new Posted(one.position(), one.settlement(), one.via(), one.seal())
+                    : item)
+            .toList(),
+        end);
+  }
 
-public void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeList(items, Testimony::writeItem).writeNullable(end, End::write);
   }
 
@@ -188,9 +200,14 @@ public void write(ByteWriter out) {
   public static void writeItem(Item item, ByteWriter out) {
     switch (item) {
       case Posted posted -> {
-        posted.settlement().write(out.writeByte(posted.scope() == null ? 1 : 8).writeLong(posted.position()));
+        posted
+            .settlement()
+            .write(out.writeByte(posted.scope() == null ? 1 : 8).writeLong(posted.position()));
         posted.via().write(out);
-        posted.seal().write(out); if (posted.scope() != null) { posted.scope().write(out); }
+        posted.seal().write(out);
+        if (posted.scope() != null) {
+          posted.scope().write(out);
+        }
       }
       case Open open -> {
         open.hash().write(out.writeByte(2));
@@ -218,8 +235,10 @@ public void write(ByteWriter out) {
   public static Item readItem(ByteReader in) {
     return switch (in.readByte()) {
       case 1 -> new Posted(in.readLong(), Settlement.read(in), Via.read(in), Seal.read(in));
-      case 8 -> new Posted(in.readLong(), Settlement.read(in), Via.read(in), Seal.read(in), Scope.read(in));
-case 2 ->
+      case 8 ->
+          new Posted(
+              in.readLong(), Settlement.read(in), Via.read(in), Seal.read(in), Scope.read(in));
+      case 2 ->
           new Open(
               HashLock.read(in),
               in.readNullable(Cutoff::read),

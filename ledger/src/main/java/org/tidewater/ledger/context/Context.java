@@ -51,8 +51,8 @@ public final class Context {
   private long nowMillis;
   private long upgradedMillis;
 
-/** False in books of 0.4.0, which traded as usual while {@link Alarm#RESTORED} stood. */
-private boolean hasNotedALoss;
+  /** False in books of 0.4.0, which traded as usual while {@link Alarm#RESTORED} stood. */
+  private boolean hasNotedALoss;
 
   private long messagePosition;
 
@@ -221,7 +221,8 @@ private boolean hasNotedALoss;
   /** Only the latest loss's alarm stays, so that nobody takes an earlier one's span for it. */
   public void noteLoss(boolean isRebuilt) {
     alarms.remove(Alarm.REBUILT);
-    alarms.remove(Alarm.RESTORED); hasNotedALoss = true;
+    alarms.remove(Alarm.RESTORED);
+    hasNotedALoss = true;
     raise(isRebuilt ? Alarm.REBUILT : Alarm.RESTORED);
   }
 
@@ -296,7 +297,8 @@ private boolean hasNotedALoss;
       Map<Limit, Integer> raisedLimits,
       Revision alarmRevision,
       Map<Alarm, Long> alarms,
-      long upgradedMillis, boolean hasNotedALoss) {}
+      long upgradedMillis,
+      boolean hasNotedALoss) {}
 
   public List<Section> sections() {
     return List.of(
@@ -312,7 +314,12 @@ private boolean hasNotedALoss;
 
   private Stored stored() {
     return new Stored(
-        nowMillis, limits.raised(), alarmRevision, new EnumMap<>(alarms), upgradedMillis, hasNotedALoss);
+        nowMillis,
+        limits.raised(),
+        alarmRevision,
+        new EnumMap<>(alarms),
+        upgradedMillis,
+        hasNotedALoss);
   }
 
   private void restore(Stored stored) {
@@ -320,6 +327,7 @@ private boolean hasNotedALoss;
     limits.restore(stored.raisedLimits());
     alarmRevision = stored.alarmRevision();
     alarms.putAll(stored.alarms());
-    upgradedMillis = stored.upgradedMillis(); hasNotedALoss = stored.hasNotedALoss();
+    upgradedMillis = stored.upgradedMillis();
+    hasNotedALoss = stored.hasNotedALoss();
   }
 }

@@ -17,9 +17,9 @@ public interface Clerk {
   Result rehearse(Command.Request request, long nowMillis);
 
   /** The same for a move that is waiting, were it approved now. */
-Result rehearseApproved(Command.Request move);
+  Result rehearseApproved(Command.Request move);
 
-/** Makes this the answer to every copy of a move or of a request for a credential. */
+  /** Makes this the answer to every copy of a move or of a request for a credential. */
   void refuseForGood(Command.Request request, Result.Refused answer);
 
   /** Whether this reference has been accepted or refused. */

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.oversight;
 
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.suspense.DoubtfulMoves;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
@@ -21,11 +19,13 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.Action.Verb;
 import org.tidewater.ledger.posting.Journal;
+import org.tidewater.ledger.suspense.DoubtfulMoves;
 
 /**
  * Every request passes here: it waits if it needs a second person, and is recorded once it acts.
@@ -34,7 +34,7 @@ public final class Oversight {
   private static final long LAPSE_MILLIS = 24 * 3_600_000L;
   private static final Result AWAITS = new Result.Refused(Refusal.AWAITS_APPROVAL, Field.NONE);
   private static final Result IN_DOUBT = new Result.Refused(Refusal.MOVE_IN_DOUBT, Field.NONE);
-private static final Result.Refused REJECTED =
+  private static final Result.Refused REJECTED =
       new Result.Refused(Refusal.NOT_APPROVED, Field.NONE);
   private static final Result.Refused LAPSED =
       new Result.Refused(Refusal.APPROVAL_LAPSED, Field.NONE);
@@ -47,7 +47,8 @@ private static final Result.Refused REJECTED =
   private final Journal journal;
   private final Credentials credentials;
   private final Predicate<Command.Request> isSoAlready;
-  private final Clerk clerk; private final DoubtfulMoves doubts;
+  private final Clerk clerk;
+  private final DoubtfulMoves doubts;
 
   /**
    * {@code isSoAlready} tells an account, a credential or a card about which nothing can change.
@@ -57,7 +58,9 @@ private static final Result.Refused REJECTED =
       Journal journal,
       Credentials credentials,
       Predicate<Command.Request> isSoAlready,
-      Clerk clerk, DoubtfulMoves doubts) { this.doubts = doubts;
+      Clerk clerk,
+      DoubtfulMoves doubts) {
+    this.doubts = doubts;
     this.context = context;
     this.journal = journal;
     this.credentials = credentials;
@@ -115,7 +118,9 @@ private static final Result.Refused REJECTED =
     boolean isCopy = earlier.isAskedBy(request);
     return switch (earlier.state()) {
       case WAITING ->
-          isCopy ? whyItWaits(earlier.request(), earlier.madeMillis()) : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+          isCopy
+              ? whyItWaits(earlier.request(), earlier.madeMillis())
+              : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
       case REJECTED -> {
         Result answer =
             isCopy ? REJECTED : new Result.Refused(Refusal.REFERENCE_REFUSED, Field.REFERENCE);
@@ -288,19 +293,31 @@ private static final Result.Refused REJECTED =
   }
 
   private boolean isInDoubt(Command.Instruct move) {
-return context.isInQuarantine() && !clerk.hasAnswered(move.client(), move.reference()) && doubts.isInDoubt(move.order(), clerk.rehearse(move, context.nowMillis())); }
+    return context.isInQuarantine()
+        && !clerk.hasAnswered(move.client(), move.reference())
+        && doubts.isInDoubt(move.order(), clerk.rehearse(move, context.nowMillis()));
+  }
 
-private boolean mayHaveLostItsAnswer(Command.Request request, long madeMillis) { return request instanceof Command.Instruct && doubts.concerns(madeMillis); }
+  private boolean mayHaveLostItsAnswer(Command.Request request, long madeMillis) {
+    return request instanceof Command.Instruct && doubts.concerns(madeMillis);
+  }
 
-private Result whyItWaits(Command.Request request, long madeMillis) { return mayHaveLostItsAnswer(request, madeMillis) ? IN_DOUBT : AWAITS; }
+  private Result whyItWaits(Command.Request request, long madeMillis) {
+    return mayHaveLostItsAnswer(request, madeMillis) ? IN_DOUBT : AWAITS;
+  }
 
-/** A move in doubt takes an operator, who need be a second person only under four eyes. */
-private @Nullable Refusal whyUnfitToApprove(Proposal proposal, Sender sender) {
-boolean isInDoubt = mayHaveLostItsAnswer(proposal.request(), proposal.madeMillis());
-if (isInDoubt && sender.rights() != Rights.OPERATOR) { return Refusal.FORBIDDEN; }
-return sender.mayBe(proposal.maker()) && (!isInDoubt || proposals.rule().on()) ? Refusal.OWN_PROPOSAL : null; }
+  /** A move in doubt takes an operator, who need be a second person only under four eyes. */
+  private @Nullable Refusal whyUnfitToApprove(Proposal proposal, Sender sender) {
+    boolean isInDoubt = mayHaveLostItsAnswer(proposal.request(), proposal.madeMillis());
+    if (isInDoubt && sender.rights() != Rights.OPERATOR) {
+      return Refusal.FORBIDDEN;
+    }
+    return sender.mayBe(proposal.maker()) && (!isInDoubt || proposals.rule().on())
+        ? Refusal.OWN_PROPOSAL
+        : null;
+  }
 
-private boolean isNew(Command.Instruct request) {
+  private boolean isNew(Command.Instruct request) {
     return clerk.rehearse(request, context.nowMillis()) instanceof Result.Done;
   }
 
@@ -315,14 +332,18 @@ private boolean isNew(Command.Instruct request) {
         sender,
         request,
         context.nowMillis() + LAPSE_MILLIS);
-    if (request instanceof Command.Instruct move && context.isInQuarantine()) { doubts.note(move.order()); }
-return whyItWaits(request, context.nowMillis());
+    if (request instanceof Command.Instruct move && context.isInQuarantine()) {
+      doubts.note(move.order());
+    }
+    return whyItWaits(request, context.nowMillis());
   }
 
   private void ask(String id, Sender maker, Command.Request request, long lapsesMillis) {
     Proposal ahead = list.ahead();
-    if (ahead != null && !proposals.rule().on() && doubts.concerns(ahead.madeMillis())) { doubts.extendToNow(); }
-Proposal.Place place =
+    if (ahead != null && !proposals.rule().on() && doubts.concerns(ahead.madeMillis())) {
+      doubts.extendToNow();
+    }
+    Proposal.Place place =
         ahead == null ? Proposal.Place.first(id) : proposals.endOf(ahead.place().queue());
     Proposal asked =
         new Proposal(
@@ -341,7 +362,10 @@ Proposal.Place place =
     Proposal.State wanted = word.approves() ? Proposal.State.APPROVED : Proposal.State.REJECTED;
     if (proposal == null || !proposal.isFor(sender.rights(), sender.subtree())) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
-    } Refusal unfit = word.approves() ? whyUnfitToApprove(proposal, sender) : null; if (unfit != null) { return new Result.Refused(unfit, Field.NONE);
+    }
+    Refusal unfit = word.approves() ? whyUnfitToApprove(proposal, sender) : null;
+    if (unfit != null) {
+      return new Result.Refused(unfit, Field.NONE);
     } else if (proposal.state() != Proposal.State.WAITING) {
       return proposal.state() == wanted
           ? Result.DONE
@@ -356,10 +380,13 @@ Proposal.Place place =
       return new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE);
     } else if (word.approves() && proposals.ahead(proposal.place(), context.nowMillis()) != null) {
       return new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE);
-    } else if (word.approves() && proposal.request() instanceof Command.Instruct move && doubts.concerns(proposal.madeMillis())
-&& clerk.rehearseApproved(asListed(move)) instanceof Result.Refused refused && doubts.isInDoubt(move.order(), refused)) {
-return refused; // It goes on waiting, since what had funded it may be yet to come.
-}
+    } else if (word.approves()
+        && proposal.request() instanceof Command.Instruct move
+        && doubts.concerns(proposal.madeMillis())
+        && clerk.rehearseApproved(asListed(move)) instanceof Result.Refused refused
+        && doubts.isInDoubt(move.order(), refused)) {
+      return refused; // It goes on waiting, since what had funded it may be yet to come.
+    }
     record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);
     if (!(result instanceof Result.Refused refused)) {
@@ -418,7 +445,10 @@ return refused; // It goes on waiting, since what had funded it may be yet to co
     if (result instanceof Result.Accepted accepted
         ? accepted.created()
         : result instanceof Result.Done && !repeats) {
-      record(Actions.of(sender, request)); if (request instanceof Command.Instruct sent && context.isInQuarantine()) { doubts.noteCreditOf(sent.order()); }
+      record(Actions.of(sender, request));
+      if (request instanceof Command.Instruct sent && context.isInQuarantine()) {
+        doubts.noteCreditOf(sent.order());
+      }
     }
     return result;
   }

@@ -1,32 +1,34 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.ledger.rebuild.Witnesses.Witness;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.suspense.Suspense;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.config.Branch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Testimony;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.book.Book;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.rebuild.Witnesses.Witness;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
 /**
- * Compares both ends of each link after a rebuild, so that a fault in the evidence cannot serve. One
- * weighted sum stands for all of a tree's assets.
+ * Compares both ends of each link after a rebuild, so that a fault in the evidence cannot serve.
+ * One weighted sum stands for all of a tree's assets.
  */
 final class Agreement {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  private record Stored(Map<LedgerName, Map<Tree, Long>> stated, Map<LedgerName, Revision> disputed) {}
+  private record Stored(
+      Map<LedgerName, Map<Tree, Long>> stated, Map<LedgerName, Revision> disputed) {}
 
   private final Context context;
   private final Book book;
@@ -118,7 +120,8 @@ final class Agreement {
   /** Each weight is odd, so a difference in one asset always shows. The sum may wrap. */
   private static void add(Map<Tree, Long> sums, Asset asset, long units) {
     long spread = asset.packed() * GOLDEN_RATIO;
-    sums.computeIfPresent(asset.tree(), (_, sum) -> sum + ((spread ^ (spread >>> Integer.SIZE)) | 1) * units);
+    sums.computeIfPresent(
+        asset.tree(), (_, sum) -> sum + ((spread ^ (spread >>> Integer.SIZE)) | 1) * units);
   }
 
   Section section() {
@@ -126,6 +129,9 @@ final class Agreement {
         "stated-totals",
         Stored.class,
         () -> new Stored(new TreeMap<>(stated), new TreeMap<>(disputed)),
-        stored -> { stated.putAll(stored.stated()); disputed.putAll(stored.disputed()); });
+        stored -> {
+          stated.putAll(stored.stated());
+          disputed.putAll(stored.disputed());
+        });
   }
 }

@@ -1,9 +1,8 @@
 package org.tidewater.ledger.rebuild;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.value.Scope;
 import java.util.Comparator;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.protocol.value.Attempt;
@@ -12,6 +11,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Via;
 
 /**
@@ -68,9 +68,13 @@ record Assertion(
         attempt().cutoff(), ((Testimony.Posted) item).settlement().secret());
   }
 
-  @Nullable Scope scope() { return item instanceof Testimony.Open open ? open.terms().scope() : ((Testimony.Posted) item).scope(); }
+  @Nullable Scope scope() {
+    return item instanceof Testimony.Open open
+        ? open.terms().scope()
+        : ((Testimony.Posted) item).scope();
+  }
 
-Via via() {
+  Via via() {
     return item instanceof Testimony.Open open ? open.via() : ((Testimony.Posted) item).via();
   }
 }

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.protocol.value.Scope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -36,6 +35,7 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
@@ -77,8 +77,11 @@ final class Deposer {
     List<Testimony.Item> open = new ArrayList<>(totals);
     if (toOtherRoot) {
       evidence.undecided.forEach(attempt -> open.add(new Testimony.Undecided(attempt)));
-// These have no posting yet, and the cut has dropped any DECIDED that was on its way.
-evidence.legless.values().forEach(trade -> open.add(new Testimony.Decided(0, trade.decision())));
+      // These have no posting yet, and the cut has dropped any DECIDED that was on its way.
+      evidence
+          .legless
+          .values()
+          .forEach(trade -> open.add(new Testimony.Decided(0, trade.decision())));
     }
     for (Relay relay : relays) {
       if (toOtherRoot) {
@@ -158,7 +161,9 @@ evidence.legless.values().forEach(trade -> open.add(new Testimony.Decided(0, tra
         below.add(
             new Testimony.Decided(0, new Message.Decided(due.attempt(), due.settlement.secret())));
       } else if (!due.local && isParentIn(due.leg().tree())) {
-        below.add(new Testimony.Posted(0, due.settlement, Via.NONE, Seal.NONE, Scopes.forParent(config, due.scope)));
+        below.add(
+            new Testimony.Posted(
+                0, due.settlement, Via.NONE, Seal.NONE, Scopes.forParent(config, due.scope)));
       }
     }
   }
@@ -221,7 +226,12 @@ evidence.legless.values().forEach(trade -> open.add(new Testimony.Decided(0, tra
             config.isFund() ? open.terms().atParent() : open.terms(),
             via,
             Seal.NONE)
-        : new Testimony.Posted(0, ((Testimony.Posted) one.item()).settlement(), via, Seal.NONE, Scopes.forParent(config, one.scope()));
+        : new Testimony.Posted(
+            0,
+            ((Testimony.Posted) one.item()).settlement(),
+            via,
+            Seal.NONE,
+            Scopes.forParent(config, one.scope()));
   }
 
   private Deposition depose(Postings postings, List<Testimony.Item> items, Testimony.End end) {
@@ -269,7 +279,8 @@ evidence.legless.values().forEach(trade -> open.add(new Testimony.Decided(0, tra
     Settlement settlement = new Settlement(attempt, proof.secret(), kind, direction, leg);
     int holder =
         posting.account().isOmnibus() ? HolderCode.of(posting.account().child()) : HolderCode.OWN;
-    boolean isHub = config.role().isHub(); Scope scope = Scopes.of(config, cause, receipt);
+    boolean isHub = config.role().isHub();
+    Scope scope = Scopes.of(config, cause, receipt);
     if (toChild) {
       // The child has lost its seal, and this ledger may be the next to need it.
       int other = cause.parentPosition() == 0 ? HolderCode.UNKNOWN : HolderCode.ABOVE;
@@ -290,6 +301,7 @@ evidence.legless.values().forEach(trade -> open.add(new Testimony.Decided(0, tra
                     attempt.hash(),
                     settlement.isDebit() ? attempt.cutoff().epochMillis() : 0)
             : Via.NONE;
-    return new Testimony.Posted(position, settlement, via, receipt.seal(), Scopes.forParent(config, scope));
+    return new Testimony.Posted(
+        position, settlement, via, receipt.seal(), Scopes.forParent(config, scope));
   }
 }

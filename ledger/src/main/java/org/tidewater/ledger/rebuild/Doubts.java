@@ -14,7 +14,12 @@ import org.tidewater.protocol.value.LedgerName;
 
 /** Says which reads might lack a settlement that a rebuild has yet to decide or to place. */
 record Doubts(
-    Context context, Witnesses witnesses, Evidence evidence, Searches searches, Suspense suspense, Agreement agreement) {
+    Context context,
+    Witnesses witnesses,
+    Evidence evidence,
+    Searches searches,
+    Suspense suspense,
+    Agreement agreement) {
 
   /** Whether this child may lack a settlement of these assets that is held or in suspense here. */
   boolean concern(LedgerName child, Predicate<Asset> assets) {
@@ -24,7 +29,8 @@ record Doubts(
     }
     // One that has forgotten nothing has shown every record that could be its own.
     boolean mayBeAnyones = witness.mayHaveForgotten();
-    return agreement.isDisputed(child) || searches.hasStray(child, mayBeAnyones, assets)
+    return agreement.isDisputed(child)
+        || searches.hasStray(child, mayBeAnyones, assets)
         || (mayBeAnyones && !(evidence.undecided.isEmpty() && evidence.legless.isEmpty()))
         || ((mayBeAnyones || witness.assertions > 0)
             && held(assets).anyMatch(one -> mayBeAnyones || one.child().equals(child)));

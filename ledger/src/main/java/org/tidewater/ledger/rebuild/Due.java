@@ -1,8 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.value.Scope;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.seal.HolderCode;
@@ -12,6 +11,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
@@ -53,12 +53,12 @@ final class Due {
   }
 
   private static final int LOCAL = 1;
-private static final int HAS_SCOPE = 2;
+  private static final int HAS_SCOPE = 2;
 
-final Settlement settlement;
+  final Settlement settlement;
   final boolean local;
   Stage stage = Stage.NEW;
-@Nullable Scope scope;
+  @Nullable Scope scope;
 
   /** Whose it is, and who is on its other side, as {@link HolderCode}s. */
   int holder = HolderCode.UNKNOWN;
@@ -91,9 +91,11 @@ final Settlement settlement;
     return settlement.leg();
   }
 
-  void learn(@Nullable Scope stated) { scope = scope == null ? stated : scope; }
+  void learn(@Nullable Scope stated) {
+    scope = scope == null ? stated : scope;
+  }
 
-/** The first to be named stays. */
+  /** The first to be named stays. */
   void name(int code) {
     holder = holder == HolderCode.UNKNOWN ? code : holder;
   }
@@ -109,13 +111,21 @@ final Settlement settlement;
 
   void write(ByteWriter out) {
     settlement.write(out);
-    out.writeByte((local ? LOCAL : 0) | (scope == null ? 0 : HAS_SCOPE)).writeEnum(stage).writeInt(holder).writeInt(other);
+    out.writeByte((local ? LOCAL : 0) | (scope == null ? 0 : HAS_SCOPE))
+        .writeEnum(stage)
+        .writeInt(holder)
+        .writeInt(other);
     seal.write(out.writeLong(abovePosition).writeLong(shownPosition).writeLong(bookedPosition));
-    via.write(out); if (scope != null) { scope.write(out); }
+    via.write(out);
+    if (scope != null) {
+      scope.write(out);
+    }
   }
 
   static Due read(ByteReader in) {
-    Settlement settlement = Settlement.read(in); int flags = in.readByte(); Due due = new Due(settlement, (flags & LOCAL) != 0);
+    Settlement settlement = Settlement.read(in);
+    int flags = in.readByte();
+    Due due = new Due(settlement, (flags & LOCAL) != 0);
     due.stage = in.readEnum(Stage.values());
     due.holder = in.readInt();
     due.other = in.readInt();
@@ -123,7 +133,8 @@ final Settlement settlement;
     due.shownPosition = in.readLong();
     due.bookedPosition = in.readLong();
     due.seal = Seal.read(in);
-    due.via = Via.read(in); due.scope = (flags & HAS_SCOPE) == 0 ? null : Scope.read(in);
+    due.via = Via.read(in);
+    due.scope = (flags & HAS_SCOPE) == 0 ? null : Scope.read(in);
     return due;
   }
 }

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.protocol.value.Scope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -33,6 +32,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.wire.ByteReader;
@@ -136,7 +136,8 @@ final class Evidence {
                     .seals()
                     .holderOf(posted.via(), settlement.attempt(), settlement.direction())));
         due.abovePosition = posted.position();
-        due.seal = posted.seal(); due.learn(Scopes.fromParent(context.config(), posted.scope()));
+        due.seal = posted.seal();
+        due.learn(Scopes.fromParent(context.config(), posted.scope()));
       }
       case Testimony.Awaited leg when from.isChild -> await(leg, HolderCode.of(from.name()));
       case Testimony.Hearsay word when across -> hearsay.put(word.secret().hash(), word);
@@ -204,8 +205,9 @@ final class Evidence {
             settlement.leg());
     OptionalInt other = context.seals().open(posted.seal(), subject);
     Scope scope = Scopes.fromChild(context.config(), posted.scope());
-if (other.isEmpty() || posted.position() == Seals.OF_LOCKED) {
-      Due.Key key = Due.Key.of(settlement, !context.config().role().isHub() && !Scopes.isAbove(scope));
+    if (other.isEmpty() || posted.position() == Seals.OF_LOCKED) {
+      Due.Key key =
+          Due.Key.of(settlement, !context.config().role().isHub() && !Scopes.isAbove(scope));
       add(
           new Assertion(
               child.name(), key, settlement.kind(), settlement.leg(), OptionalInt.empty(), posted));
@@ -214,7 +216,8 @@ if (other.isEmpty() || posted.position() == Seals.OF_LOCKED) {
       due.name(code);
       due.other = witnesses.known(other.getAsInt());
       due.shownPosition = posted.position();
-      due.via = posted.via(); due.learn(scope);
+      due.via = posted.via();
+      due.learn(scope);
     }
   }
 
@@ -318,9 +321,11 @@ if (other.isEmpty() || posted.position() == Seals.OF_LOCKED) {
     return !assertedOf(hash).isEmpty() || (next != null && next.hash().equals(hash));
   }
 
-  boolean holdsAny() { return !assertions.isEmpty() || !undecided.isEmpty(); }
+  boolean holdsAny() {
+    return !assertions.isEmpty() || !undecided.isEmpty();
+  }
 
-/** What is left once a {@link Restatement} has run. */
+  /** What is left once a {@link Restatement} has run. */
   List<Rebuild.Held> held() {
     List<Rebuild.Held> held = new ArrayList<>();
     for (Assertion one : asserted()) {

@@ -41,13 +41,19 @@ final class Inference {
   private final boolean otherRootIsSure;
   private final long booksMillis;
 
-/** At the depository: whether it answered a lost cash root before it had heard everybody. */
-final boolean cashRootAwaitsMore;
+  /** At the depository: whether it answered a lost cash root before it had heard everybody. */
+  final boolean cashRootAwaitsMore;
 
   /** What the new dues will add to each omnibus. */
   private final Map<Holding, Long> gains = new LinkedHashMap<>();
 
-  Inference(LedgerConfig config, Book book, Witnesses witnesses, Evidence evidence, boolean cashRootAwaitsMore) { this.cashRootAwaitsMore = cashRootAwaitsMore;
+  Inference(
+      LedgerConfig config,
+      Book book,
+      Witnesses witnesses,
+      Evidence evidence,
+      boolean cashRootAwaitsMore) {
+    this.cashRootAwaitsMore = cashRootAwaitsMore;
     this.role = config.role();
     this.book = book;
     this.witnesses = witnesses;
@@ -288,7 +294,8 @@ final boolean cashRootAwaitsMore;
     due.name(witnesses.known(isOwnedUpTo ? fitting.getFirst().code() : awaiter));
     for (Assertion one : fitting) {
       if (one.code() == due.holder) {
-        due.via = one.via(); due.learn(role == Role.INSTITUTION ? one.scope() : null);
+        due.via = one.via();
+        due.learn(role == Role.INSTITUTION ? one.scope() : null);
         if (one.item() instanceof Testimony.Posted posted) {
           due.shownPosition = Math.max(due.shownPosition, posted.position());
           evidence.remove(one);
@@ -391,10 +398,14 @@ final boolean cashRootAwaitsMore;
   }
 
   /** At the depository: whether a posting has come too late to be passed on to a lost cash root. */
-boolean isNewsToTheCashRoot(Assertion posted) {
-return cashRootAwaitsMore && !witnesses.of(posted).listens() && isUnbooked(posted) && !evidence.rulings.containsKey(posted.key().hash()); }
+  boolean isNewsToTheCashRoot(Assertion posted) {
+    return cashRootAwaitsMore
+        && !witnesses.of(posted).listens()
+        && isUnbooked(posted)
+        && !evidence.rulings.containsKey(posted.key().hash());
+  }
 
-/**
+  /**
    * At the cash root: whether it is the cash of a trade that an operator may yet rule settled, and
    * that the depository has forgotten. The buyer may have no more than an EXPECT there.
    */

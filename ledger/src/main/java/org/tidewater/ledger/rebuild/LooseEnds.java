@@ -1,7 +1,5 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Scope;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +25,9 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Via;
 
@@ -41,7 +41,8 @@ final class LooseEnds {
   private final Witnesses witnesses;
   private final Evidence evidence;
   private final Renumbering renumbering;
-  final Searches searches; final Agreement agreement;
+  final Searches searches;
+  final Agreement agreement;
 
   /**
    * The parents that were lost with whoever decides, until they hear that all below have spoken.
@@ -66,7 +67,8 @@ final class LooseEnds {
     this.workings = workings;
     this.witnesses = witnesses;
     this.evidence = evidence;
-    this.renumbering = renumbering; this.agreement = new Agreement(context, book, suspense);
+    this.renumbering = renumbering;
+    this.agreement = new Agreement(context, book, suspense);
     this.searches =
         new Searches(
             context,
@@ -90,8 +92,10 @@ final class LooseEnds {
 
   /** The ledger has heard enough, and has dropped its own records. */
   void conclude() {
-    if (context.config().role() == Role.DEPOSITORY && !witnesses.lacksSomeBelow()) { toldOfLack.clear(); }
-searches.startAfresh();
+    if (context.config().role() == Role.DEPOSITORY && !witnesses.lacksSomeBelow()) {
+      toldOfLack.clear();
+    }
+    searches.startAfresh();
     restate(witnesses.all(), true);
     hearOutLateChildren();
   }
@@ -117,11 +121,14 @@ searches.startAfresh();
     }
     restarts++;
     disownWhatIsClaimed();
-    Restatement restatement = new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches, inference()); restatement.run();
+    Restatement restatement =
+        new Restatement(
+            context, book, suspense, witnesses, evidence, renumbering, searches, inference());
+    restatement.run();
     for (Witness witness : resumed) {
       if (witness.listens()) {
         agreement.compareWithChild(witness, () -> restatement.unknownTo(witness));
-witness.link.send(new Message.Resumed());
+        witness.link.send(new Message.Resumed());
         reopen(witness.link);
       }
     }
@@ -134,7 +141,10 @@ witness.link.send(new Message.Resumed());
       // A child has booked it, and the parent did not state it.
       Settlement leg = offset.settlement().opposite();
 
-      Scope scope = offset.posting().receipt().scope(); if (isFirst && context.config().isFund()) { report(leg, scope); }
+      Scope scope = offset.posting().receipt().scope();
+      if (isFirst && context.config().isFund()) {
+        report(leg, scope);
+      }
       searches.seekForChild(leg.attempt().hash(), leg.direction(), leg.leg(), scope);
     }
     evidence.asserted().forEach(this::seekAbove);
@@ -146,9 +156,16 @@ witness.link.send(new Message.Resumed());
     tellIfWhole();
   }
 
-  private Inference inference() { return new Inference(context.config(), book, witnesses, evidence, context.config().role() == Role.DEPOSITORY && !toldOfLack.isEmpty()); }
+  private Inference inference() {
+    return new Inference(
+        context.config(),
+        book,
+        witnesses,
+        evidence,
+        context.config().role() == Role.DEPOSITORY && !toldOfLack.isEmpty());
+  }
 
-/** No child's bare word takes a leg from an instruction that has claimed it. */
+  /** No child's bare word takes a leg from an instruction that has claimed it. */
   private void disownWhatIsClaimed() {
     for (Due due : evidence.dues.values()) {
       HashLock hash = due.attempt().hash();
@@ -175,7 +192,8 @@ witness.link.send(new Message.Resumed());
     evidence.unmatched(late).forEach(this::seekAbove);
   }
 
-  private void seekAbove(Assertion one) { Scope scope = Scopes.fromChild(context.config(), one.scope());
+  private void seekAbove(Assertion one) {
+    Scope scope = Scopes.fromChild(context.config(), one.scope());
     if (!one.key().local() && one.item() instanceof Testimony.Posted posted) {
       report(posted.settlement(), scope);
     }
@@ -199,11 +217,18 @@ witness.link.send(new Message.Resumed());
   }
 
   /** The other root must first hear of the trades that a late child shows. */
-private boolean hasToldAll() {
-if (!context.config().role().isRoot()) { return witnesses.children().allMatch(Witness::hasSpoken); }
-Inference inference = inference(); return !witnesses.lacksSomeBelow() && evidence.asserted().stream().noneMatch(one -> one.kind() == Kind.TRADE && !one.isOpen() && inference.isNewsToTheCashRoot(one)); }
+  private boolean hasToldAll() {
+    if (!context.config().role().isRoot()) {
+      return witnesses.children().allMatch(Witness::hasSpoken);
+    }
+    Inference inference = inference();
+    return !witnesses.lacksSomeBelow()
+        && evidence.asserted().stream()
+            .noneMatch(one ->
+                one.kind() == Kind.TRADE && !one.isOpen() && inference.isNewsToTheCashRoot(one));
+  }
 
-private void hearOutLateChildren() {
+  private void hearOutLateChildren() {
     for (Witness late : witnesses.all()) {
       if (late.unsettledEnd != null && evidence.unmatched(late).noneMatch(searches::awaitsParent)) {
         late.end = late.unsettledEnd;
@@ -221,9 +246,11 @@ private void hearOutLateChildren() {
     } else if (message instanceof Message.Resumed) {
       return noteWhole(sender);
     } else if (message
-        instanceof Message.Restated(var attempt, var secret, var kind, var direction, var leg, var scope)) {
+        instanceof
+        Message.Restated(var attempt, var secret, var kind, var direction, var leg, var scope)) {
       Settlement settlement = new Settlement(attempt, secret, kind, direction, leg);
-      return takeFromParent(sender, settlement, Scopes.fromParent(context.config(), scope)) || takeFromChild(sender, settlement, Scopes.fromChild(context.config(), scope));
+      return takeFromParent(sender, settlement, Scopes.fromParent(context.config(), scope))
+          || takeFromChild(sender, settlement, Scopes.fromChild(context.config(), scope));
     } else if (message instanceof Message.Echo(var asset)) {
       return suspense.takeEcho(sender.neighbour(), asset);
     } else if (message instanceof Message.Seek seek) {
@@ -238,9 +265,13 @@ private void hearOutLateChildren() {
       evidence.undecided.add(attempt);
       return true;
     } else if (message instanceof Message.Decided proof && isLateNews(sender, proof.attempt())) {
-if (!evidence.decided.containsKey(proof.attempt()) && !evidence.ended.contains(proof.attempt())) { evidence.take(new Testimony.Decided(0, proof)); restate(List.of(), false); }
-return true;
-} else if (evidence.undecided.isEmpty()
+      if (!evidence.decided.containsKey(proof.attempt())
+          && !evidence.ended.contains(proof.attempt())) {
+        evidence.take(new Testimony.Decided(0, proof));
+        restate(List.of(), false);
+      }
+      return true;
+    } else if (evidence.undecided.isEmpty()
         || !sender.neighbour().equals(context.config().otherRoot())) {
       return false;
     } else if (message instanceof Message.Decided decided
@@ -253,7 +284,9 @@ return true;
     } else if (!(message instanceof Message.Release release
         && evidence.undecided.remove(release.attempt()))) {
       return false;
-    } else { evidence.ended.add(release.attempt()); }
+    } else {
+      evidence.ended.add(release.attempt());
+    }
     restate(List.of(), false);
     return true;
   }
@@ -266,9 +299,13 @@ return true;
   }
 
   private boolean isLateNews(Link sender, Attempt attempt) {
-return context.config().role() == Role.CENTRAL_BANK && sender.neighbour().equals(context.config().otherRoot()) && witnesses.otherRootLacksSome() && !evidence.undecided.contains(attempt); }
+    return context.config().role() == Role.CENTRAL_BANK
+        && sender.neighbour().equals(context.config().otherRoot())
+        && witnesses.otherRootLacksSome()
+        && !evidence.undecided.contains(attempt);
+  }
 
-/** The depository's proof may cross the word of this ledger's operator. */
+  /** The depository's proof may cross the word of this ledger's operator. */
   private boolean bearsOutRuling(Link sender, Message.Decided proof) {
     return context.config().role() == Role.CENTRAL_BANK
         && sender.neighbour().equals(context.config().otherRoot())
@@ -297,9 +334,13 @@ return context.config().role() == Role.CENTRAL_BANK && sender.neighbour().equals
       sender.send(new Message.Echo(leg.leg().asset()));
     }
     boolean isAsserted = evidence.assertions.containsKey(leg.attempt().hash());
-Due due = isAsserted ? evidence.due(leg, false) : new Due(leg, false);
-due.abovePosition = context.messagePosition(); due.learn(scope);
-if (isAsserted) { restate(List.of(), false); } else { suspense.add(new SuspenseEntry(leg, due.placing(), false, null));
+    Due due = isAsserted ? evidence.due(leg, false) : new Due(leg, false);
+    due.abovePosition = context.messagePosition();
+    due.learn(scope);
+    if (isAsserted) {
+      restate(List.of(), false);
+    } else {
+      suspense.add(new SuspenseEntry(leg, due.placing(), false, null));
       workings.offer(leg.attempt().hash());
       suspense.park();
     }
@@ -320,7 +361,8 @@ if (isAsserted) { restate(List.of(), false); } else { suspense.add(new SuspenseE
     if (suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()) != null) {
       return true;
     }
-    if (context.config().role().isHub() || Scopes.isAbove(scope)) { report(leg, scope);
+    if (context.config().role().isHub() || Scopes.isAbove(scope)) {
+      report(leg, scope);
     } else {
       evidence.take(child, new Testimony.Posted(0, leg, Via.NONE, Seal.NONE, scope));
       restate(List.of(), false);

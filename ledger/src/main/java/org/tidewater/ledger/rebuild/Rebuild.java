@@ -1,10 +1,10 @@
 package org.tidewater.ledger.rebuild;
 
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -103,7 +103,8 @@ public final class Rebuild {
     this.evidence = new Evidence(context, witnesses);
     this.looseEnds =
         new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
-    this.agreement = looseEnds.agreement; this.doubts = new Doubts(context, witnesses, evidence, looseEnds.searches, suspense, agreement);
+    this.agreement = looseEnds.agreement;
+    this.doubts = new Doubts(context, witnesses, evidence, looseEnds.searches, suspense, agreement);
   }
 
   /** Why an operator cannot begin one, or null. */
@@ -143,7 +144,8 @@ public final class Rebuild {
     lostUntilMillis = Math.max(begin.timeMillis(), lostFromMillis);
     waitsForChildren = true;
     witnesses.askAll(lostUntilMillis, lostFromMillis);
-    evidence.begin(); agreement.begin();
+    evidence.begin();
+    agreement.begin();
     workings.awaitedLegs().forEach(leg -> evidence.await(leg, HolderCode.OWN));
   }
 
@@ -237,9 +239,10 @@ public final class Rebuild {
     recovery.endRebuild();
     looseEnds.conclude();
     if (!agreement.holdsWithParents()) {
-links.all().forEach(link -> link.become(Link.State.SHUT));
-context.raise(Alarm.OMNIBUS_MISMATCH);
-recovery.fallBehind(); }
+      links.all().forEach(link -> link.become(Link.State.SHUT));
+      context.raise(Alarm.OMNIBUS_MISMATCH);
+      recovery.fallBehind();
+    }
   }
 
   private void spendCutoffs() {
@@ -278,14 +281,18 @@ recovery.fallBehind(); }
   }
 
   /**
- * Whether this ledger has just come back from a loss on the word of books that their operator now
- * gives up. Both ends may then have forgotten the same settlements.
- */
-private boolean wasMendedByTheseBooks(Testimony.Request request, Link link) {
-return context.isInQuarantine() && !context.config().role().isRoot() && context.config().trusts(link.neighbour())
-&& link.state() == Link.State.OPEN && link.received() <= request.sent(); }
+   * Whether this ledger has just come back from a loss on the word of books that their operator now
+   * gives up. Both ends may then have forgotten the same settlements.
+   */
+  private boolean wasMendedByTheseBooks(Testimony.Request request, Link link) {
+    return context.isInQuarantine()
+        && !context.config().role().isRoot()
+        && context.config().trusts(link.neighbour())
+        && link.state() == Link.State.OPEN
+        && link.received() <= request.sent();
+  }
 
-private void cut(Link link, Testimony.Request request) {
+  private void cut(Link link, Testimony.Request request) {
     link.partedAfter(request.since());
     Witness witness = witnesses.find(link.neighbour());
     if (isRebuilding() && witness != null) {
@@ -296,13 +303,19 @@ private void cut(Link link, Testimony.Request request) {
             request.rootIsLost()
                 && context.config().role().isHub()
                 && witnesses.noteThatRootIsLost();
-        looseEnds.toldOfLack.add(link.neighbour()); } else if (context.config().role() == Role.DEPOSITORY) { looseEnds.toldOfLack.add(link.neighbour()); } if (witness.listens()) {
+        looseEnds.toldOfLack.add(link.neighbour());
+      } else if (context.config().role() == Role.DEPOSITORY) {
+        looseEnds.toldOfLack.add(link.neighbour());
+      }
+      if (witness.listens()) {
         // It has since lost the cut that it answered from.
         witness.end = null;
         witness.request = witness.request.again(link.sent());
       }
     } else if (!recovery.isServing()
-        || isAhead(request, link) || wasMendedByTheseBooks(request, link) || recovery.protection().isReloaded()) {
+        || isAhead(request, link)
+        || wasMendedByTheseBooks(request, link)
+        || recovery.protection().isReloaded()) {
       recovery.fallBehind();
     } else {
       link.cut(request.id(), Math.max(request.sent(), request.received()));
@@ -331,7 +344,8 @@ private void cut(Link link, Testimony.Request request) {
       // An institution has lost what its own clients were told.
       boolean sure = role != Role.INSTITUTION && witnesses.children().allMatch(Witness::isSure);
       return context.config().trusts(asker) && role != Role.CENTRAL_BANK && hasHeardChildren()
-          ? deposer.whileRebuilding(postings.get(), workings, evidence, sure, witnesses.lacksSomeBelow())
+          ? deposer.whileRebuilding(
+              postings.get(), workings, evidence, sure, witnesses.lacksSomeBelow())
           : null;
     }
     boolean outcomesToCome =
@@ -346,7 +360,8 @@ private void cut(Link link, Testimony.Request request) {
         ? deposer.whileServing(
             postings.get(),
             workings.relays(),
-            evidence, agreement.stateTo(asker),
+            evidence,
+            agreement.stateTo(asker),
             isAll,
             mayYetLearnOfTrades(asker))
         : null;
@@ -355,7 +370,8 @@ private void cut(Link link, Testimony.Request request) {
   /** Whether the asker is the depository, and this cash root was rebuilt without some ledger. */
   private boolean mayYetLearnOfTrades(LedgerName asker) {
     return context.config().role() == Role.CENTRAL_BANK
-        && asker.equals(context.config().otherRoot()) && witnesses.lacksSomeBelow();
+        && asker.equals(context.config().otherRoot())
+        && witnesses.lacksSomeBelow();
   }
 
   private boolean holdsRecordOf(LedgerName child) {
@@ -418,9 +434,10 @@ private void cut(Link link, Testimony.Request request) {
             + absent().size()
             + looseEnds.searches.waiting()
             + Math.max(evidence.assertions.size(), evidence.undecided.size());
-    Map<Alarm, Long> alarms = new TreeMap<>(Map.of(Alarm.SUSPENSE, open, Alarm.CHILD_DIFFERS, agreement.disputes()));
-alarms.values().removeIf(count -> count == 0 || isRebuilding());
-return alarms;
+    Map<Alarm, Long> alarms =
+        new TreeMap<>(Map.of(Alarm.SUSPENSE, open, Alarm.CHILD_DIFFERS, agreement.disputes()));
+    alarms.values().removeIf(count -> count == 0 || isRebuilding());
+    return alarms;
   }
 
   /** Why these balances would be untrue, or null. */
@@ -458,7 +475,10 @@ return alarms;
   }
 
   public List<Section> sections() {
-    return List.of(Section.flat("rebuild", this::write, this::restore), agreement.section(), suspense.moves().section());
+    return List.of(
+        Section.flat("rebuild", this::write, this::restore),
+        agreement.section(),
+        suspense.moves().section());
   }
 
   private void write(ByteWriter out) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.rebuild;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
@@ -54,7 +54,8 @@ final class Restatement {
       Witnesses witnesses,
       Evidence evidence,
       Renumbering renumbering,
-      Searches searches, Inference inference) {
+      Searches searches,
+      Inference inference) {
     this.context = context;
     this.book = book;
     this.suspense = suspense;
@@ -83,13 +84,20 @@ final class Restatement {
     forgetWhatIsDone();
   }
 
-  /** What takes a child's books to its omnibus: the outcomes just sent, less its postings that are held. */
-Stream<Settlement> unknownTo(Witness child) {
-return Stream.concat(lacking.getOrDefault(child, Map.of()).keySet().stream().map(due -> due.settlement),
-evidence.unmatched(child).filter(one -> !one.isOpen()).map(one -> ((Testimony.Posted) one.item()).settlement().opposite()));
-}
+  /**
+   * What takes a child's books to its omnibus: the outcomes just sent, less its postings that are
+   * held.
+   */
+  Stream<Settlement> unknownTo(Witness child) {
+    return Stream.concat(
+        lacking.getOrDefault(child, Map.of()).keySet().stream().map(due -> due.settlement),
+        evidence
+            .unmatched(child)
+            .filter(one -> !one.isOpen())
+            .map(one -> ((Testimony.Posted) one.item()).settlement().opposite()));
+  }
 
-private boolean findOutcome(Assertion open) {
+  private boolean findOutcome(Assertion open) {
     Witness child = witnesses.of(open);
     Map<Due, Assertion> its = lacking.computeIfAbsent(child, _ -> new LinkedHashMap<>());
     Due outcome =
@@ -184,7 +192,8 @@ private boolean findOutcome(Assertion open) {
                 due.attempt(),
                 due.settlement.secret(),
                 context.seals().memo(due.attempt(), due.leg(), due.holder, due.other)));
-        due.abovePosition = roots.sent(); evidence.ended.add(due.attempt());
+        due.abovePosition = roots.sent();
+        evidence.ended.add(due.attempt());
         evidence.undecided.remove(due.attempt());
       }
     }
@@ -208,11 +217,20 @@ private boolean findOutcome(Assertion open) {
   }
 
   /** A child that answers late may show a trade that the cash root holds, or has forgotten. */
-private void tellCashRoot() {
-for (Due due : evidence.dues.values()) {
-boolean isNews = inference.cashRootAwaitsMore && due.stage == Due.Stage.NEW && due.settlement.isDebit() && due.abovePosition == 0;
-if (due.settlement.kind() == Kind.TRADE && (evidence.undecided.remove(due.attempt()) || isNews)) {
-rootsLink().send(new Message.Decided(due.attempt(), due.settlement.secret())); evidence.ended.add(due.attempt()); } } }
+  private void tellCashRoot() {
+    for (Due due : evidence.dues.values()) {
+      boolean isNews =
+          inference.cashRootAwaitsMore
+              && due.stage == Due.Stage.NEW
+              && due.settlement.isDebit()
+              && due.abovePosition == 0;
+      if (due.settlement.kind() == Kind.TRADE
+          && (evidence.undecided.remove(due.attempt()) || isNews)) {
+        rootsLink().send(new Message.Decided(due.attempt(), due.settlement.secret()));
+        evidence.ended.add(due.attempt());
+      }
+    }
+  }
 
   private Link rootsLink() {
     return requireNonNull(witnesses.find(context.config().otherRoot())).link;
@@ -335,7 +353,7 @@ rootsLink().send(new Message.Decided(due.attempt(), due.settlement.secret())); e
       due.abovePosition = suspense.takeBack(due.settlement, due.scope) ? due.abovePosition : 0;
     } else if (!due.local && due.abovePosition == 0) {
       // An earlier rebuild knew nothing of this child.
- var _ = suspense.takeBack(due.settlement, due.scope);
+      var _ = suspense.takeBack(due.settlement, due.scope);
     }
     due.bookedPosition = due.shownPosition != 0 ? due.shownPosition : child.link.skip();
     due.stage = Due.Stage.BOOKED;

@@ -1,11 +1,12 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.ledger.book.Receipt;
-import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.ledger.config.LedgerConfig;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.Receipt;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.value.Scope;
+
 /**
  * Who decided a settlement, as each ledger of an institution sees it. Null stands for a scope that
  * is forgotten, or that no ledger in this role needs.

@@ -107,19 +107,28 @@ public final class Searches {
   }
 
   /** Seeks a leg that a child has shown. */
-  void seekForChild(HashLock hash, Direction direction, Leg leg, @Nullable Scope scope) { if (doubted.contains(leg.tree()) && !Scopes.HERE.equals(scope)) {
+  void seekForChild(HashLock hash, Direction direction, Leg leg, @Nullable Scope scope) {
+    if (doubted.contains(leg.tree()) && !Scopes.HERE.equals(scope)) {
       var _ =
           seek(
               new Message.Seek(
-                  hash, direction, leg, Objects.requireNonNullElse(scope, Scope.NETWORK), false, Message.Seek.Knows.HASH_AND_AMOUNT));
+                  hash,
+                  direction,
+                  leg,
+                  Objects.requireNonNullElse(scope, Scope.NETWORK),
+                  false,
+                  Message.Seek.Knows.HASH_AND_AMOUNT));
     }
   }
 
   /** Passes up a late word that this leg was booked, which a search for it then follows. */
   void report(Settlement leg, @Nullable Scope scope) {
-doubted.add(leg.leg().tree());
-LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
-sendIfOpen(parent, leg.restated(Scopes.forParent(context.config(), scope), context.levels().with(parent))); }
+    doubted.add(leg.leg().tree());
+    LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
+    sendIfOpen(
+        parent,
+        leg.restated(Scopes.forParent(context.config(), scope), context.levels().with(parent)));
+  }
 
   /** Its instruction has ended. */
   public void forget(Message.Seek seek) {
@@ -133,9 +142,7 @@ sendIfOpen(parent, leg.restated(Scopes.forParent(context.config(), scope), conte
 
   private boolean mayDecideMore() {
     return !context.config().role().isHub()
-        && (witnesses.lacksSome()
-            || evidence.holdsAny()
-            || !evidence.legless.isEmpty());
+        && (witnesses.lacksSome() || evidence.holdsAny() || !evidence.legless.isEmpty());
   }
 
   /** The parents have just said whether they have placed everything. Children will ask again. */
@@ -300,7 +307,8 @@ sendIfOpen(parent, leg.restated(Scopes.forParent(context.config(), scope), conte
       return evidence.rulings.getOrDefault(seek.hash(), true);
     }
     return !evidence.rulings.containsKey(seek.hash())
-        && (evidence.holds(seek.hash()) || (!seek.knowsHash() && seek.isPatient() && evidence.holdsAny())
+        && (evidence.holds(seek.hash())
+            || (!seek.knowsHash() && seek.isPatient() && evidence.holdsAny())
             || (isDecidedHere(seek) && seek.isPatient() && witnesses.lacksSome()));
   }
 

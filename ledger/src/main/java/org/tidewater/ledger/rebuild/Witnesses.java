@@ -70,10 +70,15 @@ final class Witnesses {
       return end != null && end.sure();
     }
 
-    /** A custodian that is sure of its clients' outcomes may still have lost those of its own accounts. */
-boolean mayHaveForgotten() { return !isSure() || !listens(); }
+    /**
+     * A custodian that is sure of its clients' outcomes may still have lost those of its own
+     * accounts.
+     */
+    boolean mayHaveForgotten() {
+      return !isSure() || !listens();
+    }
 
-/** Whether it holds its records itself, and waits to be told how each ended. */
+    /** Whether it holds its records itself, and waits to be told how each ended. */
     boolean listens() {
       return end != null && !end.rebuilding();
     }
@@ -173,11 +178,18 @@ boolean mayHaveForgotten() { return !isSure() || !listens(); }
   }
 
   /** Whether a ledger below, or at a root one in the other tree, may yet show a settlement. */
-boolean lacksSome() { return !byName.isEmpty() && (lacksSomeBelow() || otherRootLacksSome()); }
+  boolean lacksSome() {
+    return !byName.isEmpty() && (lacksSomeBelow() || otherRootLacksSome());
+  }
 
-boolean lacksSomeBelow() { return children().anyMatch(Witness::lacksSome); }
+  boolean lacksSomeBelow() {
+    return children().anyMatch(Witness::lacksSome);
+  }
 
-boolean otherRootLacksSome() { Witness root = find(config.otherRoot()); return root != null && !root.isAbsent() && root.lacksSome(); }
+  boolean otherRootLacksSome() {
+    Witness root = find(config.otherRoot());
+    return root != null && !root.isAbsent() && root.lacksSome();
+  }
 
   void write(ByteWriter out) {
     out.writeList(

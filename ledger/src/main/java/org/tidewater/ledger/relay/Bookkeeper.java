@@ -110,7 +110,13 @@ final class Bookkeeper {
         proof,
         gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
         holder instanceof Child child ? child.link.sent() + 1 : 0,
-        new Receipt(new Cutoff(record.cutoffMillis()), record.via(), above, decision, false, context.config().isFund() ? record.scope() : null));
+        new Receipt(
+            new Cutoff(record.cutoffMillis()),
+            record.via(),
+            above,
+            decision,
+            false,
+            context.config().isFund() ? record.scope() : null));
   }
 
   long settled() {

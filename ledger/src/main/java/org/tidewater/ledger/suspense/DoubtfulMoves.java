@@ -1,29 +1,29 @@
 package org.tidewater.ledger.suspense;
 
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Allocation;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.book.Book;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
 /**
- * Says which moves must wait for an operator after a loss. No neighbour saw a move or its answer, and
- * nothing records its place among the settlements. So one whose answer depends on that place may
- * have been booked or refused. See journal/quarantine.md.
+ * Says which moves must wait for an operator after a loss. No neighbour saw a move or its answer,
+ * and nothing records its place among the settlements. So one whose answer depends on that place
+ * may have been booked or refused. See journal/quarantine.md.
  */
 public final class DoubtfulMoves {
   /** Past so many, every move is in doubt. */
   private static final int MOST_POCKETS = 50_000;
-
 
   private final Context context;
   private final Book book;
@@ -38,7 +38,9 @@ public final class DoubtfulMoves {
     this.book = book;
   }
 
-  /** Notes an instruction or a waiting move, which may have acted at any moment of the lost span. */
+  /**
+   * Notes an instruction or a waiting move, which may have acted at any moment of the lost span.
+   */
   public void note(Order order) {
     if (order instanceof Order.Settle settle) {
       note(settle.gives());
@@ -49,17 +51,23 @@ public final class DoubtfulMoves {
   }
 
   /** Another desk's move may have come before this one, which has just been booked. */
-public void noteCreditOf(Order order) {
-if (order instanceof Order.Move(_, AccountPath to, Leg leg)) { note(Split.of(leg.asset(), leg.amount(), to)); }
-else if (order instanceof Order.Issue(AccountPath to, Leg leg)) { note(Split.of(leg.asset(), leg.amount(), to)); } }
+  public void noteCreditOf(Order order) {
+    if (order instanceof Order.Move(_, AccountPath to, Leg leg)) {
+      note(Split.of(leg.asset(), leg.amount(), to));
+    } else if (order instanceof Order.Issue(AccountPath to, Leg leg)) {
+      note(Split.of(leg.asset(), leg.amount(), to));
+    }
+  }
 
-void note(@Nullable Split leg) {
+  void note(@Nullable Split leg) {
     if (leg == null) {
       return;
     }
     for (Allocation share : leg.allocations()) {
       if (stakes.size() < MOST_POCKETS) {
-        stakes.merge(new Pocket(share.account(), leg.asset()), share.amount().units(),
+        stakes.merge(
+            new Pocket(share.account(), leg.asset()),
+            share.amount().units(),
             (sum, more) -> sum + Math.min(more, Long.MAX_VALUE - sum));
       }
     }
@@ -68,15 +76,20 @@ void note(@Nullable Split leg) {
   /** {@code answer} is what the books would tell that order now. */
   public boolean isInDoubt(Order order, Result answer) {
     if (answer instanceof Result.Refused refused) {
-      return refused.reason() == Refusal.INSUFFICIENT_BALANCE || refused.reason() == Refusal.UNKNOWN_ACCOUNT;
+      return refused.reason() == Refusal.INSUFFICIENT_BALANCE
+          || refused.reason() == Refusal.UNKNOWN_ACCOUNT;
     }
     Split debit = debitOf(order);
     if (debit == null || !(answer instanceof Result.Done)) {
       return false;
     }
     AccountPath account = debit.allocations().getFirst().account();
-    long spare = book.get(account).available(debit.asset()) - debit.units() - context.aftermath().unbooked(debit.asset());
-    return stakes.size() >= MOST_POCKETS || spare < stakes.getOrDefault(new Pocket(account, debit.asset()), 0L);
+    long spare =
+        book.get(account).available(debit.asset())
+            - debit.units()
+            - context.aftermath().unbooked(debit.asset());
+    return stakes.size() >= MOST_POCKETS
+        || spare < stakes.getOrDefault(new Pocket(account, debit.asset()), 0L);
   }
 
   private static @Nullable Split debitOf(Order order) {
@@ -103,11 +116,21 @@ void note(@Nullable Split leg) {
   }
 
   public Section section() {
-    return Section.flat("doubtful-moves", this::write, this::restore); }
+    return Section.flat("doubtful-moves", this::write, this::restore);
+  }
 
-private void write(ByteWriter out) { out.writeLong(untilMillis).writeInt(stakes.size());
-stakes.forEach((pocket, units) -> { pocket.write(out); out.writeLong(units); }); }
+  private void write(ByteWriter out) {
+    out.writeLong(untilMillis).writeInt(stakes.size());
+    stakes.forEach((pocket, units) -> {
+      pocket.write(out);
+      out.writeLong(units);
+    });
+  }
 
-private void restore(ByteReader in) { untilMillis = in.readLong();
-for (int left = in.readCount(); left > 0; left--) { stakes.put(Pocket.read(in), in.readLong()); } }
+  private void restore(ByteReader in) {
+    untilMillis = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      stakes.put(Pocket.read(in), in.readLong());
+    }
+  }
 }

@@ -1,18 +1,27 @@
 package org.tidewater.ledger.suspense;
 
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.command.AccountPath;
 import java.util.Comparator;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
 /** One account's holding of one asset. */
 record Pocket(AccountPath account, Asset asset) implements Comparable<Pocket> {
-private static final Comparator<Pocket> ORDER = Comparator.comparing(Pocket::account).thenComparing(Pocket::asset);
+  private static final Comparator<Pocket> ORDER =
+      Comparator.comparing(Pocket::account).thenComparing(Pocket::asset);
 
-@Override
-public int compareTo(Pocket other) { return ORDER.compare(this, other); }
+  @Override
+  public int compareTo(Pocket other) {
+    return ORDER.compare(this, other);
+  }
 
-void write(ByteWriter out) { account.write(out); asset.write(out); }
+  void write(ByteWriter out) {
+    account.write(out);
+    asset.write(out);
+  }
 
-static Pocket read(ByteReader in) { return new Pocket(AccountPath.read(in), Asset.read(in)); }
+  static Pocket read(ByteReader in) {
+    return new Pocket(AccountPath.read(in), Asset.read(in));
+  }
 }

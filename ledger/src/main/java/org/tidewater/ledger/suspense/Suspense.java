@@ -1,11 +1,9 @@
 package org.tidewater.ledger.suspense;
 
-import org.tidewater.protocol.value.Scope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,13 +31,13 @@ import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.Allocations.Allocated;
 import org.tidewater.ledger.table.Frozen;
-import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -50,8 +48,6 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class Suspense {
 
-  
-
   private final Context context;
   private final Book book;
   private final NavigableMap<HashLock, List<SuspenseEntry>> entries = new TreeMap<>();
@@ -60,7 +56,8 @@ public final class Suspense {
   private final Map<Pocket, NavigableSet<HashLock>> waiting = new TreeMap<>();
 
   private final Allocations allocated = new Allocations();
-  private final MarkIndex marks; private final DoubtfulMoves moves;
+  private final MarkIndex marks;
+  private final DoubtfulMoves moves;
 
   /** How many debits each child has been handed and has yet to echo. */
   private final Map<Pocket, Integer> unechoed = new TreeMap<>();
@@ -75,7 +72,8 @@ public final class Suspense {
   public Suspense(Context context, Book book) {
     this.context = context;
     this.book = book;
-    this.marks = new MarkIndex(context); this.moves = new DoubtfulMoves(context, book);
+    this.marks = new MarkIndex(context);
+    this.moves = new DoubtfulMoves(context, book);
   }
 
   /** It hears of each entry that goes, or is about to be replaced. */
@@ -179,7 +177,11 @@ public final class Suspense {
         book.credit(inSuspense(credit), entry.posting().causeOf(credit, null));
         add(
             new SuspenseEntry(
-                credit, SuspenseEntry.Placing.inside(credit, entry.posting().receipt().scope()), true, null, entry.isOffset()));
+                credit,
+                SuspenseEntry.Placing.inside(credit, entry.posting().receipt().scope()),
+                true,
+                null,
+                entry.isOffset()));
       }
     }
   }
@@ -244,9 +246,11 @@ public final class Suspense {
         .toList();
   }
 
-  public DoubtfulMoves moves() { return moves; }
+  public DoubtfulMoves moves() {
+    return moves;
+  }
 
-public MarkIndex marks() {
+  public MarkIndex marks() {
     return marks;
   }
 
@@ -351,7 +355,10 @@ public MarkIndex marks() {
       give(
           child == null ? entry : handDown(entry, child),
           new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
-      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis())); if (context.isInQuarantine()) { moves.note(split); }
+      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
+      if (context.isInQuarantine()) {
+        moves.note(split);
+      }
     }
     boolean done =
         allocated.under(request.hash()).stream()

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.suspense;
 
-import org.tidewater.protocol.value.Scope;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
@@ -15,6 +14,7 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
@@ -42,9 +42,11 @@ public record SuspenseEntry(
   /** A settlement's positions on links, and what is kept with it. */
   public record Placing(long parentPosition, long childPosition, Receipt receipt) {
     /** Of a posting that only corrects this ledger's own books. */
-    public static Placing inside(Settlement settlement) { return inside(settlement, null); }
+    public static Placing inside(Settlement settlement) {
+      return inside(settlement, null);
+    }
 
-static Placing inside(Settlement settlement, @Nullable Scope scope) {
+    static Placing inside(Settlement settlement, @Nullable Scope scope) {
       return new Placing(
           0, 0, new Receipt(settlement.attempt().cutoff(), Via.NONE, Seal.NONE, null, true, scope));
     }

@@ -36,8 +36,13 @@ record Controls(
           switch (request) {
             case Command.Cancel _ -> lostWork.cancel(row, sender);
             case Control.Prioritise change -> party.prioritise(change);
-            case Control.Hold change when row.quarantine().stops() && row.hold().isLaterThanLossOf(change.revision()) -> { party.setHold(row.hold().sentAgain(change, sender)); yield Result.DONE; }
-case Control.Hold change when !change.held() && lostWork.barsRelease(row) ->
+            case Control.Hold change
+                when row.quarantine().stops()
+                    && row.hold().isLaterThanLossOf(change.revision()) -> {
+              party.setHold(row.hold().sentAgain(change, sender));
+              yield Result.DONE;
+            }
+            case Control.Hold change when !change.held() && lostWork.barsRelease(row) ->
                 LostWork.HALF_FOUND;
             case Control.Hold change -> party.changeHold(change, sender);
           };

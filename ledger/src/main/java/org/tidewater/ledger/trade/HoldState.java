@@ -27,7 +27,7 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
 
   private static final long LEAP = 1_000_000;
 
-static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
+  static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
 
   HoldState(@Nullable Subtree placedBy, Revision revision) {
     this(placedBy, revision, Cause.HOLD);
@@ -48,18 +48,27 @@ static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
   }
 
   /** Its revision leaps, so that a release from before the loss can be told from a new one. */
-HoldState afterLoss() { return new HoldState(placedBy, new Revision(revision.number() + LEAP), cause); }
+  HoldState afterLoss() {
+    return new HoldState(placedBy, new Revision(revision.number() + LEAP), cause);
+  }
 
-boolean isLaterThanLossOf(Revision seen) { return !seen.equals(Revision.ANY) && seen.number() / LEAP < revision.number() / LEAP; }
+  boolean isLaterThanLossOf(Revision seen) {
+    return !seen.equals(Revision.ANY) && seen.number() / LEAP < revision.number() / LEAP;
+  }
 
-/** A release that is sent again is only counted, since its instruction may have expired since. */
-HoldState sentAgain(Control.Hold change, Subtree sender) {
-if (change.revision().number() % LEAP != changes()) { return this; }
-return change.held() ? heldBy(sender) : doubtedBy(sender); }
+  /** A release that is sent again is only counted, since its instruction may have expired since. */
+  HoldState sentAgain(Control.Hold change, Subtree sender) {
+    if (change.revision().number() % LEAP != changes()) {
+      return this;
+    }
+    return change.held() ? heldBy(sender) : doubtedBy(sender);
+  }
 
-long changes() { return revision.number() % LEAP; }
+  long changes() {
+    return revision.number() % LEAP;
+  }
 
-HoldState asLookAlike() {
+  HoldState asLookAlike() {
     return heldBy(Subtree.WHOLE, Cause.LOOK_ALIKE);
   }
 

@@ -106,7 +106,10 @@ record Intake(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     parties.allocator().pauses().stir(request.entropy());
     refusals.noteDate(request);
-    PartyRow row = startParty(request, order, drawn); if (order.amendment() == 0 && !row.isFinished() && references.wasOvertakenByAControl(request)) { var _ = lostWork.cancel(row, credentials.subtreeOf(request.client())); }
+    PartyRow row = startParty(request, order, drawn);
+    if (order.amendment() == 0 && !row.isFinished() && references.wasOvertakenByAControl(request)) {
+      var _ = lostWork.cancel(row, credentials.subtreeOf(request.client()));
+    }
     context.runErrands();
     return row.isFinished()
         ? requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE))
@@ -130,7 +133,7 @@ record Intake(
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
     }
     hold = context.isInQuarantine() ? hold.afterLoss() : hold;
-if (order.byName() != null) {
+    if (order.byName() != null) {
       return parties.arrivals().startByName(request, hold, 0);
     }
     HashLock hash = drawn != null ? drawn : requireNonNull(order.ticket()).hash();

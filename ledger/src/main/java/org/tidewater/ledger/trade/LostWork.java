@@ -55,9 +55,11 @@ public final class LostWork {
     return new Quarantines(context, parties, this, rivals, suspense.moves());
   }
 
-  boolean mayHaveLegsAbove() { return context.isInQuarantine() && searches.areNeeded(); }
+  boolean mayHaveLegsAbove() {
+    return context.isInQuarantine() && searches.areNeeded();
+  }
 
-Traces traces() {
+  Traces traces() {
     return traces;
   }
 
@@ -300,8 +302,6 @@ Traces traces() {
     return isHalfFound(row) && !row.quarantine().stops();
   }
 
-  
-
   /**
    * Puts its reference's mark in the secret of an issuer by ticket. A copy with another deadline
    * has another hash, and is known only by that.
@@ -342,8 +342,10 @@ Traces traces() {
     if (suspense.wasEverUsed()) {
       findHashOf(row);
     }
-    if (context.isInQuarantine()) { suspense.moves().note(row.order()); }
-// One that comes late may have a rival that comes later still.
+    if (context.isInQuarantine()) {
+      suspense.moves().note(row.order());
+    }
+    // One that comes late may have a rival that comes later still.
     if (context.isInQuarantine()
         || (isHalfFound(row) && suspense.holds(row.hash()) && rivals.mayShareItsHash(row))) {
       row.become(Quarantine.IN_FORCE);

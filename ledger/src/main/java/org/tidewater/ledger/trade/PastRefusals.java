@@ -86,10 +86,8 @@ final class PastRefusals {
   /** A number that was never given out shows nothing of when its request was sent. */
   private boolean isNewTry(Command.Instruct request, StoredRefusal latest) {
     return latest.number() <= request.afterRefusal()
-            && request.afterRefusal() <= archive.lastRefusal(request.client());
+        && request.afterRefusal() <= archive.lastRefusal(request.client());
   }
-
-  
 
   /** Even a refusal that is only repeated is numbered anew, since it too ends every earlier try. */
   void note(Command.Instruct request, Result.Refused refused) {
@@ -149,9 +147,11 @@ final class PastRefusals {
     }
   }
 
-  boolean wasControlled(Command.Instruct request) { return USED_BY_CONTROL.equals(binding(Subject.of(request))); }
+  boolean wasControlled(Command.Instruct request) {
+    return USED_BY_CONTROL.equals(binding(Subject.of(request)));
+  }
 
-Result.@Nullable Refused binding(Control control, ClientId sender) {
+  Result.@Nullable Refused binding(Control control, ClientId sender) {
     return sender.equals(control.client()) ? null : binding(Subject.controlBy(sender, control));
   }
 
@@ -170,7 +170,7 @@ Result.@Nullable Refused binding(Control control, ClientId sender) {
   }
 
   private static boolean isForGood(@Nullable StoredRefusal refusal) {
-    return refusal != null && refusal.number() == StoredRefusal.FOR_GOOD ;
+    return refusal != null && refusal.number() == StoredRefusal.FOR_GOOD;
   }
 
   private static long countAfter(@Nullable StoredRefusal latest) {

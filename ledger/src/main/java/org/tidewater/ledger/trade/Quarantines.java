@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.suspense.DoubtfulMoves;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -10,6 +9,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.suspense.DoubtfulMoves;
 
 /**
  * Begins every instruction's {@link Quarantine} after a loss, and ends it on an operator's word.
@@ -18,9 +18,12 @@ public final class Quarantines {
   private final Context context;
   private final Parties parties;
   private final LostWork lostWork;
-  private final Rivals rivals; private final DoubtfulMoves moves;
+  private final Rivals rivals;
+  private final DoubtfulMoves moves;
 
-  Quarantines(Context context, Parties parties, LostWork lostWork, Rivals rivals, DoubtfulMoves moves) { this.moves = moves;
+  Quarantines(
+      Context context, Parties parties, LostWork lostWork, Rivals rivals, DoubtfulMoves moves) {
+    this.moves = moves;
     this.rivals = rivals;
     this.context = context;
     this.parties = parties;
@@ -31,7 +34,8 @@ public final class Quarantines {
   public void impose() {
     for (PartyRow row : parties.oldestFirst()) {
       if (!row.isFinished() && row.quarantine() != Quarantine.RULED_OUT) {
-        row.become(Quarantine.IN_FORCE); moves.note(row.order());
+        row.become(Quarantine.IN_FORCE);
+        moves.note(row.order());
         if (row.hasListing() && !parties.naming().matching().isBound(row.number())) {
           parties.naming().enterAgain(row);
         }
@@ -41,11 +45,15 @@ public final class Quarantines {
 
   /** By clearing the alarms an operator says that the desks have sent everything again. */
   Result clearAlarms(Revision seen) {
-    Revision before = context.alarmRevision(); boolean wasInQuarantine = context.isInQuarantine();
+    Revision before = context.alarmRevision();
+    boolean wasInQuarantine = context.isInQuarantine();
     Result result = context.clearAlarms(seen);
     if (!context.alarmRevision().equals(before)) {
       lift();
-    } if (wasInQuarantine && !context.isInQuarantine()) { moves.endQuarantine(); }
+    }
+    if (wasInQuarantine && !context.isInQuarantine()) {
+      moves.endQuarantine();
+    }
     return result;
   }
 

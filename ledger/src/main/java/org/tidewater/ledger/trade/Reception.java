@@ -75,7 +75,9 @@ public final class Reception implements Clerk {
     Amendments amendments = new Amendments(parties, refusals);
     this.credentials = new Credentials(context, this::hasInstructed);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
-    this.oversight = new Oversight(context, journal, credentials, this::isSoAlready, this, rebuild.suspense().moves());
+    this.oversight =
+        new Oversight(
+            context, journal, credentials, this::isSoAlready, this, rebuild.suspense().moves());
     Vetting vetting = new Vetting(context, book, parties, archive, credentials);
     this.references = new References(context, parties, archive, lostWork, refusals, amendments);
     this.intake =
@@ -259,9 +261,11 @@ public final class Reception implements Clerk {
   }
 
   @Override
-public Result rehearseApproved(Command.Request move) { return intake.rehearse((Command.Instruct) move, context.nowMillis()); }
+  public Result rehearseApproved(Command.Request move) {
+    return intake.rehearse((Command.Instruct) move, context.nowMillis());
+  }
 
-/** Why it would refuse every new instruction, or null if it would not. */
+  /** Why it would refuse every new instruction, or null if it would not. */
   public @Nullable Refusal whyClosed() {
     return intake.whyClosed();
   }

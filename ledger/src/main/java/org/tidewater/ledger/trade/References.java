@@ -44,17 +44,23 @@ record References(
     if (request.order().amendment() > 0 || isKnown(request)) {
       return answerUnderAKnownReference(request);
     }
-    if (wasOvertakenByAControl(request) && whyStopped() == null) { return null; }
-return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
+    if (wasOvertakenByAControl(request) && whyStopped() == null) {
+      return null;
+    }
+    return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
   }
 
   /**
- * After a loss, a control that was being retried may come ahead of its instruction, whose legs may be in a parent's suspense. That is let in to seek them, and is cancelled at once.
- */
-boolean wasOvertakenByAControl(Command.Instruct request) {
-return lostWork.mayHaveLegsAbove() && request.order() instanceof Order.Settle && refusals.wasControlled(request); }
+   * After a loss, a control that was being retried may come ahead of its instruction, whose legs
+   * may be in a parent's suspense. That is let in to seek them, and is cancelled at once.
+   */
+  boolean wasOvertakenByAControl(Command.Instruct request) {
+    return lostWork.mayHaveLegsAbove()
+        && request.order() instanceof Order.Settle
+        && refusals.wasControlled(request);
+  }
 
-boolean isKnown(Command.Instruct request) {
+  boolean isKnown(Command.Instruct request) {
     return parties.table().holdsAnySpelling(request.client(), request.reference())
         || archive.holdsAnySpelling(request.client(), request.reference());
   }

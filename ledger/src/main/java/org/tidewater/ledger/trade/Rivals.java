@@ -1,7 +1,6 @@
 package org.tidewater.ledger.trade;
 
 import org.tidewater.ledger.archive.Archive;
-import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;

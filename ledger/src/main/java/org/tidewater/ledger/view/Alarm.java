@@ -41,8 +41,8 @@ public enum Alarm {
    * A counterparty offered more trades at once than any honest ledger does. The rest were dropped.
    */
   ALLEGEMENT_FLOOD,
-/** After a rebuild, a child's balances differ from its omnibus. That child is suspended. */
-CHILD_DIFFERS;
+  /** After a rebuild, a child's balances differ from its omnibus. That child is suspended. */
+  CHILD_DIFFERS;
 
   public boolean freezes() {
     return this == OMNIBUS_MISMATCH

@@ -1,7 +1,7 @@
 package org.tidewater.protocol.message;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -209,11 +209,18 @@ public sealed interface Message {
   record Resumed() implements Message {}
 
   /**
-   * Downwards, a leg that was in suspense at a rebuilt parent, and is now in this child's omnibus. Upwards, a late word that a ledger below has booked it.
+   * Downwards, a leg that was in suspense at a rebuilt parent, and is now in this child's omnibus.
+   * Upwards, a late word that a ledger below has booked it.
    *
    * @param scope as the parent sees it. It takes level 2, and is given only inside an institution
    */
-  record Restated(Attempt attempt, Secret secret, Kind kind, Direction direction, Leg leg, @Nullable Scope scope)
+  record Restated(
+      Attempt attempt,
+      Secret secret,
+      Kind kind,
+      Direction direction,
+      Leg leg,
+      @Nullable Scope scope)
       implements Message {}
 
   /** The child has taken in one more restated debit, so its later locks of this asset are sound. */

@@ -157,7 +157,9 @@ public final class MessageCodec {
         m.attempt().cutoff().write(out.writeByte(marked(38, m.scope() != null)));
         m.secret().write(out);
         m.leg().write(out.writeEnum(m.kind()).writeEnum(m.direction()));
- if (m.scope() != null) { m.scope().write(out); }
+        if (m.scope() != null) {
+          m.scope().write(out);
+        }
       }
       case Message.Seek m -> writeSeek(m, out.writeByte(39));
       case Message.Echo m -> m.asset().write(out.writeByte(46));
@@ -323,7 +325,8 @@ public final class MessageCodec {
             secret,
             Kind.read(in),
             Direction.read(in),
-            Leg.read(in), marked ? Scope.read(in) : null);
+            Leg.read(in),
+            marked ? Scope.read(in) : null);
       }
       case 46 -> new Message.Echo(Asset.read(in));
       case 39 -> readSeek(in);

@@ -119,9 +119,18 @@ public final class Barriers {
       FreshnessWaiter.Quota quota,
       Runnable reply) {
     if (!quota.isSpent()) {
-      arrived.add(new FreshnessWaiter(trees, scope, asker, quota, () -> {
-// The parent may have handed a leg down while it was being asked.
-if (!mayLackSettlement(trees, asker)) { reply.run(); } }));
+      arrived.add(
+          new FreshnessWaiter(
+              trees,
+              scope,
+              asker,
+              quota,
+              () -> {
+                // The parent may have handed a leg down while it was being asked.
+                if (!mayLackSettlement(trees, asker)) {
+                  reply.run();
+                }
+              }));
     }
   }
 
@@ -155,10 +164,19 @@ if (!mayLackSettlement(trees, asker)) { reply.run(); } }));
   }
 
   private boolean mayLackSettlement(Set<Tree> trees, @Nullable LedgerName asker) {
-for (Tree tree : trees) { if (ledger.rebuild().mayLackSettlement(tree, asker)) { return true; } } return false; }
+    for (Tree tree : trees) {
+      if (ledger.rebuild().mayLackSettlement(tree, asker)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-private void askAbove(FreshnessWaiter waiter) {
-    if (mayLackSettlement(waiter.trees(), waiter.asker())) { waiter.abandonStep(); return; }
+  private void askAbove(FreshnessWaiter waiter) {
+    if (mayLackSettlement(waiter.trees(), waiter.asker())) {
+      waiter.abandonStep();
+      return;
+    }
     for (Tree tree : Tree.values()) {
       boolean relevant = waiter.covers(tree) && ledger.config().branch(tree) != null;
       LedgerName target = relevant ? ledger.syncTarget(tree, waiter.asker()) : null;

@@ -1,10 +1,11 @@
 package org.tidewater.replica.rebuild;
 
 import org.tidewater.ledger.command.Testimony;
+
 /**
  * The number of an edition of testimony also says which level its asker reads. Level 1 asks first
- * for 0 and gives only odd ones, so level 2 has the other even ones. SPEAKS would not do, since books
- * that went back have forgotten it, and their links carry nothing.
+ * for 0 and gives only odd ones, so level 2 has the other even ones. SPEAKS would not do, since
+ * books that went back have forgotten it, and their links carry nothing.
  */
 final class Editions {
   static final long NONE_YET = 2;

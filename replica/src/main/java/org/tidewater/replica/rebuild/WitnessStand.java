@@ -54,7 +54,8 @@ public final class WitnessStand {
     }
 
     boolean canAnswer(LinkFrame.Testify asked) {
-      return asked.request().equals(question.request()) && Editions.readsLevelTwo(asked.edition()) == Editions.readsLevelTwo(edition)
+      return asked.request().equals(question.request())
+          && Editions.readsLevelTwo(asked.edition()) == Editions.readsLevelTwo(edition)
           && (pageFor(asked) == nextPage() || pageFor(asked) == nextPage() - 1);
     }
   }
@@ -90,7 +91,9 @@ public final class WitnessStand {
       return;
     }
     if (session == null || session.hasFailed || !session.canAnswer(question)) {
-      session = new Session(Editions.following(question.edition(), uplink.noncesFor(asker).nextLong()), question);
+      session =
+          new Session(
+              Editions.following(question.edition(), uplink.noncesFor(asker).nextLong()), question);
       Session earlier = sessions.put(asker, session);
       session.index = earlier == null ? 0 : earlier.index;
     }
@@ -144,7 +147,10 @@ public final class WitnessStand {
     } else if (!deposition.hasPage()) {
       read(session, deposition);
     } else if (mayLeave(session.index)) {
-      Testimony page = deposition.isIncomplete() ? null : Editions.worded(deposition.nextPage(), session.edition);
+      Testimony page =
+          deposition.isIncomplete()
+              ? null
+              : Editions.worded(deposition.nextPage(), session.edition);
       session.last =
           new LinkFrame.Testified(request.id(), session.edition, session.nextPage(), page);
       send(asker, session, session.last);

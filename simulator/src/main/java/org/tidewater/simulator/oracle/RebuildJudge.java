@@ -1,21 +1,17 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.protocol.value.Amount;
-import java.util.HashMap;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
@@ -24,10 +20,10 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -68,30 +64,42 @@ public final class RebuildJudge {
 
   private final LostReadsJudge reads;
 
-/** What a party that lost nothing had settled, though the ledger that decided it was lost. */
-private final List<Runnable> survived = new ArrayList<>();
+  /** What a party that lost nothing had settled, though the ledger that decided it was lost. */
+  private final List<Runnable> survived = new ArrayList<>();
 
-public RebuildJudge(Cluster cluster, LostReadsJudge reads) { this.reads = reads;
+  public RebuildJudge(Cluster cluster, LostReadsJudge reads) {
+    this.reads = reads;
     this.cluster = cluster;
   }
 
   /** Notes what has settled, unless all who could know of it are about to be struck. */
-public void beforeLossOf(Set<LedgerName> victims, List<Paper> papers) {
-Map<HashLock, Long> prices = pricesIn(papers);
-for (Paper paper : papers) {
- if (paper.request().order() instanceof Order.Settle order && isSettled(paper)) {
-  HashLock hash = requireNonNull(outcomeOf(paper).hash());
-  Runnable note = () -> {
-    witnessed.add(hash);
-    told.put(paper, Status.SETTLED);
-    if (order.byName() == null || prices.containsKey(hash)) {
-    post(paper, prices.get(hash), (pocket, units) -> reads.expect(pocket, hash, units)); }
-  };
-  if (!victims.contains(deciderOf(paper.ledger(), order))) { note.run(); } else if (!victims.contains(paper.ledger())) { survived.add(note); }
- } } }
+  public void beforeLossOf(Set<LedgerName> victims, List<Paper> papers) {
+    Map<HashLock, Long> prices = pricesIn(papers);
+    for (Paper paper : papers) {
+      if (paper.request().order() instanceof Order.Settle order && isSettled(paper)) {
+        HashLock hash = requireNonNull(outcomeOf(paper).hash());
+        Runnable note =
+            () -> {
+              witnessed.add(hash);
+              told.put(paper, Status.SETTLED);
+              if (order.byName() == null || prices.containsKey(hash)) {
+                post(paper, prices.get(hash), (pocket, units) -> reads.expect(pocket, hash, units));
+              }
+            };
+        if (!victims.contains(deciderOf(paper.ledger(), order))) {
+          note.run();
+        } else if (!victims.contains(paper.ledger())) {
+          survived.add(note);
+        }
+      }
+    }
+  }
 
-/** Every ledger has now been heard. */
-public void afterRebuilds() { survived.forEach(Runnable::run); survived.clear(); }
+  /** Every ledger has now been heard. */
+  public void afterRebuilds() {
+    survived.forEach(Runnable::run);
+    survived.clear();
+  }
 
   private LedgerName deciderOf(LedgerName ledger, Order.Settle order) {
     Tree tree = order.cash() != null ? Tree.CASH : Tree.SECURITIES;
@@ -122,7 +130,9 @@ public void afterRebuilds() { survived.forEach(Runnable::run); survived.clear();
   }
 
   /** The books would not do, since they may hold an answer that was never given. */
-public void wasTold(Paper paper, Status status) { told.put(paper, status); }
+  public void wasTold(Paper paper, Status status) {
+    told.put(paper, status);
+  }
 
   private void judgeWhatWasTold() {
     told.forEach((paper, status) -> {
@@ -137,13 +147,12 @@ public void wasTold(Paper paper, Status status) { told.put(paper, status); }
   public void judge(List<Paper> papers) {
     judgeWhatWasTold();
     Map<HashLock, Integer> sides = new TreeMap<>();
-    
+
     witnessed.forEach(hash -> sides.put(hash, 0));
     for (Paper paper : papers) {
       if (isSettled(paper)) {
         Optional.ofNullable(outcomeOf(paper).hash())
             .ifPresent(hash -> sides.merge(hash, 1, Integer::sum));
-        
       }
     }
     sides.forEach((hash, count) -> {
@@ -152,18 +161,28 @@ public void wasTold(Paper paper, Status status) { told.put(paper, status); }
             "after a rebuild, " + hash + " has settled for " + count + " of its parties");
       }
     });
-    Map<Pocket, Long> expected = balancesAfter(papers); cluster.topology().names().forEach(ledger -> subtractBalances(ledger, expected)); expected.values().removeIf(units -> units == 0);
+    Map<Pocket, Long> expected = balancesAfter(papers);
+    cluster.topology().names().forEach(ledger -> subtractBalances(ledger, expected));
+    expected.values().removeIf(units -> units == 0);
     if (!expected.isEmpty()) {
       throw Promise.CONSERVATION.broken("after a rebuild, these lack so much: " + expected);
     }
   }
 
   private Map<Pocket, Long> balancesAfter(List<Paper> papers) {
-Map<Pocket, Long> balances = new LinkedHashMap<>(); Map<HashLock, Long> prices = pricesIn(papers);
-papers.stream().filter(this::isSettled).forEach(paper -> post(paper, prices.get(outcomeOf(paper).hash()), (pocket, units) -> balances.merge(pocket, units, Long::sum)));
-return balances; }
+    Map<Pocket, Long> balances = new LinkedHashMap<>();
+    Map<HashLock, Long> prices = pricesIn(papers);
+    papers.stream()
+        .filter(this::isSettled)
+        .forEach(paper ->
+            post(
+                paper,
+                prices.get(outcomeOf(paper).hash()),
+                (pocket, units) -> balances.merge(pocket, units, Long::sum)));
+    return balances;
+  }
 
-private void subtractBalances(LedgerName ledger, Map<Pocket, Long> from) {
+  private void subtractBalances(LedgerName ledger, Map<Pocket, Long> from) {
     Balances read =
         cluster.books(ledger).allBalances(new BalanceQuery(null, null, null, 1, null, 1)).get();
     if (!(read instanceof Balances.Page page)) {
@@ -178,14 +197,23 @@ private void subtractBalances(LedgerName ledger, Map<Pocket, Long> from) {
   }
 
   /**
- * What the outcomes take from accounts beyond what they bring. An instruction may have paid with what an internal trade brought in, which was lost for good.
- */
-public void forEachOverdraft(List<Paper> papers, BiConsumer<LedgerName, Split> action) {
-balancesAfter(papers).forEach((pocket, units) -> {
-if (units < 0 && !cluster.topology().names(LedgerKind.INSTITUTION).contains(pocket.ledger())) { throw Promise.CONSERVATION.broken("the outcomes overdraw " + pocket); }
-else if (units < 0 && !pocket.account().isOmnibus()) { action.accept(pocket.ledger(), Split.of(pocket.asset(), new Amount(-units), pocket.account())); } }); }
+   * What the outcomes take from accounts beyond what they bring. An instruction may have paid with
+   * what an internal trade brought in, which was lost for good.
+   */
+  public void forEachOverdraft(List<Paper> papers, BiConsumer<LedgerName, Split> action) {
+    balancesAfter(papers)
+        .forEach((pocket, units) -> {
+          if (units < 0
+              && !cluster.topology().names(LedgerKind.INSTITUTION).contains(pocket.ledger())) {
+            throw Promise.CONSERVATION.broken("the outcomes overdraw " + pocket);
+          } else if (units < 0 && !pocket.account().isOmnibus()) {
+            action.accept(
+                pocket.ledger(), Split.of(pocket.asset(), new Amount(-units), pocket.account()));
+          }
+        });
+  }
 
-/** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */
+  /** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */
   private Map<HashLock, Long> pricesIn(List<Paper> papers) {
     Map<HashLock, Long> prices = new HashMap<>();
     for (Paper paper : papers) {

@@ -1,10 +1,5 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.ledger.LedgerReader;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.simulator.oracle.LostReadsJudge;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -18,6 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.backup.Backup;
@@ -26,6 +25,7 @@ import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.KeeperFaults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.oracle.LostReadsJudge;
 import org.tidewater.simulator.oracle.RebuildJudge;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Drive;
@@ -36,7 +36,9 @@ import org.tidewater.simulator.world.SimulatedMachine;
  * rebuilt. It has a network of its own, because the other judges allow no loss at all.
  */
 public final class LostBooks {
-  private static final int BUSY_MILLIS = 1_500; private static final int READ_EVERY_MILLIS = 400; private static final int OUTCOMES_MILLIS = 60_000;
+  private static final int BUSY_MILLIS = 1_500;
+  private static final int READ_EVERY_MILLIS = 400;
+  private static final int OUTCOMES_MILLIS = 60_000;
 
   /** What a ledger has left. */
   private enum Remains {
@@ -50,13 +52,14 @@ public final class LostBooks {
   private final Cluster cluster;
   private final PaperTrail clients;
   private final NightShift operators;
-  private final RebuildJudge judge; private final LostReadsJudge reads;
+  private final RebuildJudge judge;
+  private final LostReadsJudge reads;
 
   /** Otherwise alarms are cleared before anything is sent again, which no lost cancel survives. */
   private final boolean keepsToTheRunbook;
 
-private final Set<LedgerName> rolledBack = new LinkedHashSet<>();
-private boolean isOver;
+  private final Set<LedgerName> rolledBack = new LinkedHashSet<>();
+  private boolean isOver;
 
   public LostBooks(Dice dice) {
     this.dice = dice;
@@ -68,7 +71,8 @@ private boolean isOver;
     clients = new PaperTrail(simulation, dice.fork("clients"));
     operators = new NightShift(simulation, clients, dice.fork("operators").percent(30));
     keepsToTheRunbook = dice.fork("runbook").percent(60);
-    reads = new LostReadsJudge(cluster, dice.fork("reads")); judge = new RebuildJudge(cluster, reads);
+    reads = new LostReadsJudge(cluster, dice.fork("reads"));
+    judge = new RebuildJudge(cluster, reads);
   }
 
   public Simulation simulation() {
@@ -82,55 +86,97 @@ private boolean isOver;
       clients.drawControls(dice.fork("controls"));
     }
     keepReading();
-for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
+    for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
         simulation.after(dice.nextInt(BUSY_MILLIS), clients::dealOnce);
       }
       strike(drawVictims());
-      operators.finish(); excuseUnnoticedRollbacks();
-      judge.afterRebuilds(); reads.read(100); simulation.runFor(READ_EVERY_MILLIS);
-      if (!keepsToTheRunbook) { clients.sendBookedMovesAgain();
+      operators.finish();
+      excuseUnnoticedRollbacks();
+      judge.afterRebuilds();
+      reads.read(100);
+      simulation.runFor(READ_EVERY_MILLIS);
+      if (!keepsToTheRunbook) {
+        clients.sendBookedMovesAgain();
         operators.clearAlarms();
       }
       simulation.oracle().audit();
-      clients.sendAllAgain(); if (keepsToTheRunbook) { clients.sendRefusedMovesAgain(); }
+      clients.sendAllAgain();
+      if (keepsToTheRunbook) {
+        clients.sendRefusedMovesAgain();
+      }
       operators.clearAlarms();
-      clients.chooseAmongRivals(); var _ = operators.decideMoves();
+      clients.chooseAmongRivals();
+      var _ = operators.decideMoves();
     }
     isOver = true;
-operators.demandEmptySuspense(entry -> entry.owner() != null); awaitOutcomes();
-makeGoodLostInternalTrades();
-operators.demandEmptySuspense(_ -> false); simulation.heal();
-clients.forEachAnswer(judge::wasTold);
+    operators.demandEmptySuspense(entry -> entry.owner() != null);
+    awaitOutcomes();
+    makeGoodLostInternalTrades();
+    operators.demandEmptySuspense(_ -> false);
+    simulation.heal();
+    clients.forEachAnswer(judge::wasTold);
     judge.judge(clients.papers());
     simulation.oracle().judge(List.of());
   }
 
   /** See journal/bugs/old-directories-unnoticed.md. */
-private void excuseUnnoticedRollbacks() {
-for (LedgerName ledger : rolledBack) { LedgerReader books = cluster.books(ledger); Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
-if (!alarms.contains(Alarm.REBUILT) && !alarms.contains(Alarm.RESTORED)) { clients.forgetAnswersOf(ledger); } }
-rolledBack.clear(); }
+  private void excuseUnnoticedRollbacks() {
+    for (LedgerName ledger : rolledBack) {
+      LedgerReader books = cluster.books(ledger);
+      Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
+      if (!alarms.contains(Alarm.REBUILT) && !alarms.contains(Alarm.RESTORED)) {
+        clients.forgetAnswersOf(ledger);
+      }
+    }
+    rolledBack.clear();
+  }
 
-private void keepReading() { if (!isOver) { reads.read(10); simulation.after(READ_EVERY_MILLIS, this::keepReading); } }
+  private void keepReading() {
+    if (!isOver) {
+      reads.read(10);
+      simulation.after(READ_EVERY_MILLIS, this::keepReading);
+    }
+  }
 
-/** Nothing is paid in but what a confirmed move needs, or the outcomes prove to be overdrawn. */
-private void makeGoodLostInternalTrades() {
-Map<LedgerName, List<Order.Move>> unfunded = operators.decideMoves();
-for (int tries = 0; tries < 3 && !unfunded.isEmpty(); tries++) {
-fundOverdrafts();
-unfunded.forEach((ledger, moves) -> moves.forEach(move -> clients.topUp(ledger, Split.of(move.leg().asset(), move.leg().amount(), move.from())))); awaitOutcomes(); unfunded = operators.decideMoves(); }
-fundOverdrafts(); }
+  /** Nothing is paid in but what a confirmed move needs, or the outcomes prove to be overdrawn. */
+  private void makeGoodLostInternalTrades() {
+    Map<LedgerName, List<Order.Move>> unfunded = operators.decideMoves();
+    for (int tries = 0; tries < 3 && !unfunded.isEmpty(); tries++) {
+      fundOverdrafts();
+      unfunded.forEach((ledger, moves) ->
+          moves.forEach(move ->
+              clients.topUp(
+                  ledger, Split.of(move.leg().asset(), move.leg().amount(), move.from()))));
+      awaitOutcomes();
+      unfunded = operators.decideMoves();
+    }
+    fundOverdrafts();
+  }
 
-private void fundOverdrafts() { judge.forEachOverdraft(List.copyOf(clients.papers()), clients::topUp); awaitOutcomes(); }
+  private void fundOverdrafts() {
+    judge.forEachOverdraft(List.copyOf(clients.papers()), clients::topUp);
+    awaitOutcomes();
+  }
 
-private void awaitOutcomes() {
-simulation.runUntil("all is instructed", clients::isAnswered);
-// Whatever is still open then is named by the judge of leftovers.
-var _ = cluster.pollUntil(() -> cluster.isWhole() && cluster.topology().names().stream().allMatch(ledger -> cluster.books(ledger).openWeight() == 0), OUTCOMES_MILLIS); }
+  private void awaitOutcomes() {
+    simulation.runUntil("all is instructed", clients::isAnswered);
+    // Whatever is still open then is named by the judge of leftovers.
+    var _ =
+        cluster.pollUntil(
+            () ->
+                cluster.isWhole()
+                    && cluster.topology().names().stream()
+                        .allMatch(ledger -> cluster.books(ledger).openWeight() == 0),
+            OUTCOMES_MILLIS);
+  }
 
-/** Any set, but most often a few neighbours. They are in the order of their backups. */
-private Set<LedgerName> drawVictims() { if (dice.percent(25)) { List<LedgerName> all = dice.shuffled(cluster.topology().names()); return new LinkedHashSet<>(all.subList(0, dice.between(1, all.size()))); }
+  /** Any set, but most often a few neighbours. They are in the order of their backups. */
+  private Set<LedgerName> drawVictims() {
+    if (dice.percent(25)) {
+      List<LedgerName> all = dice.shuffled(cluster.topology().names());
+      return new LinkedHashSet<>(all.subList(0, dice.between(1, all.size())));
+    }
     List<LedgerName> victims = new ArrayList<>(List.of(dice.pick(cluster.topology().names())));
     while (dice.percent(45)) {
       victims.add(
@@ -164,9 +210,12 @@ private Set<LedgerName> drawVictims() { if (dice.percent(25)) { List<LedgerName>
     });
     operators.workFor(dice.pick(List.of(250, 250, 15_000)));
     simulation.faults().healAll();
-for (int left = dice.pick(List.of(0, 0, 1, 3)); left > 0; left--) {
-operators.workFor(dice.nextInt(3_000));
-Fault cut = cutALinkOf(victims); operators.workFor(dice.anyScale(250, 12_000)); cut.heal(); }
+    for (int left = dice.pick(List.of(0, 0, 1, 3)); left > 0; left--) {
+      operators.workFor(dice.nextInt(3_000));
+      Fault cut = cutALinkOf(victims);
+      operators.workFor(dice.anyScale(250, 12_000));
+      cut.heal();
+    }
     for (int left = dice.pick(List.of(0, 0, 3)); left > 0; left--) {
       operators.workFor(dice.nextInt(3_000));
       cluster
@@ -178,21 +227,25 @@ Fault cut = cutALinkOf(victims); operators.workFor(dice.anyScale(250, 12_000)); 
   }
 
   private Fault cutALinkOf(Set<LedgerName> victims) {
-LedgerName victim = dice.pick(List.copyOf(victims));
-List<LedgerName> ends = dice.shuffled(List.of(victim, dice.pick(neighboursOf(victim))));
-return simulation.faults().cutOneWay(cluster.group(ends.getFirst()), cluster.group(ends.getLast())); }
+    LedgerName victim = dice.pick(List.copyOf(victims));
+    List<LedgerName> ends = dice.shuffled(List.of(victim, dice.pick(neighboursOf(victim))));
+    return simulation
+        .faults()
+        .cutOneWay(cluster.group(ends.getFirst()), cluster.group(ends.getLast()));
+  }
 
-/** Fixes what the ledger will have left, and returns the blow. */
+  /** Fixes what the ledger will have left, and returns the blow. */
   private Supplier<Fault> prepare(LedgerName ledger, Remains remains) {
     KeeperFaults faults = simulation.faults().ofKeepers();
-    
+
     simulation.world().trace().note(() -> ledger + " will have only its " + remains);
     return switch (remains) {
       case BACKUP -> {
         byte[] backup = backUp(ledger);
         yield () -> faults.restore(ledger, backup);
       }
-      case OLD_DISKS -> { rolledBack.add(ledger);
+      case OLD_DISKS -> {
+        rolledBack.add(ledger);
         Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
         cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
         yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));
@@ -208,7 +261,8 @@ return simulation.faults().cutOneWay(cluster.group(ends.getFirst()), cluster.gro
   }
 
   /**
-   * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old. Nor can a child with older books tell a ledger that decides.
+   * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old.
+   * Nor can a child with older books tell a ledger that decides.
    */
   private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims, Set<LedgerName> older) {
     if (dice.nextBoolean()) {
@@ -216,7 +270,9 @@ return simulation.faults().cutOneWay(cluster.group(ends.getFirst()), cluster.gro
     } else if (!cluster.keepers().isEmpty()) {
       return Remains.LATE_KEEPER;
     }
-    return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts) || (!cluster.layout().config(ledger).role().isHub() && neighboursOf(ledger).stream().anyMatch(older::contains))
+    return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts)
+            || (!cluster.layout().config(ledger).role().isHub()
+                && neighboursOf(ledger).stream().anyMatch(older::contains))
         ? Remains.BACKUP
         : Remains.OLD_DISKS;
   }

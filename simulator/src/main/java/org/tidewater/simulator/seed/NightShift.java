@@ -1,9 +1,5 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.oversight.Proposal;
-import org.tidewater.ledger.suspense.SuspenseEntry;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -25,6 +23,8 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.oversight.Proposal;
+import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Direction;
@@ -81,8 +81,11 @@ final class NightShift {
           List.of(new Command.Restrict(null, false, books.closures().of(null).revision())),
           _ -> {});
     }
-    if (recovery.stage() == Recovery.Stage.BEHIND && books.health(books.nowMillis()).alarms().containsKey(Alarm.OMNIBUS_MISMATCH)) { throw Promise.CONSERVATION.broken(leader.name() + " is rebuilt, and differs from a parent"); }
-int waited = waitedMillis.merge(leader.name(), POLL_MILLIS, Integer::sum);
+    if (recovery.stage() == Recovery.Stage.BEHIND
+        && books.health(books.nowMillis()).alarms().containsKey(Alarm.OMNIBUS_MISMATCH)) {
+      throw Promise.CONSERVATION.broken(leader.name() + " is rebuilt, and differs from a parent");
+    }
+    int waited = waitedMillis.merge(leader.name(), POLL_MILLIS, Integer::sum);
     boolean rebuilds =
         switch (recovery.stage()) {
           case SERVING -> {
@@ -217,21 +220,28 @@ int waited = waitedMillis.merge(leader.name(), POLL_MILLIS, Integer::sum);
   }
 
   /** Asks the desks what each waiting move was first told. Returns those that still lack funds. */
-Map<LedgerName, List<Order.Move>> decideMoves() {
-Map<LedgerName, List<Order.Move>> before; Map<LedgerName, List<Order.Move>> waiting = Map.of();
-do { before = waiting; waiting = new TreeMap<>();
-simulation.runUntil("every group is whole", cluster::isWhole);
-for (LedgerName ledger : cluster.topology().names()) {
-LedgerReader books = cluster.books(ledger);
-for (Proposal one : books.proposals().waiting("", books.nowMillis()).toList()) {
-Command.Instruct move = (Command.Instruct) one.request();
-waiting.computeIfAbsent(ledger, _ -> new ArrayList<>()).add((Order.Move) move.order());
-clients.call(ledger, new Approving.Decide(one.id(), clients.wasBooked(move.reference())), _ -> {}); } }
-simulation.runUntil("every move is decided", clients::isAnswered);
-} while (!waiting.equals(before));
-return waiting; }
+  Map<LedgerName, List<Order.Move>> decideMoves() {
+    Map<LedgerName, List<Order.Move>> before;
+    Map<LedgerName, List<Order.Move>> waiting = Map.of();
+    do {
+      before = waiting;
+      waiting = new TreeMap<>();
+      simulation.runUntil("every group is whole", cluster::isWhole);
+      for (LedgerName ledger : cluster.topology().names()) {
+        LedgerReader books = cluster.books(ledger);
+        for (Proposal one : books.proposals().waiting("", books.nowMillis()).toList()) {
+          Command.Instruct move = (Command.Instruct) one.request();
+          waiting.computeIfAbsent(ledger, _ -> new ArrayList<>()).add((Order.Move) move.order());
+          clients.call(
+              ledger, new Approving.Decide(one.id(), clients.wasBooked(move.reference())), _ -> {});
+        }
+      }
+      simulation.runUntil("every move is decided", clients::isAnswered);
+    } while (!waiting.equals(before));
+    return waiting;
+  }
 
-/** Once clients have sent everything again, only what is {@code excused} may be left. */
+  /** Once clients have sent everything again, only what is {@code excused} may be left. */
   void demandEmptySuspense(Predicate<SuspenseEntry> excused) {
     Supplier<List<String>> left =
         () ->

@@ -1,9 +1,5 @@
 package org.tidewater.simulator.seed;
 
-import java.util.function.Predicate;
-import org.tidewater.ledger.command.Refusal;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -25,6 +23,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
@@ -63,9 +62,8 @@ final class PaperTrail {
   private final List<RebuildJudge.Paper> papers = new ArrayList<>();
   private final Map<Reference, List<Control>> controls = new HashMap<>();
 
-  
-/** Each cancel that was confirmed, and each move's first answer, with a refusal as a cancel. */
-private final Map<Reference, Status> told = new HashMap<>();
+  /** Each cancel that was confirmed, and each move's first answer, with a refusal as a cancel. */
+  private final Map<Reference, Status> told = new HashMap<>();
 
   /** Each was cancelled, and its ticket or its terms were then used again. */
   private final Set<Reference> replaced = new HashSet<>();
@@ -89,11 +87,23 @@ private final Map<Reference, Status> told = new HashMap<>();
   }
 
   void forEachAnswer(BiConsumer<RebuildJudge.Paper, Status> action) {
-for (RebuildJudge.Paper paper : papers) { Status status = told.get(paper.request().reference()); if (status != null) { action.accept(paper, status); } } }
+    for (RebuildJudge.Paper paper : papers) {
+      Status status = told.get(paper.request().reference());
+      if (status != null) {
+        action.accept(paper, status);
+      }
+    }
+  }
 
-void forgetAnswersOf(LedgerName ledger) { papers.stream().filter(paper -> paper.ledger().equals(ledger)).forEach(paper -> told.remove(paper.request().reference())); }
+  void forgetAnswersOf(LedgerName ledger) {
+    papers.stream()
+        .filter(paper -> paper.ledger().equals(ledger))
+        .forEach(paper -> told.remove(paper.request().reference()));
+  }
 
-boolean wasBooked(Reference move) { return told.get(move) == Status.SETTLED; }
+  boolean wasBooked(Reference move) {
+    return told.get(move) == Status.SETTLED;
+  }
 
   boolean isAnswered() {
     return pending == 0;
@@ -160,9 +170,14 @@ boolean wasBooked(Reference move) { return told.get(move) == Status.SETTLED; }
                   accounts.getFirst(), accounts.getLast(), new Leg(asset, new Amount(7))),
               _ -> {});
       case 4 -> {
-List<AccountPath> its = dice.shuffled(accountsOf(institutions.getFirst()));
-send(institutions.getFirst(), new Order.Move(its.getFirst(), its.getLast(), new Leg(SCARCE, new Amount(dice.between(10, 45)))), _ -> {}); }
-case 1, 2, 3 ->
+        List<AccountPath> its = dice.shuffled(accountsOf(institutions.getFirst()));
+        send(
+            institutions.getFirst(),
+            new Order.Move(
+                its.getFirst(), its.getLast(), new Leg(SCARCE, new Amount(dice.between(10, 45)))),
+            _ -> {});
+      }
+      case 1, 2, 3 ->
           transfer(holders.getFirst(), holders.getLast(), asset, dice.between(2, 50), false);
       default -> trade(institutions.getFirst(), institutions.getLast());
     }
@@ -187,13 +202,24 @@ case 1, 2, 3 ->
   }
 
   private void transfer(
-      LedgerName payer, LedgerName receiver, Asset asset, long units, boolean isBlock) { transfer(payer, receiver, ledger -> split(ledger, asset, units, isBlock)); }
+      LedgerName payer, LedgerName receiver, Asset asset, long units, boolean isBlock) {
+    transfer(payer, receiver, ledger -> split(ledger, asset, units, isBlock));
+  }
 
-/** The root pays these accounts so much. From now on, nothing new is held or cancelled. */
-void topUp(LedgerName receiver, Split lacked) { whims = null;
-transfer(topology.root(lacked.asset().tree()), receiver, ledger -> ledger.equals(receiver) ? lacked : Split.of(lacked.asset(), lacked.leg().amount(), Simulation.mainAccount(ledger))); }
+  /** The root pays these accounts so much. From now on, nothing new is held or cancelled. */
+  void topUp(LedgerName receiver, Split lacked) {
+    whims = null;
+    transfer(
+        topology.root(lacked.asset().tree()),
+        receiver,
+        ledger ->
+            ledger.equals(receiver)
+                ? lacked
+                : Split.of(lacked.asset(), lacked.leg().amount(), Simulation.mainAccount(ledger)));
+  }
 
-private void transfer(LedgerName payer, LedgerName receiver, Function<LedgerName, Split> legAt) { deal(
+  private void transfer(LedgerName payer, LedgerName receiver, Function<LedgerName, Split> legAt) {
+    deal(
         receiver,
         payer,
         (ledger, scope, deadline) -> {
@@ -345,17 +371,29 @@ private void transfer(LedgerName payer, LedgerName receiver, Function<LedgerName
     sendAgain(paper -> !isRefusedMove(paper));
   }
 
-  /** A desk that is late with its trades must still send its moves before the alarms are cleared. */
-void sendBookedMovesAgain() { sendAgain(paper -> wasBooked(paper.request().reference())); }
+  /**
+   * A desk that is late with its trades must still send its moves before the alarms are cleared.
+   */
+  void sendBookedMovesAgain() {
+    sendAgain(paper -> wasBooked(paper.request().reference()));
+  }
 
-/** They must follow whatever had taken their funds. */
-void sendRefusedMovesAgain() { sendAgain(this::isRefusedMove); }
+  /** They must follow whatever had taken their funds. */
+  void sendRefusedMovesAgain() {
+    sendAgain(this::isRefusedMove);
+  }
 
-private boolean isRefusedMove(RebuildJudge.Paper paper) { return paper.request().order() instanceof Order.Move && told.get(paper.request().reference()) == Status.CANCELLED; }
+  private boolean isRefusedMove(RebuildJudge.Paper paper) {
+    return paper.request().order() instanceof Order.Move
+        && told.get(paper.request().reference()) == Status.CANCELLED;
+  }
 
-private void sendAgain(Predicate<RebuildJudge.Paper> which) { List.copyOf(papers).stream().filter(which).forEach(this::sendAgain); simulation.runUntil("all is sent again", this::isAnswered); }
+  private void sendAgain(Predicate<RebuildJudge.Paper> which) {
+    List.copyOf(papers).stream().filter(which).forEach(this::sendAgain);
+    simulation.runUntil("all is sent again", this::isAnswered);
+  }
 
-private void sendAgain(RebuildJudge.Paper paper) {
+  private void sendAgain(RebuildJudge.Paper paper) {
     Consumer<Instruction> release =
         now -> {
           if (now.standing() != null && now.standing().held() && !now.cancelRequested()) {
@@ -406,8 +444,14 @@ private void sendAgain(RebuildJudge.Paper paper) {
     call(
         paper.ledger(),
         paper.request(),
-        result -> { if (paper.request().order() instanceof Order.Move && !(result instanceof Result.Refused refused && refused.reason() == Refusal.MOVE_IN_DOUBT)) {
-told.putIfAbsent(paper.request().reference(), result instanceof Result.Accepted ? Status.SETTLED : Status.CANCELLED); }
+        result -> {
+          if (paper.request().order() instanceof Order.Move
+              && !(result instanceof Result.Refused refused
+                  && refused.reason() == Refusal.MOVE_IN_DOUBT)) {
+            told.putIfAbsent(
+                paper.request().reference(),
+                result instanceof Result.Accepted ? Status.SETTLED : Status.CANCELLED);
+          }
           if (result instanceof Result.Accepted(Instruction now, _)) {
             accepted.accept(now);
           }
