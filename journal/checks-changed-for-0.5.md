@@ -10,7 +10,7 @@ Nor was it established which changes followed a failing run, or that each plante
 | Check | Verdict | What changed | Remedy |
 |---|---|---|---|
 | The script of refused-move-is-booked-after-rebuild | **Weaker** | It no longer sends the refused move again, which was the trigger. It follows a changed runbook, and the ledger still books that move. The known issue has no test | Keep the original, count the bug as open, and add a test that is expected to fail |
-| `check-switch`, the threshold (since da7c6c83) | **Weaker** | The rule with `--trades-above` is taken off before the upgrade. Nothing here demands that a threshold survives, or that small trades go on settling under it. They do not: the changelog says that every sale is then held | Keep such a rule on one ledger. Demand that it is kept, that a sale is held, and that sales settle after `--sales-above` |
+| `check-switch`, the threshold (since da7c6c83) | **Weaker** | The rule with `--trades-above` is taken off before the upgrade. Nothing here demands that a threshold survives, or that small trades go on settling under it. They do not: the changelog says that every sale is then held | Done: the rule stays on, and [small sales settle under it](bugs/holding-sold-for-a-cent.md) |
 | `NightShift` and `RebuildJudge`, stuck debits | **Weaker** in one case | A debit used to be funded and then had to leave suspense, and every balance was compared. It may now stay, and that asset is then compared in no account of that ledger. It is stricter in that the outcomes must really overdraw an account | Prove the overdraft, then fund it, and demand empty suspense and all balances |
 | `RandomMatchingTest` | **Weaker,** with a new rule | A pair that fits, with an id on one side only, may stay unmatched while the other ledger has any unmatched instruction with that id. The documents now say so, and `NamesakeTest` has a case | Cancel those namesakes at the end, and apply the old demand |
 | `MatchingTest`, the waits | **Weaker,** with a new rule | A pair with one id has 7.5 s to settle, not 1.5 s. A held near miss with an id has 6.5 s to show, not 1.5 s. The documents say six seconds. The test of priority waits 5 s more before its purchases come | Demand the documented time |
@@ -32,7 +32,7 @@ Nor was it established which changes followed a failing run, or that each plante
 | `CredentialsTest` | As strict, under a new rule | A used ticket sent no message at all. It may now lock, as an unused one does, but sends no `Up` for that hash, must expire, and must leave the balance alone | |
 | `FourEyesTest` | Stricter | A person of the maker's client may not approve. A rejected or lapsed move stays refused. The revoked maker has a test of its own, and the recorded failure now comes from a shortage | |
 | `StoredAnswers`, `StoredBooksTest` | As strict | Only in 0.4.0's answers and in new requests, a deadline of 23:59:59 UTC on the settlement date must now be absent. Earlier releases' answers are compared as before. A client of 0.4.0 does lose that field | |
-| `check-switch`, the rest | Stricter on the whole | It compares `standing`, and replaces a replica and rebuilds from the old backup. It no longer compares the words in `what`, the order of approvals or that absent deadline, and it allows an extra approval | Compare the sets of approvals |
+| `check-switch`, the rest | Stricter on the whole | It compares `standing`, and replaces a replica and rebuilds from the old backup. It no longer compares the words in `what`, the order of approvals or that absent deadline, and it allows an extra approval | Done: it compares the sets of approvals |
 | `ConsoleSuspenseTest`, `ConsoleOversightTest`, `ByNameTest` | Stricter | The first waits for a more exact message. The others add cases | |
 | `CsvMeaningTest`, `DamagedFileTest`, `FilesByNameTest` | Stricter | Four doubtful inputs that had to be read must now be refused, and an expected failure must pass. A sale with an amendment's mark goes by name, and a midnight with no offset is a plain date | |
 | `CsvInstructionsTest`, `Sese023Test`, `DeskApiTest`, `ClientCommandsTest` | As strict | The request must have no deadline of its own, or the same cut-off is read from the order, the business day or the ticket | |

@@ -29,6 +29,9 @@ final class SnapshotCodec {
             ? StoredSections.of(books)
             : Migrations.open(header.version(), books, parts.context.config());
     stored.restore(parts.sections());
+    if (header.version() != SnapshotHeader.VERSION) {
+      parts.reception.dropEndedProposals();
+    }
     parts.digest.resumeAt(header.digest());
   }
 }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -320,6 +321,25 @@ class FourEyesTest {
     assertThat(
             wide.covers(large.order().rescaled(isin -> isin.withDecimals(2)), Rulebook.UNPUBLISHED))
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1000, false", "1000, 98000, false", "1000, 49900, true", "1, 1, true"})
+  void aThresholdOfCashAloneHoldsOnlyASaleThatIsAGift(long shares, long cents, boolean waits) {
+    ApprovalRule rule =
+        new ApprovalRule(
+            true, false, false, List.of(new ApprovalRule.Ceiling(EURO, new Amount(1_000_00))));
+    Order sale = net.sell("beta", shares, cents).now().order();
+    assertThat(rule.covers(sale, Rulebook.UNPUBLISHED)).isEqualTo(waits);
+  }
+
+  @Test
+  void anInstructionThatExpiresUnapprovedGivesUpItsPlace() {
+    TestNetwork.Handle sale = net.sell("beta", 3, 1);
+    net.pass(58_000);
+
+    assertThat(sale.status()).isEqualTo(Status.EXPIRED);
+    assertThat(books().proposals().heapBytes()).isZero();
   }
 
   @Test

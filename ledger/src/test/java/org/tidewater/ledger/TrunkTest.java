@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
@@ -216,6 +217,30 @@ class TrunkTest {
     assertThat(List.of(allegedAt(first), allegedAt(second))).containsExactly(2, 2);
     assertThat(net.ledgers.get("fund1").counterparties().mailbox().size()).isZero();
     net.assertEverythingEnds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLedgerThatIsRebuiltFromBeforeItsRotationIsStillReached(boolean hasTrunk) {
+    net = hasTrunk ? net : network();
+    Cards.exchange(net, "alpha", "beta");
+    // As if alpha had rotated, and then lost that.
+    Cards.add(net, "beta", Cards.of("alpha", 2));
+    net.pass(3_000);
+
+    net.withTwin("alpha").forEach(copy -> copy.counterparties().rebuilt());
+    net.pass(3_000);
+    net.instruct("beta", saleTo("alpha"));
+    net.pass(500);
+    assertThat(allegedAt("alpha")).isEqualTo(1);
+
+    net.restoreTwin("beta");
+    Cards.rotate(net, "alpha");
+    net.apply("alpha", new Carding.Retire(1));
+    net.pass(3_000);
+    net.instruct("beta", saleTo("alpha"));
+    net.pass(500);
+    assertThat(allegedAt("alpha")).isEqualTo(2);
   }
 
   private int allegedAt(String ledger) {

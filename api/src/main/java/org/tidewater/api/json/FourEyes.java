@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param payments transfers out of the ledger, of cash or of securities
  * @param moves with issues and redemptions
  * @param tradesAbove an amount for each currency. If it has any, every trade in another is above
- * @param salesAbove a whole quantity for each ISIN, and under {@code other} for the rest. If the
- *     rule has any threshold, every sale of an ISIN that has no quantity is above
+ * @param salesAbove a whole quantity for each ISIN, and under {@code other} for the rest. If it has
+ *     any, every sale of an ISIN that it leaves out is above
  */
 public record FourEyes(
     Boolean on,

@@ -20,7 +20,8 @@ import picocli.CommandLine.Option;
 @Command(name = "approvals", description = "Lists what waits for a second person.")
 public final class ApprovalsCommand extends LedgerCommand {
   private static final List<String> HEADINGS = List.of("ID", "MAKER", "REFERENCE", "WHAT");
-  static final CsvTable TABLE = CsvTable.of("id", "maker", "reference", "what");
+  static final List<String> COLUMNS = List.of("id", "maker", "reference", "what");
+  static final CsvTable TABLE = CsvTable.of(COLUMNS.toArray(String[]::new));
 
   @Option(
       names = "--out",
@@ -59,7 +60,7 @@ public final class ApprovalsCommand extends LedgerCommand {
     return true;
   }
 
-  private static List<String> row(Approval one) {
+  static List<String> row(Approval one) {
     return List.of(one.id(), one.maker(), Objects.toString(one.reference(), ""), one.text());
   }
 }

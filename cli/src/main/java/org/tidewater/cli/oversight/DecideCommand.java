@@ -8,12 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.files.csv.Cells;
 import org.tidewater.files.csv.CsvRow;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,6 +38,8 @@ public abstract class DecideCommand extends LedgerCommand {
       super(false);
     }
   }
+
+  private static final Pattern FIGURES = Pattern.compile("[0-9][0-9.,:/Ee+-]*");
 
   private final boolean approves;
 
@@ -93,8 +97,22 @@ public abstract class DecideCommand extends LedgerCommand {
     if (row.hasOtherText()) {
       throw row.problem("", "has a cell outside the columns that 'approvals --out' wrote" + advice);
     }
-    if (listed != null && !row.text("what").equals(listed.text().strip())) {
-      throw row.problem("what", "differs from what is waiting" + advice);
+    if (listed == null) {
+      return;
     }
+    List<String> cells = ApprovalsCommand.row(listed);
+    for (int at = 0; at < cells.size(); at++) {
+      String column = ApprovalsCommand.COLUMNS.get(at);
+      if (!isAsSaved(row.text(column), cells.get(at).strip())) {
+        throw row.problem(column, "differs from what is waiting" + advice);
+      }
+    }
+  }
+
+  /** A spreadsheet respells what looks like a number or a date. */
+  private static boolean isAsSaved(String cell, String written) {
+    return cell.equals(written)
+        || cell.equals(Cells.text(written))
+        || (FIGURES.matcher(written).matches() && FIGURES.matcher(cell).matches());
   }
 }

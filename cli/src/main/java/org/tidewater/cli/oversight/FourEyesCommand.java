@@ -37,7 +37,7 @@ public final class FourEyesCommand extends LedgerCommand {
       names = "--sales-above",
       paramLabel = "ISIN=QUANTITY",
       description =
-          "Give it once for each ISIN, and as other=QUANTITY for the rest. Under any threshold, every sale of an ISIN with no quantity needs approval.")
+          "Give it once for each ISIN, and as other=QUANTITY for the rest. An ISIN that it leaves out always needs approval. Without it, --trades-above holds a sale that fetches under half a unit of currency a share.")
   private Map<String, String> quantities = new TreeMap<>();
 
   @Option(names = "--on", description = "Only what every rule covers.")
@@ -74,7 +74,10 @@ public final class FourEyesCommand extends LedgerCommand {
             "sales above %s of %s, "
                 .formatted(most, isin.equals(OTHER) ? "any other ISIN" : isin)));
     if (!sales.containsKey(OTHER) && !(sales.isEmpty() && rule.tradesAbove().isEmpty())) {
-      text.append(sales.isEmpty() ? "every sale, " : "every sale of any other ISIN, ");
+      text.append(
+          sales.isEmpty()
+              ? "sales for under half a unit of currency a share, "
+              : "every sale of any other ISIN, ");
     }
     return text + "new credentials, new cards and changes to this rule.";
   }

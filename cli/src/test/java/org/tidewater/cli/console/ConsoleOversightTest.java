@@ -116,6 +116,9 @@ class ConsoleOversightTest extends ConsoleFixture {
     assertThat(live.fail("approve --file " + file + bob)).contains("outside the columns");
     Files.write(file, List.of(lines.getFirst(), lines.getLast().replace("64.00", "6.40")));
     assertThat(live.fail("approve --file " + file + bob)).contains("differs from what is waiting");
+    Files.write(file, List.of(lines.getFirst(), lines.getLast().replace(",move-", ",NO move-")));
+    assertThat(live.fail("approve --file " + file + bob))
+        .contains("reference", "differs from what is waiting");
     Files.write(file, lines);
     live.succeed("reject --file " + file + bob);
     assertThat(live.succeed("actions --ledger alder")).contains("move 64.00 USD from desk/main");

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
@@ -24,7 +25,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param tradesAbove the most that a trade may be in each currency. Unless it is empty, that is
  *     nothing for a currency that it lacks
  * @param salesAbove the most whole units of each ISIN that a sale may deliver. A ledger knows no
- *     prices, so a sale's cash says nothing of what it gives away
+ *     prices, so a sale's cash says little of what it gives away. If it is empty, a sale under
+ *     {@code tradesAbove} must fetch half a unit of currency for each
  */
 public record ApprovalRule(
     boolean on,
@@ -87,7 +89,8 @@ public record ApprovalRule(
     } else if (settle.kind() == Kind.TRANSFER) {
       return payments && settle.gives() != null;
     } else if (settle.side() == Side.DELIVER
-        && isTooMany(requireNonNull(settle.securities()).leg())) {
+        && givesTooMuch(
+            requireNonNull(settle.securities()).leg(), requireNonNull(settle.cash()).leg())) {
       return true;
     } else if (tradesAbove.isEmpty()) {
       return false;
@@ -98,11 +101,28 @@ public record ApprovalRule(
     return tradesAbove.stream().noneMatch(limit -> limit.admits(cash, mayRise, rulebook));
   }
 
-  private boolean isTooMany(Leg sold) {
-    Long most = salesAbove.getOrDefault(sold.asset().code(), salesAbove.get(OTHER));
-    return most == null
-        ? !(tradesAbove.isEmpty() && salesAbove.isEmpty())
-        : Math.ceilDiv(sold.amount().units(), Math.powExact(10L, sold.asset().decimals())) > most;
+  /** Whether a purchase that was within its threshold is above it at this price. */
+  public boolean isCrossedAt(long units, Leg stated) {
+    return tradesAbove.stream()
+        .anyMatch(limit ->
+            limit.asset().equals(stated.asset())
+                && stated.amount().units() <= limit.amount().units()
+                && units > limit.amount().units());
+  }
+
+  private boolean givesTooMuch(Leg sold, Leg cash) {
+    long quantity = Math.ceilDiv(sold.amount().units(), oneOf(sold.asset()));
+    if (salesAbove.isEmpty()) {
+      // Half, since a bond's quantity is its face amount, and it may sell below par.
+      return !tradesAbove.isEmpty()
+          && cash.amount().units() / oneOf(cash.asset()) < Math.ceilDiv(quantity, 2);
+    }
+    return quantity
+        > salesAbove.getOrDefault(sold.asset().code(), salesAbove.getOrDefault(OTHER, 0L));
+  }
+
+  private static long oneOf(Asset asset) {
+    return Math.powExact(10L, CurrencyScales.ALL.getOrDefault(asset, asset.decimals()));
   }
 
   public void write(ByteWriter out) {

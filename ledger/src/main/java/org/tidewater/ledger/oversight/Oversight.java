@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
@@ -206,6 +207,39 @@ public final class Oversight {
         || proposals.stopping(request.client(), request.reference(), context.nowMillis()) != null;
   }
 
+  /** An instruction has its outcome, so its request gives up its place. */
+  public void ended(ClientId client, Reference reference) {
+    Proposal asked = proposals.stopping(client, reference, context.nowMillis());
+    if (asked != null && asked.state() == Proposal.State.WAITING) {
+      proposals.remove(asked);
+    } else if (asked != null) {
+      proposals.put(asked.in(asked.state(), context.nowMillis() + LAPSE_MILLIS));
+    }
+  }
+
+  /**
+   * A purchase has matched a dearer sale. The tolerance may have grown since it was judged, so this
+   * asks for approval if it is now above its threshold, and returns whether it did.
+   */
+  public boolean stopsAt(long cashUnits, Command.Instruct purchase) {
+    Order.Settle order = (Order.Settle) purchase.order();
+    if (!proposals.rule().isCrossedAt(cashUnits, requireNonNull(order.cash()).leg())
+        || proposals.stopping(purchase.client(), purchase.reference(), context.nowMillis()) != null
+        || proposals.find(Proposal.idOf(purchase), context.nowMillis()) != null) {
+      return false;
+    }
+    askAbout(purchase, order, Sender.anyOf(purchase.client(), credentials));
+    return true;
+  }
+
+  private void askAbout(Command.Instruct request, Order.Settle order, Sender maker) {
+    ask(
+        Proposal.idOf(request),
+        maker,
+        new Command.Cancel(request.client(), request.reference()),
+        order.latestDeadline().epochMillis());
+  }
+
   private Result settle(Command.Instruct request, Order.Settle order, Sender sender) {
     boolean stopped = stops(request);
     if (stopped && !proposals.makeRoom(true) && isNew(request)) {
@@ -213,11 +247,7 @@ public final class Oversight {
     }
     Result result = carryOut(request, sender);
     if (stopped && result instanceof Result.Accepted accepted && accepted.created()) {
-      ask(
-          Proposal.idOf(request),
-          sender,
-          new Command.Cancel(request.client(), request.reference()),
-          order.latestDeadline().epochMillis());
+      askAbout(request, order, sender);
     } else if (stopped) {
       adopt(
           proposals.stopping(request.client(), request.reference(), context.nowMillis()),
@@ -408,7 +438,7 @@ public final class Oversight {
       // Any other hold on it stays, for whoever may release that.
       Standing standing = requireNonNull(clerk.lookUpBriefly(client, reference)).standing();
       return standing != null && standing.cause() == Standing.Cause.APPROVAL
-          ? clerk.carryOut(new Control.Hold(client, reference, false), null)
+          ? clerk.markApproved(client, reference)
           : Result.DONE;
     }
     return carryOut(asListed(proposal.request()), proposal.maker());

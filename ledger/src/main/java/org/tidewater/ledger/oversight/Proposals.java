@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
@@ -151,6 +152,19 @@ public final class Proposals {
     return byInstruction.isEmpty()
         ? null
         : unlapsed(byInstruction.get(new Command.Cancel(client, reference)), nowMillis);
+  }
+
+  public boolean stopAny() {
+    return !byInstruction.isEmpty();
+  }
+
+  public void dropWaiting(Predicate<Command.Cancel> hasEnded) {
+    byInstruction.entrySet().stream()
+        .filter(
+            one -> one.getValue().state() == Proposal.State.WAITING && hasEnded.test(one.getKey()))
+        .map(Map.Entry::getValue)
+        .toList()
+        .forEach(this::remove);
   }
 
   /** Whether a move, an issue or a redemption is waiting under this reference. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.oversight;
 
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.Actor;
@@ -25,6 +26,15 @@ public record Sender(String name, Rights rights, @Nullable Grant grant) {
 
   public static Sender fromFile(ClientId client, Rights rights) {
     return new Sender(client.value(), rights, null);
+  }
+
+  /** An instruction knows only its client, whose credentials all count as one person's. */
+  static Sender anyOf(ClientId client, Credentials credentials) {
+    return credentials.all().stream()
+        .filter(issued -> issued.grant().client().equals(client))
+        .min(Comparator.comparing(Credentials.Issued::isRevoked))
+        .map(issued -> of(issued.grant()))
+        .orElseGet(() -> fromFile(client, Rights.TRADER));
   }
 
   Actor actor() {

@@ -171,7 +171,7 @@ final class Circuit implements Conduit {
 
   @Override
   public void greet() {
-    if (hasSpoken && !isCalling) {
+    if ((hasSpoken || hasReached) && !isCalling) {
       signal(Signal.GREETING);
     }
   }
@@ -278,14 +278,16 @@ final class Circuit implements Conduit {
       lost();
       return;
     }
-    keys.use(key);
+    keys.use(key, false);
     counterparty.setLevel(postmark.level());
     theirBacklog = postmark.backlog();
     heardMillis = post.context.nowMillis();
     try {
       if (isSignal) {
         ByteReader in = new ByteReader(text);
-        hear(in.readEnum(Signal.values()), in.readLong(), in.readLong());
+        Signal signal = in.readEnum(Signal.values());
+        keys.use(key, signal == Signal.CALL);
+        hear(signal, in.readLong(), in.readLong());
       } else {
         take(parcel.kind(), text);
       }

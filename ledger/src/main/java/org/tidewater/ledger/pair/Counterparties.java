@@ -302,7 +302,11 @@ public final class Counterparties {
 
   private @Nullable Refusal retire(int upToGeneration) {
     oldestGeneration = Math.clamp(upToGeneration + 1L, oldestGeneration, generation);
-    all.forEach(each -> each.keys.retireBefore(oldestGeneration));
+    for (Contact each : all) {
+      if (each.keys.retireBefore(oldestGeneration)) {
+        resume(each.number, false, true);
+      }
+    }
     circuits.reviewAll();
     return null;
   }

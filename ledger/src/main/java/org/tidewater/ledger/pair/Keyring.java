@@ -58,6 +58,9 @@ final class Keyring {
   /** Which of this ledger's cards the counterparty last used, or is taken to have. */
   private int knownGeneration;
 
+  /** A counterparty that is rebuilt from before its rotation has only its older card. */
+  private boolean usesOlderCard;
+
   Keyring(Post post, int number, int ownGeneration) {
     this.number = number;
     this.post = post;
@@ -101,6 +104,7 @@ final class Keyring {
       int oldest = cards.removeFirst().generation();
       drop(key -> key.theirGeneration == oldest);
     }
+    usesOlderCard &= !card.equals(cards.getLast());
     int before = keys.size();
     for (PairKey pair : pairs) {
       if (find(card.generation(), pair.generation()) == null) {
@@ -130,10 +134,13 @@ final class Keyring {
     return cards.size() < before;
   }
 
-  void retireBefore(int ownGeneration) {
+  /** Returns whether the counterparty was using one of those. */
+  boolean retireBefore(int ownGeneration) {
+    boolean wasInUse = !isEmpty() && knownGeneration < ownGeneration;
     drop(key -> key.pair.generation() < ownGeneration);
     knownGeneration = Math.max(knownGeneration, ownGeneration);
     publish();
+    return wasInUse;
   }
 
   private void drop(Predicate<Key> which) {
@@ -152,8 +159,12 @@ final class Keyring {
 
   /** The newest that the counterparty is known to have too. */
   private Key current() {
-    Key known = find(cards.getLast().generation(), knownGeneration);
+    Key known = find(theirGeneration(), knownGeneration);
     return known != null ? known : keys.getFirst();
+  }
+
+  private int theirGeneration() {
+    return (usesOlderCard ? cards.getFirst() : cards.getLast()).generation();
   }
 
   long currentPair() {
@@ -173,8 +184,10 @@ final class Keyring {
     return null;
   }
 
-  /** The counterparty has written with this key. */
-  void use(PairKey key) {
+  /** The counterparty has written with this key. Only a call shows that it has no newer card. */
+  void use(PairKey key, boolean isCall) {
+    Key newest = find(cards.getLast().generation(), key.generation());
+    usesOlderCard = (usesOlderCard || isCall) && newest != null && !newest.pair.equals(key);
     knownGeneration = key.generation();
     publish();
   }
@@ -183,10 +196,13 @@ final class Keyring {
     new Counterparty(post, number).setKey(isEmpty() ? null : current().pair);
   }
 
-  /** A counterparty that does not answer may hold this ledger's other card. */
+  /**
+   * A counterparty that does not answer may hold this ledger's other card, or use its own other.
+   */
   void tryAnother() {
-    int theirs = cards.getLast().generation();
+    int theirs = theirGeneration();
     int older = current().pair.generation() - 1;
+    usesOlderCard ^= find(theirs, older) == null && cards.size() > 1;
     knownGeneration = find(theirs, older) != null ? older : keys.getFirst().pair.generation();
     publish();
   }
@@ -200,7 +216,7 @@ final class Keyring {
     for (Key key : keys) {
       ByteReader text = post.ciphers.open(key.pair.inward(), note);
       if (text != null) {
-        use(key.pair);
+        use(key.pair, note.address().isDoor());
         return text;
       }
     }
@@ -242,7 +258,9 @@ final class Keyring {
   }
 
   void write(ByteWriter out) {
-    out.writeInt(knownGeneration).writeList(cards, Card::write).writeList(revoked, CardKey::write);
+    out.writeInt(usesOlderCard ? -knownGeneration : knownGeneration)
+        .writeList(cards, Card::write)
+        .writeList(revoked, CardKey::write);
     out.writeList(
         keys,
         (key, _) -> {
@@ -253,7 +271,9 @@ final class Keyring {
   }
 
   void restore(ByteReader in) {
-    knownGeneration = in.readInt();
+    int signed = in.readInt();
+    knownGeneration = Math.abs(signed);
+    usesOlderCard = signed < 0;
     cards.addAll(in.readList(Card::read));
     revoked.addAll(in.readList(CardKey::read));
     for (int left = in.readCount(); left > 0; left--) {

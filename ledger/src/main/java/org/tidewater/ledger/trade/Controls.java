@@ -60,6 +60,17 @@ record Controls(
     return new Result.Accepted(state, false);
   }
 
+  /** For an approval. No copy of that can come as a release, so the reference stays free. */
+  Result lift(PartyRow row) {
+    if (lostWork.barsRelease(row)) {
+      return LostWork.HALF_FOUND;
+    }
+    Control.Hold release = new Control.Hold(row.client(), row.reference(), false);
+    Result result = parties.party(row).changeHold(release, Subtree.WHOLE);
+    context.runErrands();
+    return result;
+  }
+
   Result unknown(Control control, ClientId sender) {
     if (sender.equals(control.client())
         && proposals.hasMove(sender, control.reference(), context.nowMillis())) {

@@ -11,6 +11,9 @@ import org.tidewater.protocol.value.Direction;
 record Departures(
     Context context, Parties parties, PartyTable table, Wakeups wakeups, Archive archive) {
   void finish(PartyRow row, Ending ending) {
+    if (parties.oversight().proposals().stopAny()) {
+      parties.oversight().ended(row.client(), row.reference());
+    }
     retire(row, ending.status() == Status.SETTLED);
     if (!row.holdsSecret() && !row.isShadowed()) {
       parties.dateNotes().end(row, ending.status());

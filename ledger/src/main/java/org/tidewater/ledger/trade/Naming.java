@@ -1,6 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +15,7 @@ import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.matching.Matching;
@@ -277,6 +279,7 @@ public final class Naming implements Principals {
   @Override
   public void paired(long party, HashLock hash, Match.Agreed agreed) {
     PartyRow row = table.get(party);
+    holdIfTooDear(row, agreed.cashUnits());
     parties.setTimer(row, Timers.NEVER);
     table.rehash(row, hash);
     row.agreeOn(agreed.deadline(), agreed.date());
@@ -291,6 +294,18 @@ public final class Naming implements Principals {
       parties.pacer().leave(row, true);
     }
     parties.party(row).advance();
+  }
+
+  private void holdIfTooDear(PartyRow row, long cashUnits) {
+    if (row.paysOtherThan(cashUnits)
+        && parties
+            .oversight()
+            .stopsAt(
+                cashUnits,
+                new Command.Instruct(row.client(), row.reference(), row.order(), null))) {
+      row.setHold(
+          row.hold().awaitingApproval(requireNonNullElse(row.hold().placedBy(), Subtree.WHOLE)));
+    }
   }
 
   @Override

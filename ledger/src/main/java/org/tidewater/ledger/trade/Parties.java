@@ -20,6 +20,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.Holder;
@@ -57,6 +58,7 @@ public final class Parties {
   private final Arrivals arrivals;
   private final Departures departures;
   private @Nullable LostWork lostWork;
+  private @Nullable Oversight oversight;
 
   public Parties(
       Context context,
@@ -154,6 +156,14 @@ public final class Parties {
   /** It is made after this, since a rebuild needs the parties. */
   void consult(LostWork afterRebuilds) {
     lostWork = afterRebuilds;
+  }
+
+  void consult(Oversight ofRequests) {
+    oversight = ofRequests;
+  }
+
+  Oversight oversight() {
+    return requireNonNull(oversight);
   }
 
   LostWork lostWork() {

@@ -78,6 +78,7 @@ public final class Reception implements Clerk {
     this.oversight =
         new Oversight(
             context, journal, credentials, this::isSoAlready, this, rebuild.suspense().moves());
+    parties.consult(oversight);
     Vetting vetting = new Vetting(context, book, parties, archive, credentials);
     this.references = new References(context, parties, archive, lostWork, refusals, amendments);
     this.intake =
@@ -202,6 +203,16 @@ public final class Reception implements Clerk {
   public void markRejected(ClientId client, Reference reference) {
     PartyRow row = requireNonNull(parties.table().find(client, reference));
     parties.party(row).setHold(row.hold().rejected());
+  }
+
+  @Override
+  public Result markApproved(ClientId client, Reference reference) {
+    return controls.lift(requireNonNull(parties.table().find(client, reference)));
+  }
+
+  /** 0.4.0 kept the request of an instruction that had ended unapproved. */
+  public void dropEndedProposals() {
+    proposals().dropWaiting(one -> parties.table().find(one.client(), one.reference()) == null);
   }
 
   public LostWork lostWork() {

@@ -26,6 +26,7 @@ import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.oversight.Actions;
@@ -117,7 +118,9 @@ public final class ApprovalViews {
         switch (proposal.request()) {
           case Command.Cancel(var client, var reference) -> {
             Instruction held = books.lookUp(client, reference);
-            yield held == null || held.standing() == null ? null : text(held.order());
+            yield held == null || held.standing() == null
+                ? null
+                : text(held.order()) + agreedPrice(held);
           }
           case Command.Instruct sent ->
               books.lookUpBriefly(sent.client(), sent.reference()) == null
@@ -143,6 +146,15 @@ public final class ApprovalViews {
                     : words,
                 Instant.ofEpochMilli(proposal.madeMillis()),
                 Instant.ofEpochMilli(proposal.lapsesMillis())));
+  }
+
+  private static String agreedPrice(Instruction held) {
+    Match.Agreed agreed = held.match() == null ? null : held.match().agreed();
+    Split cash = ((Order.Settle) held.order()).cash();
+    return agreed == null || cash == null || agreed.cashUnits() == cash.leg().amount().units()
+        ? ""
+        : "; matched at %s %s"
+            .formatted(Decimals.format(cash.asset(), agreed.cashUnits()), cash.asset().code());
   }
 
   private static String text(Order order) {
