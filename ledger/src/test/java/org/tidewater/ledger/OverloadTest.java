@@ -384,7 +384,6 @@ class OverloadTest {
 
   /** With no ids the same load is an overload even before the spell. */
   @Test
-  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void norDoesEitherWithNoIds() {
     for (boolean ofTheDisks : List.of(false, true)) {
       assertThat(count(afterALongSpellAtAFifth(ofTheDisks, false), OverloadTest::wasLost)).isZero();
@@ -430,7 +429,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, true", "3, true", "2, false", "3, false"})
+  @CsvSource({"2, true", "3, true", "5, true", "2, false", "3, false", "5, false"})
   void norDoesASlowSpellByName(int parts, boolean hasIds) {
     LoadModel model = new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15).byName(hasIds);
 
@@ -459,10 +458,11 @@ class OverloadTest {
     assertThat(count(model, trade -> !trade.isSettled())).isZero();
   }
 
-  @Test
-  void norDoSlowerOnes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoSlowerOnes(boolean ofTheDisks) {
     LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 15).byName(true);
-    model.waitsForDisks = true;
+    model.waitsForDisks = ofTheDisks;
     afterSlowCommits(model, 50);
 
     assertThat(count(model, OverloadTest::wasLost)).isZero();
@@ -497,7 +497,7 @@ class OverloadTest {
     model.offer(0, 26_000);
   }
 
-  private static boolean wasLost(Trade trade) {
+  static boolean wasLost(Trade trade) {
     return trade.isSold && trade.isBought && !trade.isSettled();
   }
 
@@ -514,7 +514,7 @@ class OverloadTest {
     return model;
   }
 
-  private static boolean wasToldLate(Trade trade) {
+  static boolean wasToldLate(Trade trade) {
     return trade.toldMillis != Long.MAX_VALUE && trade.toldMillis > trade.dueMillis + 20_000;
   }
 

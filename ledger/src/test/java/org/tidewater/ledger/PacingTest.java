@@ -165,6 +165,15 @@ class PacingTest {
   }
 
   @Test
+  void theLagOfOneFailoverIsNoReasonToPutOffASaleWithNoId() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, "BETAGB2L"));
+    PartyNames byNotes = new PartyNames(null, new PartyName("beta"), ByName.PLAIN);
+    lagAlpha(300);
+
+    assertThat(net.submit("alpha", sale(10_000).named(byNotes))).isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
   void anOutageThatHasJustEndedIsNoReasonToPutOffAnUrgentSale() {
     endAnOutageOfAlpha();
 

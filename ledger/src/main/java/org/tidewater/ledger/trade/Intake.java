@@ -64,6 +64,9 @@ record Intake(
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
       refusals.note(request, refused);
+      if (refused.reason() == Refusal.OVERLOADED && request.order() instanceof Order.Settle order) {
+        parties.pacer().putOff(order);
+      }
     }
     return result;
   }

@@ -43,7 +43,7 @@ public final class Pacer {
     long millis(Order.Settle order, long nowMillis);
   }
 
-  private record Lane(Route route, Window window, StartLine line, RecentTime settling) {}
+  private record Lane(Route route, Window window, StartLine line, RecentTime settling, Spell spell) {}
 
   /** Parties start in runs, so that a line does not cost a commit for each. */
   private static final long TURN_MILLIS = 20;
@@ -53,10 +53,16 @@ public final class Pacer {
   private static final long LEAST_SHARE = 250;
   private static final long MOST_SHARE = 500;
 
+  /** A long line lets a burst through. In a lasting overload, the waits of two sides by name add up. */
+  private static final long PERCENT_IF_IT_LASTS = 40;
+
   /** One that has a ticket has a counterparty waiting, so it is the last to be refused. */
   private static final long SHARE_WITH_A_TICKET = 600;
 
   private static final long MOST_MARGINS_AT_A_LAST_CALL = 4;
+
+  /** In a row, by READY on a deep route. */
+  private static final long COMMITS_A_TRADE = 16;
 
   private static final long MOST_LAGS_A_TRADE = 20;
 
@@ -65,6 +71,9 @@ public final class Pacer {
 
   /** A wait counts so many times over, since a slower network slows notes and attempts alike. */
   private static final long CAUTION_WITH_NOTES = 4;
+
+  /** A spell of lag is expected to go on for so many times its age. */
+  private static final long SPELLS_TO_COME = 2;
 
   private static final long LONG_AGO_MILLIS = 1;
 
@@ -88,7 +97,7 @@ public final class Pacer {
     lanes =
         Stream.of(Route.values())
             .map(route ->
-                new Lane(route, new Window(context.ladder()), new StartLine(), new RecentTime()))
+                new Lane(route, new Window(context.ladder()), new StartLine(), new RecentTime(), new Spell()))
             .toList();
   }
 
@@ -119,8 +128,12 @@ public final class Pacer {
 
   private boolean isOn(Lane lane, Ahead ahead, long nowMillis) {
     return isQueueing(lane, ahead, nowMillis)
-        || lane.window().isAfterOverload(nowMillis)
+        || mayHaveRefused(lane, nowMillis)
         || lane.window().isSlow(nowMillis);
+  }
+
+  private static boolean mayHaveRefused(Lane lane, long nowMillis) {
+    return lane.window().isAfterOverload(nowMillis) || lane.spell().leavesAWake(nowMillis);
   }
 
   private static boolean isQueueing(Lane lane, Ahead ahead, long nowMillis) {
@@ -142,9 +155,9 @@ public final class Pacer {
       return true;
     } else if (needsNotes && leftMillis < millisByNotes(lane, order, nowMillis)) {
       return false;
-    } else if (lane.window().isAfterOverload(nowMillis)
+    } else if (mayHaveRefused(lane, nowMillis)
         && leftMillis
-            < (order.byName() == null ? 2 : 3) * context.ladder().longestAttemptMillis() / 4) {
+            < millisInACrowd(order)) {
       // The refused come back together, and bring the queue back. By name they may need notes too.
       return false;
     } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
@@ -158,9 +171,23 @@ public final class Pacer {
     long before = ahead.trades() + lane.line().countBefore(dueMillis);
     boolean isFirst =
         before == 0 && (order.byName() == null || !lane.window().isAfterOverload(nowMillis));
+    boolean lasts = byName != null && lane.window().hasLongBeenOverloaded(nowMillis);
     long takesMillis = isFirst ? 0 : lane.window().millisBehind(before);
     return (needsNotes ? CAUTION_WITH_NOTES : 1) * takesMillis * 1_000
-        < leftMillis * shareOf(order);
+        < leftMillis * shareOf(order) * (lasts ? PERCENT_IF_IT_LASTS : 100) / 100;
+  }
+
+  private long millisInACrowd(Order.Settle order) {
+    return (order.byName() == null ? 2 : 3) * context.ladder().longestAttemptMillis() / 4;
+  }
+
+  /** The log has refused it. One that only the wake kept out must not prolong the wake. */
+  void putOff(Order.Settle order) {
+    long expiryMillis = context.headroom().expiryMillis(order.scope(), order.latestDeadline());
+    Lane lane = lane(routeOf(order));
+    if (lane.window().isBusy() && expiryMillis - context.nowMillis() >= millisInACrowd(order)) {
+      lane.spell().putOff(expiryMillis, context.nowMillis());
+    }
   }
 
   /** With less time than this, an instruction would probably expire before it had settled. */
@@ -170,9 +197,17 @@ public final class Pacer {
     if (waitMillis == 0 && lane.window().calmMillis() >= ladder.longestAttemptMillis()) {
       return ladder.shortestAttemptMillis() / 2;
     }
-    return ladder.shortestAttemptMillis()
+    return (waitMillis > ladder.hopMillis() ? ladder.longestAttemptMillis() / 2 : ladder.shortestAttemptMillis())
         + CAUTION_WITH_NOTES * waitMillis
-        + Math.min(LAGS_BY_NOTES * lag.millis(lane.route()), 2 * ladder.longestAttemptMillis());
+        + Math.min(millisOfLags(lane, nowMillis), 2 * ladder.longestAttemptMillis());
+  }
+
+  /** At a busy ledger a lag is likely to grow. At a light one a new lag is likely to be a failover's. */
+  private long millisOfLags(Lane lane, long nowMillis) {
+    long lagMillis = lag.millis(lane.route());
+    return lane.window().isBusy()
+        ? 2 * LAGS_BY_NOTES * lagMillis
+        : Math.min(LAGS_BY_NOTES * lagMillis, lagMillis + SPELLS_TO_COME * lane.spell().ageMillis(nowMillis));
   }
 
   /** The first sign of a queue. By the time that it is plain, too many may be on their way. */
@@ -333,10 +368,19 @@ public final class Pacer {
                 lag.millis(lane.route()),
                 lag.queueMillis(lane.route()),
                 lane.line().size());
+        noteSpell(lane, millis);
         if (mayBeRefusing(lane)) {
           lane.window().noteOverload(millis);
         }
       }
+    }
+  }
+
+  private void noteSpell(Lane lane, long millis) {
+    long lagMillis = lag.millis(lane.route());
+    boolean holdsBack = lane.window().isQueue(lagMillis) || !lane.line().isEmpty();
+    if (holdsBack || 2 * lagMillis >= context.ladder().hopMillis()) {
+      lane.spell().note(millis, holdsBack && lane.window().isBusy(), advancedMillis);
     }
   }
 
@@ -363,10 +407,11 @@ public final class Pacer {
   private boolean isLastCall(Lane lane) {
     Ladder ladder = context.ladder();
     PartyRow first = table.at(lane.line().first());
+    long commitMillis = lane.spell().commitMillis();
     long leftMillis =
         context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
-    return leftMillis < ladder.longestAttemptMillis() / 3
-        && lag.queueMillis(lane.route()) < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
+    return leftMillis < Math.max(ladder.longestAttemptMillis() / 3, COMMITS_A_TRADE * commitMillis)
+        && lag.queueMillis(lane.route()) - commitMillis < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
   }
 
   long nextTimerMillis() {
@@ -376,6 +421,13 @@ public final class Pacer {
       }
     }
     return Timers.NEVER;
+  }
+
+  Section spellsSection() {
+    return Section.flat(
+        "spells",
+        out -> lanes.forEach(lane -> lane.spell().write(out)),
+        in -> lanes.forEach(lane -> lane.spell().restore(in)));
   }
 
   Section section() {

@@ -282,7 +282,8 @@ final class StartGate {
             out -> crowds.values().forEach(crowd -> crowd.writeStandingLag(out)),
             in -> crowds.values().forEach(crowd -> crowd.restoreStandingLag(in))),
         Section.flat("starting-pace", pace::write, pace::restore),
-        pacer.section());
+        pacer.section(),
+        pacer.spellsSection());
   }
 
   private Relay relay(Tree tree) {

@@ -116,6 +116,16 @@ final class Window {
     return isTested ? LAGS_A_TRADE * queueMillis : 0;
   }
 
+  /** Whether many are open, and many have lately settled. */
+  boolean isBusy() {
+    return open > FEW && earned() > FEW;
+  }
+
+  /** For four seconds, which is longer than a burst takes to come in. */
+  boolean hasLongBeenOverloaded(long nowMillis) {
+    return aftermathUntilMillis - nowMillis > MOST_MARGINS_OF_AFTERMATH * marginMillis - AFTERMATH_TIMES * SECOND_MILLIS;
+  }
+
   boolean hasQueue(long nowMillis) {
     return nowMillis < queueUntilMillis;
   }

@@ -1,0 +1,125 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.LoadModel.Bottleneck;
+import org.tidewater.ledger.LoadModel.Trade;
+
+/**
+ * The loads that {@link OverloadTest} sends only by ticket, with common ids and without. A trade may
+ * be refused, but one that both sides have entered must settle.
+ */
+class OverloadByNameTest {
+  @ParameterizedTest
+  @CsvSource({
+    "CASH_ROOT, true",
+    "CASH_ROOT, false",
+    "LONG_TURNS, true",
+    "LONG_TURNS, false",
+    "BUYERS_CUSTODIAN, true",
+    "BUYERS_CUSTODIAN, false"
+  })
+  void aLastRetryAfterAStallIsNotTakenWithTooLittleTime(Bottleneck bottleneck, boolean hasIds) {
+    LoadModel model = new LoadModel(6, bottleneck, 1_000, 15).byName(hasIds);
+    model.restsTogether = true;
+    model.offer(850, 2_300);
+    model.stallAll(850, 2_000);
+    model.offer(850, 12_000);
+
+    assertNoneIsLostOrLate(model);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallThatLeavesTheHostsAtHalfSpeed(boolean hasIds) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 1_000, 15).byName(hasIds);
+    model.restsTogether = true;
+    model.offer(500, 4_000);
+    model.stall("cust0", 500, 3_000);
+    model.slowSpell(2, 500, 10_000);
+    model.offer(500, 12_000);
+
+    assertNoneIsLostOrLate(model);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailoverOfTheCashRoot(boolean hasIds) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 2_000, 15).byName(hasIds);
+    model.offer(1_000, 2_000);
+    model.stall("C", 1_000, 1_000);
+    model.offer(1_000, 3_000);
+
+    assertNoneIsLostOrLate(model);
+  }
+
+  /** A dated trade needs notes even if it has an id. */
+  @Test
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void aDateThatOpensOnANetworkThatOthersOverload() {
+   for (boolean hasIds : List.of(false, true)) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 500, 15).byName(hasIds);
+    var _ = model.addDate(1_000, 1, 4_000);
+    model.offer(1_000, 19_000);
+
+    assertNoneIsLostOrLate(model);
+}
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BUYERS_BANK, 6, true",
+    "BUYERS_BANK, 6, false",
+    "BUYERS_CUSTODIAN, 3, true",
+    "BUYERS_CUSTODIAN, 6, false"
+  })
+  void aFloodOfABuyingBranch(Bottleneck bottleneck, int times, boolean hasIds) {
+    LoadModel model = new LoadModel(2, bottleneck, 500, 15).byName(hasIds);
+    model.offer(times * 500, 26_000);
+
+    assertNoneIsLostOrLate(model);
+  }
+
+  @Test
+  @ExpectedToFail(value = "first-second-of-a-flood", withExceptions = AssertionError.class)
+  void evenAtSixTimesWhatItsCustodianCanCarry() {
+    aFloodOfABuyingBranch(Bottleneck.BUYERS_CUSTODIAN, 6, true);
+  }
+
+  @Test
+  void oneInWhichMostSellersAreAway() {
+    floodWithMostSellersAway(true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void andThatWithNoIds() {
+    floodWithMostSellersAway(false);
+  }
+
+  private static void floodWithMostSellersAway(boolean hasIds) {
+    LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, 200, 15).byName(hasIds);
+    model.absentSellers = 90;
+    model.offer(1_200, 26_000);
+
+    assertNoneIsLostOrLate(model);
+  }
+
+  private static void assertNoneIsLostOrLate(LoadModel model) {
+    model.offer(0, 22_000);
+
+    assertThat(model.trades.stream().filter(Trade::isSettled).count()).isPositive();
+    assertThat(model.trades.stream().filter(OverloadTest::wasToldLate).count()).as("late").isZero();
+    assertThat(
+            model.trades.stream()
+                .filter(trade -> OverloadTest.wasLost(trade) && !trade.sale.held())
+                .count())
+        .as("lost")
+        .isZero();
+  }
+}
