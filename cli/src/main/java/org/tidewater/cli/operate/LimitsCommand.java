@@ -1,4 +1,5 @@
 package org.tidewater.cli.operate;
+import java.util.ArrayList;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -78,14 +79,17 @@ public final class LimitsCommand extends LedgerCommand {
     // All are dialled first, since a check keeps the room only for a while.
     List<Boolean> listening = addresses.stream().map(LimitsCommand::listens).toList();
     try (Connector connector = new Connector(1)) {
+      List<LedgerClient> checked = new ArrayList<>();
+      List<Integer> missing = new ArrayList<>();
       for (int replica = 0; replica < addresses.size(); replica++) {
         LedgerClient client = connector.client(profile, once.pinnedTo(replica));
-        if (!listening.get(replica) || !prepare(client, replica, memoryMib)) {
-          System.err.printf(
-              "Replica %d is not at %s, so its heap is not checked.%n",
-              replica, addresses.get(replica));
+        if (listening.get(replica) && prepare(client, replica, memoryMib)) {
+          checked.add(client);
+        } else {
+          missing.add(replica);
         }
       }
+      missing.forEach(replica -> passOver(replica, addresses.get(replica), checked));
     }
   }
 
@@ -105,10 +109,19 @@ public final class LimitsCommand extends LedgerCommand {
       if (refusal.wasReplied()
           || waited.compareTo(SILENCE) >= 0
           || waited.compareTo(timeout()) >= 0) {
-        throw unsure(replica, refusal);
+        throw unsure(replica, refusal.wasReplied() ? refusal.error().message() : "it gave no answer");
       }
       return false;
     }
+  }
+
+  /** It may be out of only the operator's reach, so its peers are asked. */
+  private static void passOver(int replica, String address, List<LedgerClient> peers) {
+    if (peers.stream()
+        .anyMatch(peer -> peer.membership().peers().join().hosts().get(replica).connected())) {
+      throw unsure(replica, "its peers reach it, but it is not at the profile's " + address);
+    }
+    System.err.printf("Replica %d is not at %s, so its heap is not checked.%n", replica, address);
   }
 
   /** A paused process answers nothing, but its machine still takes a connection. */
@@ -122,12 +135,11 @@ public final class LimitsCommand extends LedgerCommand {
     }
   }
 
-  private static ApiException unsure(int replica, ApiException refusal) {
+  private static ApiException unsure(int replica, String why) {
     return new ApiException(
         ErrorCode.UNAVAILABLE,
         null,
         "nothing was raised, since replica %d runs but cannot check its heap: %s; try again, or stop it first"
-            .formatted(
-                replica, refusal.wasReplied() ? refusal.error().message() : "it gave no answer"));
+            .formatted(replica, why));
   }
 }

@@ -190,7 +190,6 @@ class PackedProcessesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "raise-skips-unreachable-replica", withExceptions = AssertionError.class)
   void aRaiseIsRefusedWhileARunningReplicaIsOutOfTheOperatorsReach() throws IOException {
     try (Socket unheard = new Socket()) {
       unheard.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

@@ -100,7 +100,7 @@ class ShortOfMemoryTest {
   }
 
   @Test
-  void withTooLittleForItsConnectionsAProcessWarnsAndThenHaltsAndLosesNothing() throws Exception {
+  void withTooLittleForItsConnectionsAProcessWarnsAndClosesSomeAndGoesOn() throws Exception {
     LedgerClient alder = start("-XX:MaxDirectMemorySize=5m");
     alder.open("main").join();
     assertThat(network.processes().getFirst().log())
@@ -122,11 +122,11 @@ class ShortOfMemoryTest {
       }
     }
 
-    connectUntilAllHalt();
-    for (NodeProcess process : network.processes()) {
-      assertThat(process.log()).content().contains("halted", "direct buffer memory");
-      process.kill();
-    }
+    holdMoreBuffersThanThereIsRoomFor();
+    assertAnotherLedgerTakesWork();
+    network.checkNoneCrashed();
+
+    network.processes().forEach(NodeProcess::kill);
     startWith("-XX:MaxDirectMemorySize=48m");
     assertThat(acknowledged).isNotEmpty();
     acknowledged.stream()
@@ -136,21 +136,19 @@ class ShortOfMemoryTest {
   }
 
   /** Each connection sends all but the last byte of a TLS record, which waits in a buffer. */
-  private void connectUntilAllHalt() throws IOException, InterruptedException {
+  private void holdMoreBuffersThanThereIsRoomFor() throws IOException {
     byte[] unfinished = Arrays.copyOf(new byte[] {0x16, 3, 3, 0x40, 0}, 5 + 0x4000 - 1);
     for (String address : network.profile(new LedgerName("alder")).addresses()) {
       URI replica = URI.create("https://" + address);
-      try {
-        for (int count = 0; count < 500; count++) {
+      for (int count = 0; count < 500; count++) {
+        try {
           sockets.add(new Socket(replica.getHost(), replica.getPort()));
           sockets.getLast().getOutputStream().write(unfinished);
+        } catch (SocketException _) {
+          // The replica has closed it.
         }
-      } catch (SocketException _) {
-        // It has halted already.
       }
     }
-    Polling.KEEN.await(
-        () -> halted().equals(network.processes()) ? Optional.empty() : Optional.of("every halt"));
   }
 
   private boolean hasHalted() {

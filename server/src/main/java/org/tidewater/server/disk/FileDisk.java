@@ -130,7 +130,8 @@ final class FileDisk implements Disk {
       hold();
       byte[] bytes = new byte[length];
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
-      while (buffer.hasRemaining()) {
+      while (buffer.position() < length) {
+        buffer.limit(Math.min(length, buffer.position() + CALL_BYTES));
         if (around(() -> channel.read(buffer, offset + buffer.position())) < 0) {
           throw new EOFException("a read went past the end of a file");
         }
@@ -142,7 +143,8 @@ final class FileDisk implements Disk {
     public void write(long offset, ByteBuffer bytes) throws IOException {
       hold();
       long origin = offset - bytes.position();
-      while (bytes.hasRemaining()) {
+      for (int end = bytes.limit(); bytes.position() < end; ) {
+        bytes.limit(Math.min(end, bytes.position() + CALL_BYTES));
         during(() -> channel.write(bytes, origin + bytes.position()));
       }
     }

@@ -130,6 +130,7 @@ public final class EventLoop implements AutoCloseable {
             .group(netty)
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.ALLOCATOR, SocketBuffers.OF_PEERS)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(initializer(onAccept))
@@ -146,6 +147,7 @@ public final class EventLoop implements AutoCloseable {
     return new Bootstrap()
         .group(netty)
         .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.ALLOCATOR, SocketBuffers.OF_PEERS)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.SO_KEEPALIVE, true)
         .option(

@@ -37,7 +37,7 @@ public final class MemoryBudget {
   /** A body takes several times its size once it is read, and the room may fill twice over. */
   private static final int REQUEST_PARTS = 24;
 
-  /** With less, no refusal could keep a busy process from halting, and a quiet one runs well. */
+  /** With less, a busy process has to close connections, and a quiet one runs well. */
   private static final int SAFE_DIRECT_MIB = 48;
 
   /** What a lease is for. */
@@ -235,7 +235,7 @@ public final class MemoryBudget {
     return (heapMib << 20) / 2;
   }
 
-  /** What all credentials' requests may hold. Their bodies and replies wait in direct memory. */
+  /** What all credentials' requests may hold. Their replies wait in direct memory. */
   public long requestBytes() {
     return ((directMib >= SAFE_DIRECT_MIB ? Math.min(heapMib, directMib) : heapMib) << 20)
         / REQUEST_PARTS;
@@ -245,7 +245,7 @@ public final class MemoryBudget {
     return directMib >= SAFE_DIRECT_MIB
         ? Optional.empty()
         : Optional.of(
-            "this process has %d MiB of direct memory, and may halt under load; put -XX:MaxDirectMemorySize=%dm or more in %s"
+            "this process has %d MiB of direct memory, and may close connections under load; put -XX:MaxDirectMemorySize=%dm or more in %s"
                 .formatted(directMib, SAFE_DIRECT_MIB, Heap.JVM_OPTIONS));
   }
 }

@@ -1,4 +1,5 @@
 package org.tidewater.server.peer;
+import io.netty.channel.ChannelException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -47,7 +48,7 @@ final class FrameWriter {
     byte[] greeting = hello.encode();
     var _ =
         channel.writeAndFlush(
-            channel.alloc().directBuffer().writeInt(greeting.length).writeBytes(greeting));
+            channel.alloc().heapBuffer().writeInt(greeting.length).writeBytes(greeting));
   }
 
   void write(byte kind, byte[] body) {
@@ -58,13 +59,13 @@ final class FrameWriter {
     if (direct) {
       try {
         writeDirectly(kind, bodies);
-      } catch (IOException e) {
+      } catch (IOException | ChannelException e) {
         channel.pipeline().fireExceptionCaught(e);
       }
       return;
     }
     int bytes = bodies.stream().mapToInt(body -> HEAD_BYTES + body.length).sum();
-    ByteBuf frames = channel.alloc().directBuffer(bytes);
+    ByteBuf frames = channel.alloc().heapBuffer(bytes);
     bodies.forEach(body -> frames.writeInt(1 + body.length).writeByte(kind).writeBytes(body));
     var _ = channel.writeAndFlush(frames);
   }

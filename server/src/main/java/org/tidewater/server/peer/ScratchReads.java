@@ -1,4 +1,5 @@
 package org.tidewater.server.peer;
+import org.tidewater.server.trust.NodeTls;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -25,7 +26,7 @@ final class ScratchReads extends SslHandler {
   private boolean wentUsualWay;
 
   private ScratchReads(SSLEngine engine) {
-    super(engine);
+    super(engine, NodeTls.PEER_HANDSHAKES);
   }
 
   /** Call it on the channel's thread. */

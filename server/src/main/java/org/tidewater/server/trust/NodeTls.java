@@ -1,4 +1,7 @@
 package org.tidewater.server.trust;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import org.tidewater.server.loop.SocketBuffers;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
@@ -36,6 +39,10 @@ import org.tidewater.server.config.NodeConfig;
 public final class NodeTls {
   private static final String PROTOCOL = "TLSv1.3";
 
+  // A handshake takes milliseconds, and anybody can ask for one, so none is worked out on a loop.
+  public static final Executor PEER_HANDSHAKES = oneThread("handshakes-of-peers");
+  private static final Executor CLIENT_HANDSHAKES = oneThread("handshakes-of-clients");
+
   /** A Java server takes no more from whoever dials it. */
   private static final int MAX_PEER_CHAIN = 8;
 
@@ -70,6 +77,10 @@ public final class NodeTls {
     certificateFile = folder.resolve(certificate);
     keyFile = folder.resolve(privateKey);
     contexts = load();
+  }
+
+  private static Executor oneThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name).factory());
   }
 
   /** Reads the files again, on any thread. If they will not do, the old certificate stays. */
@@ -172,7 +183,8 @@ public final class NodeTls {
   public ChannelPipeline secure(Channel client) {
     Contexts now = contexts;
     closeAt(client, now.certificate().getNotAfter().toInstant());
-    return client.pipeline().addLast(now.api().newHandler(client.alloc()));
+    client.config().setAllocator(SocketBuffers.OF_CLIENTS);
+    return client.pipeline().addLast(now.api().newHandler(client.alloc(), CLIENT_HANDSHAKES));
   }
 
   /** The one that this process presents now. */
