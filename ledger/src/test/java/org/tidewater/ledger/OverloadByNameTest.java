@@ -1,4 +1,5 @@
 package org.tidewater.ledger;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
