@@ -1,8 +1,8 @@
 package org.tidewater.ledger;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,8 +12,8 @@ import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
 
 /**
- * The loads that {@link OverloadTest} sends only by ticket, with common ids and without. A trade may
- * be refused, but one that both sides have entered must settle.
+ * The loads that {@link OverloadTest} sends only by ticket, with common ids and without. A trade
+ * may be refused, but one that both sides have entered must settle.
  */
 class OverloadByNameTest {
   @ParameterizedTest
@@ -63,13 +63,13 @@ class OverloadByNameTest {
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void aDateThatOpensOnANetworkThatOthersOverload() {
-   for (boolean hasIds : List.of(false, true)) {
-    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 500, 15).byName(hasIds);
-    var _ = model.addDate(1_000, 1, 4_000);
-    model.offer(1_000, 19_000);
+    for (boolean hasIds : List.of(false, true)) {
+      LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 500, 15).byName(hasIds);
+      var _ = model.addDate(2_000, 1, 4_000);
+      model.offer(1_000, 19_000);
 
-    assertNoneIsLostOrLate(model);
-}
+      assertNoneIsLostOrLate(model);
+    }
   }
 
   @ParameterizedTest

@@ -170,7 +170,8 @@ class PacingTest {
     PartyNames byNotes = new PartyNames(null, new PartyName("beta"), ByName.PLAIN);
     lagAlpha(300);
 
-    assertThat(net.submit("alpha", sale(10_000).named(byNotes))).isInstanceOf(Result.Accepted.class);
+    assertThat(net.submit("alpha", sale(10_000).named(byNotes)))
+        .isInstanceOf(Result.Accepted.class);
   }
 
   @Test

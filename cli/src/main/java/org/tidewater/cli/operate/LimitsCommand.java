@@ -1,10 +1,10 @@
 package org.tidewater.cli.operate;
-import java.util.ArrayList;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +109,8 @@ public final class LimitsCommand extends LedgerCommand {
       if (refusal.wasReplied()
           || waited.compareTo(SILENCE) >= 0
           || waited.compareTo(timeout()) >= 0) {
-        throw unsure(replica, refusal.wasReplied() ? refusal.error().message() : "it gave no answer");
+        throw unsure(
+            replica, refusal.wasReplied() ? refusal.error().message() : "it gave no answer");
       }
       return false;
     }

@@ -43,7 +43,8 @@ public final class Pacer {
     long millis(Order.Settle order, long nowMillis);
   }
 
-  private record Lane(Route route, Window window, StartLine line, RecentTime settling, Spell spell) {}
+  private record Lane(
+      Route route, Window window, StartLine line, RecentTime settling, Spell spell) {}
 
   /** Parties start in runs, so that a line does not cost a commit for each. */
   private static final long TURN_MILLIS = 20;
@@ -53,7 +54,9 @@ public final class Pacer {
   private static final long LEAST_SHARE = 250;
   private static final long MOST_SHARE = 500;
 
-  /** A long line lets a burst through. In a lasting overload, the waits of two sides by name add up. */
+  /**
+   * A long line lets a burst through. In a lasting overload, the waits of two sides by name add up.
+   */
   private static final long PERCENT_IF_IT_LASTS = 40;
 
   /** One that has a ticket has a counterparty waiting, so it is the last to be refused. */
@@ -97,7 +100,12 @@ public final class Pacer {
     lanes =
         Stream.of(Route.values())
             .map(route ->
-                new Lane(route, new Window(context.ladder()), new StartLine(), new RecentTime(), new Spell()))
+                new Lane(
+                    route,
+                    new Window(context.ladder()),
+                    new StartLine(),
+                    new RecentTime(),
+                    new Spell()))
             .toList();
   }
 
@@ -155,9 +163,7 @@ public final class Pacer {
       return true;
     } else if (needsNotes && leftMillis < millisByNotes(lane, order, nowMillis)) {
       return false;
-    } else if (mayHaveRefused(lane, nowMillis)
-        && leftMillis
-            < millisInACrowd(order)) {
+    } else if (mayHaveRefused(lane, nowMillis) && leftMillis < millisInACrowd(order)) {
       // The refused come back together, and bring the queue back. By name they may need notes too.
       return false;
     } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
@@ -197,17 +203,24 @@ public final class Pacer {
     if (waitMillis == 0 && lane.window().calmMillis() >= ladder.longestAttemptMillis()) {
       return ladder.shortestAttemptMillis() / 2;
     }
-    return (waitMillis > ladder.hopMillis() ? ladder.longestAttemptMillis() / 2 : ladder.shortestAttemptMillis())
+    return (waitMillis > ladder.hopMillis()
+            ? ladder.longestAttemptMillis() / 2
+            : ladder.shortestAttemptMillis())
         + CAUTION_WITH_NOTES * waitMillis
         + Math.min(millisOfLags(lane, nowMillis), 2 * ladder.longestAttemptMillis());
   }
 
-  /** At a busy ledger a lag is likely to grow. At a light one a new lag is likely to be a failover's. */
+  /**
+   * At a busy ledger a lag is likely to grow. At a light one a new lag is likely to be a
+   * failover's.
+   */
   private long millisOfLags(Lane lane, long nowMillis) {
     long lagMillis = lag.millis(lane.route());
     return lane.window().isBusy()
         ? 2 * LAGS_BY_NOTES * lagMillis
-        : Math.min(LAGS_BY_NOTES * lagMillis, lagMillis + SPELLS_TO_COME * lane.spell().ageMillis(nowMillis));
+        : Math.min(
+            LAGS_BY_NOTES * lagMillis,
+            lagMillis + SPELLS_TO_COME * lane.spell().ageMillis(nowMillis));
   }
 
   /** The first sign of a queue. By the time that it is plain, too many may be on their way. */
@@ -411,7 +424,8 @@ public final class Pacer {
     long leftMillis =
         context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
     return leftMillis < Math.max(ladder.longestAttemptMillis() / 3, COMMITS_A_TRADE * commitMillis)
-        && lag.queueMillis(lane.route()) - commitMillis < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
+        && lag.queueMillis(lane.route()) - commitMillis
+            < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
   }
 
   long nextTimerMillis() {

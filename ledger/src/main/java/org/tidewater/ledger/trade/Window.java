@@ -123,7 +123,8 @@ final class Window {
 
   /** For four seconds, which is longer than a burst takes to come in. */
   boolean hasLongBeenOverloaded(long nowMillis) {
-    return aftermathUntilMillis - nowMillis > MOST_MARGINS_OF_AFTERMATH * marginMillis - AFTERMATH_TIMES * SECOND_MILLIS;
+    return aftermathUntilMillis - nowMillis
+        > MOST_MARGINS_OF_AFTERMATH * marginMillis - AFTERMATH_TIMES * SECOND_MILLIS;
   }
 
   boolean hasQueue(long nowMillis) {

@@ -28,6 +28,9 @@ import org.tidewater.server.disk.DiskFailedException.Action;
  * file is held from when its contents are first used, so one that is not the host's never is.
  */
 final class FileDisk implements Disk {
+  /** The JDK copies each call's bytes to direct memory, and each thread keeps that buffer. */
+  private static final int CALL_BYTES = 128 << 10;
+
   /** Only a snapshot grows past this. */
   private static final long LARGE_BYTES = 32 << 20;
 

@@ -1,9 +1,9 @@
 package org.tidewater.server.loop;
-import org.tidewater.server.config.Heap;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelException;
+import org.tidewater.server.config.Heap;
 
 /**
  * A bounded pool for connections' buffers. Only bytes that a socket has just given, or has yet to

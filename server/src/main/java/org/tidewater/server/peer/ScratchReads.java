@@ -1,5 +1,4 @@
 package org.tidewater.server.peer;
-import org.tidewater.server.trust.NodeTls;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
+import org.tidewater.server.trust.NodeTls;
 
 /**
  * The TLS of an accepted connection. It decrypts from and to the thread's {@link Scratch}, and

@@ -1,7 +1,4 @@
 package org.tidewater.server.trust;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import org.tidewater.server.loop.SocketBuffers;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
@@ -23,6 +20,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -34,6 +33,7 @@ import org.tidewater.api.operator.Certificates;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.loop.SocketBuffers;
 
 /** One host's TLS 1.3 contexts. A new certificate serves the connections that are made after it. */
 public final class NodeTls {
