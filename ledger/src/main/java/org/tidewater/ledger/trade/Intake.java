@@ -64,9 +64,6 @@ record Intake(
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
       refusals.note(request, refused);
-      if (refused.reason() == Refusal.OVERLOADED && request.order() instanceof Order.Settle order) {
-        parties.pacer().putOff(order);
-      }
     }
     return result;
   }
@@ -88,6 +85,10 @@ record Intake(
     HashLock drawn = hashOfSecret(request);
     Optional<Result.Refused> refused = lostWork.check(vetting, request, drawn, context.nowMillis());
     if (refused.isPresent()) {
+      if (refused.get().reason() == Refusal.OVERLOADED
+          && request.order() instanceof Order.Settle order) {
+        parties.pacer().putOff(order);
+      }
       return refused.get();
     }
     Instruction state = carryOut(request, drawn);
