@@ -15,8 +15,10 @@ Also, a replica that was cut off before a listing gave that 400 to a copy of a t
 
 ## Fix
 
-A replica reads a fraction of an ISIN that it has not listed with the decimals that it needs, for JSON and files alike, and the ledger judges it. An unlisted ISIN is refused for good. One that is listed with other decimals is put off before its reference is looked at, so the next copy is read by the list and known for a repeat.
+A replica reads a fraction of an ISIN that it has not listed with the decimals that it needs, and the ledger judges it. An unlisted ISIN is refused for good. One that is listed with other decimals is put off before its reference is looked at, so the next copy is read by the list and known for a repeat.
 Comparing repeats by their shortest decimals would have changed the bytes of tickets and secrets, so that was not tried.
+
+**Open for files.** Passing their rows on too was tried, and a tester showed that it was worse. A file with the whole quantities `1.500` and `3.000` was no longer refused whole, so 3 shares were instructed for the price of 3,000. A file is again judged by the replica's list. A late copy of it can act after the listing, under its own references.
 
 The cost: such a refusal now uses up its reference.
 

@@ -72,6 +72,32 @@ class RebuildOpenMatchesTest extends RebuildFixture {
   }
 
   @Test
+  void anAmendmentDoesNotReviveWhatItsCancelHasOvertaken() {
+    send("alpha", side("alpha", deadline, 0, 0));
+    Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));
+    rebuildTogether(List.of("alpha"));
+    net.apply("alpha", new Command.Cancel(CLIENT, TRADE));
+
+    assertThat(net.apply("alpha", amended)).isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void anAcceptanceTakesItsOwnSaleThoughItsNumberNowMeansAnother() {
+    send("alpha", held(side("alpha", deadline, 0, 0)));
+    Command.Instruct purchase = send("beta", side("beta", deadline, 0, 0));
+    net.apply(
+        "alpha",
+        new Command.Instruct(
+            CLIENT, new Reference("twin"), side("alpha", deadline, 0, 0), net.drawSecret()));
+    rebuildTogether(List.of("beta"));
+    net.pass(10_000);
+    long twins = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
+
+    net.apply("beta", purchase.with(side("beta", deadline, 0, twins)));
+    assertItSettlesOnceReleased("beta");
+  }
+
+  @Test
   void aCancelEndsWhatItsCounterpartyHasEndedLongAgo() {
     send("alpha", held(side("alpha", deadline, 0, 0)));
     send("beta", side("beta", deadline, 0, 0));

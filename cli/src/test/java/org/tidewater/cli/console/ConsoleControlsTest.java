@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.Keys;
 import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.InstructionRequest;
@@ -109,6 +110,18 @@ class ConsoleControlsTest extends ConsoleFixture {
       }
       live.awaitWhole();
     }
+  }
+
+  @Test
+  void enterOnAMenuSendsNothing() {
+    desk("menu");
+    startInstruction("Sell", "not-yet", "menu/main");
+    browser.driver.executeScript(
+        "document.addEventListener('submit', () => (window.wasSent = true))");
+
+    browser.find("#instruct [name=internal]").sendKeys(Keys.ENTER);
+
+    assertThat(browser.driver.executeScript("return window.wasSent")).isNull();
   }
 
   @ParameterizedTest

@@ -24,9 +24,6 @@ public interface ApiRules {
    */
   Asset security(String isin);
 
-  /** The same, with the decimals that this quantity needs if it is for the ledger to judge them. */
-  Asset security(String isin, @Nullable String quantity);
-
   /** 0 for a bad code, which gets an error of its own. */
   default int decimalsOf(String isin) {
     try {
@@ -40,6 +37,8 @@ public interface ApiRules {
 
   /** Whether the ledger's cards show that these do not name one counterparty. */
   boolean areTwoParties(String name, String other, List<String> noCodes);
+
+  boolean isOnACard(String name);
 
   /** Whether a longer account starts with this one, and its sender could use both. */
   boolean startsAnotherAccount(String account);

@@ -70,6 +70,7 @@ final class ColumnLayout {
   private final int[] unitsPositions;
   private final int[] otherNamePositions;
   private final int[] firmNamePositions;
+  private final int[] codePositions;
   private final int tradeDatePosition;
 
   ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
@@ -96,6 +97,7 @@ final class ColumnLayout {
     faceAmountPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isFaceAmount(name(at)));
     unitsPositions = positionsOf(Column.QUANTITY, at -> ColumnSynonyms.isUnits(name(at)));
     otherNamePositions = positionsOf(Column.COUNTERPARTY, at -> uses.get(at) == Use.ECHO);
+    codePositions = positionsOf(Column.COUNTERPARTY, at -> !ColumnSynonyms.isFirmName(name(at)));
     firmNamePositions = positionsOf(Column.COUNTERPARTY, at -> ColumnSynonyms.isFirmName(name(at)));
 
     lastRead = Collections.max(positions.values());
@@ -148,7 +150,8 @@ final class ColumnLayout {
 
   /** Those of its names that a title says are no codes. BARCLAYS has the shape of a BIC. */
   List<String> firmNames(List<String> cells) {
-    return filled(cells, firmNamePositions);
+    List<String> codes = filled(cells, codePositions);
+    return filled(cells, firmNamePositions).stream().filter(name -> !codes.contains(name)).toList();
   }
 
   private static List<String> filled(List<String> cells, int[] positions) {

@@ -120,6 +120,18 @@ final class InstructionDraft {
     return false;
   }
 
+  private void preferTheNameOnACard(ApiRules rules) {
+    if (!otherNames.isEmpty() && !rules.isOnACard(requireNonNull(get(Column.COUNTERPARTY)))) {
+      List<String> names = new ArrayList<>(otherNames);
+      names.add(requireNonNull(get(Column.COUNTERPARTY)));
+      names.stream()
+          .filter(rules::isOnACard)
+          .findFirst()
+          .ifPresent(name -> values.put(Column.COUNTERPARTY, name));
+      otherNames = names;
+    }
+  }
+
   boolean isInBlock() {
     return Boolean.parseBoolean(get(Column.BLOCK));
   }
@@ -153,7 +165,7 @@ final class InstructionDraft {
     check(Column.COMMON_ID, Encoding::refuseGarbled);
     check(Column.TICKET, Ticket::parse);
     check(Column.SETTLEMENT_DATE, SettlementDay::parse);
-    checkLeg(Column.ISIN, isin -> rules.security(isin, get(Column.QUANTITY)), Column.QUANTITY);
+    checkLeg(Column.ISIN, rules::security, Column.QUANTITY);
     checkKindOfQuantity(rules);
     checkLeg(Column.CURRENCY, AssetCodes::currency, Column.AMOUNT);
     if (has(Column.ISIN) || has(Column.QUANTITY)) {
@@ -161,6 +173,7 @@ final class InstructionDraft {
     }
     if (faults.isEmpty() && has(Column.COUNTERPARTY) && request().goesByName()) {
       whenByName.run();
+      preferTheNameOnACard(rules);
     }
     if (!faults.isEmpty() || !otherFaults.isEmpty()) {
       return null;

@@ -129,7 +129,8 @@ public final class Matching {
     int pair = own.pair();
     own.setOffer(hash);
     listings.change(own, State.OPEN, hash);
-    Listing accepted = allegement(pair, allegement);
+    // After a loss its number may mean another, but its own ticket has been kept for it.
+    Listing accepted = listings.reservedFor(own) == null ? allegement(pair, allegement) : null;
     if (accepted != null && !own.isIssuer() && choices.mayTake(own, accepted)) {
       take(own, accepted);
     } else {

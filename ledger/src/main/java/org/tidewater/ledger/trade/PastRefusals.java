@@ -75,14 +75,6 @@ final class PastRefusals {
     }
   }
 
-  /** Whether its reference is barred only because another version came after its deadline. */
-  boolean wasTooLate(Command.Instruct amendment) {
-    StoredRefusal latest = archive.latestRefusal(Subject.of(amendment));
-    return latest != null
-        && latest.answer().reason() == Refusal.DEADLINE_TOO_NEAR
-        && latest.content() != contentOf(amendment.order());
-  }
-
   /** A number that was never given out shows nothing of when its request was sent. */
   private boolean isNewTry(Command.Instruct request, StoredRefusal latest) {
     return latest.number() <= request.afterRefusal()

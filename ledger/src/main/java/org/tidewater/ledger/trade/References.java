@@ -3,6 +3,7 @@ package org.tidewater.ledger.trade;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -77,7 +78,11 @@ record References(
             : archive.find(request.client(), request.reference(), enough);
     if (earlier == null && context.isInQuarantine() && !isKnown(request)) {
       // An amendment is whole, and its first version may be too late to be sent again.
-      return refusals.wasTooLate(request) ? whyNotNow() : whyBarred(request);
+      Result.Refused first =
+          refusals.binding(Subject.reference(request.client(), request.reference()));
+      return first != null && first.reason() == Refusal.REFERENCE_CONTROLLED
+          ? first
+          : whyBarred(request);
     } else if (Amendments.concern(earlier, request.order())) {
       Result answer = amendments.answer(earlier, open, request.order());
       return answer != null ? answer : whyBarred(request);
@@ -94,12 +99,8 @@ record References(
 
   private @Nullable Result whyBarred(Command.Instruct request) {
     Result.Refused bound = refusals.binding(request);
-    return bound != null ? bound : whyNotNow();
-  }
-
-  private @Nullable Result whyNotNow() {
     Refusal stop = whyStopped();
-    return stop == null ? null : new Result.Refused(stop, Field.NONE);
+    return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
   }
 
   /** A desk that is told only of "a different instruction" would send this one again as new. */

@@ -287,19 +287,16 @@ final class Vetting {
       ClientId client, Order.Settle order, Counterparty other) {
     long allegement = requireNonNull(order.byName()).allegement();
     // After a loss, the number may be one that the lost books gave.
+    if (allegement == 0 || context.isInQuarantine()) {
+      return PASSED;
+    }
     List<Field> differences =
-        allegement == 0 || context.isInQuarantine()
-            ? List.of()
-            : parties
-                .naming()
-                .matching()
-                .differences(other.number(), allegement, MatchTerms.of(order));
+        parties.naming().matching().differences(other.number(), allegement, MatchTerms.of(order));
     if (differences == null
         || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);
     }
-    if (allegement != 0
-        && differences.isEmpty()
+    if (differences.isEmpty()
         && order.amendment() == 0
         && parties.naming().matching().isDisputed(other.number(), allegement)) {
       return refuse(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT);

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
-import org.tidewater.api.text.Decimals;
 import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Reference;
@@ -23,7 +22,6 @@ import org.tidewater.protocol.value.Ticket;
 
 /** Holds a file's rows to the same rules as the API's JSON. */
 public final class FileRules implements ApiRules {
-  private final boolean isAtALedger;
   private final InstrumentList listed;
   private final BusinessCalendar calendar;
   private final Predicate<AccountPath> startsAnother;
@@ -42,21 +40,14 @@ public final class FileRules implements ApiRules {
   }
 
   public FileRules(InstrumentList listed, Predicate<AccountPath> startsAnother) {
-    this(
-        listed,
-        BusinessCalendar.ALWAYS_OPEN,
-        startsAnother,
-        () -> new Directory(0, 0, List.of()),
-        false);
+    this(listed, BusinessCalendar.ALWAYS_OPEN, startsAnother, () -> new Directory(0, 0, List.of()));
   }
 
   public FileRules(
       InstrumentList listed,
       BusinessCalendar calendar,
       Predicate<AccountPath> startsAnother,
-      Supplier<Directory> directory,
-      boolean isAtALedger) {
-    this.isAtALedger = isAtALedger;
+      Supplier<Directory> directory) {
     this.directory = directory;
     this.listed = listed;
     this.calendar = calendar;
@@ -80,22 +71,25 @@ public final class FileRules implements ApiRules {
   }
 
   @Override
-  public Asset security(String isin, @Nullable String quantity) {
-    return Orders.scaled(
-        AssetCodes.isin(isin), listed, isAtALedger ? Decimals.places(quantity) : 0);
-  }
-
-  @Override
   public boolean isFaceAmount(String isin) {
     return listed.isFaceAmount(isin);
   }
 
   @Override
-  public synchronized boolean areTwoParties(String name, String other, List<String> noCodes) {
+  public boolean areTwoParties(String name, String other, List<String> noCodes) {
+    return parties().areTwo(name, other, noCodes);
+  }
+
+  @Override
+  public boolean isOnACard(String name) {
+    return parties().has(name);
+  }
+
+  private synchronized KnownParties parties() {
     if (parties == null) {
       parties = new KnownParties(directory.get());
     }
-    return parties.areTwo(name, other, noCodes);
+    return parties;
   }
 
   @Override

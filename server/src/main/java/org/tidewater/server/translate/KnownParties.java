@@ -13,6 +13,7 @@ import org.tidewater.protocol.value.PartyName;
 /** Which names a ledger's cards give to which counterparty. */
 public final class KnownParties {
   private static final List<Pattern> KINDS_OF_CODE = List.of(PartyCodes.BIC, PartyCodes.LEI);
+  private static final Pattern IN_ONE_CASE = Pattern.compile("[A-Z0-9]+|[a-z0-9]+");
   private static final int BIC_OF_FIRM = 8;
   private static final int BIC_WITH_BRANCH = 11;
 
@@ -46,9 +47,13 @@ public final class KnownParties {
         : second != null && !noCodes.contains(name) && lacksCode(second, name);
   }
 
+  public boolean has(String name) {
+    return cards.containsKey(PartyName.key(name));
+  }
+
   private boolean lacksCode(Set<String> card, String name) {
     String code = PartyName.key(name);
-    return name.chars().allMatch(Character::isLetterOrDigit)
+    return IN_ONE_CASE.matcher(name).matches()
         && PartyCodes.isCode(code)
         && !(code.length() == BIC_WITH_BRANCH && card.contains(code.substring(0, BIC_OF_FIRM)))
         && KINDS_OF_CODE.stream()

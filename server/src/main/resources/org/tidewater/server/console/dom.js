@@ -38,14 +38,14 @@ export function say(place, message) {
 
 /** Runs `action` with the form's values, and shows its error at the field. Meanwhile the form is locked, so a result is of what it shows. */
 export function onSubmit(form, action) {
-  form.addEventListener('keydown', pressOwnButton);
   form.addEventListener('submit', async (event) => {
     event.preventDefault();
-    if (form.ariaBusy === 'true') return;
+    const button = buttonMeant(form, event.submitter);
+    if (form.ariaBusy === 'true' || button?.checkVisibility() === false) return;
     const typed = Object.fromEntries(new FormData(form));
     clearProblem(form);
     const unlock = lock(form);
-    const [{ reason: error }] = await Promise.allSettled([action(typed, event.submitter?.value)]);
+    const [{ reason: error }] = await Promise.allSettled([action(typed, button?.value)]);
     unlock();
     if (!error) return;
     showResult(form);
@@ -60,12 +60,10 @@ export function onSubmit(form, action) {
 }
 
 /** A form may have several actions, and Enter would press the first. A field belongs to the button after it. */
-function pressOwnButton(event) {
-  if (event.key !== 'Enter' || event.isComposing || !event.target.matches('input:not([type=file]), select')) return;
-  event.preventDefault();
-  const controls = [...event.currentTarget.elements];
-  const button = controls.slice(controls.indexOf(event.target)).find(({ type }) => type === 'submit');
-  if (button?.checkVisibility()) event.currentTarget.requestSubmit(button);
+function buttonMeant(form, pressed) {
+  const controls = [...form.elements];
+  const focus = controls.indexOf(document.activeElement);
+  return (focus >= 0 && controls.slice(focus).find(({ type }) => type === 'submit')) || pressed;
 }
 
 export const labelOf = (input) => input?.labels?.[0]?.firstChild.textContent.trim();

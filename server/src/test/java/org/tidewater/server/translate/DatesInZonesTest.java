@@ -126,8 +126,7 @@ class DatesInZonesTest {
 
   @Test
   void aFileTakesItsTicketsDeadlineOnlyOnItsLocalDay() {
-    FileRules files =
-        new FileRules(InstrumentList.NONE, rules.calendar(), _ -> false, () -> null, true);
+    FileRules files = new FileRules(InstrumentList.NONE, rules.calendar(), _ -> false, () -> null);
     for (int hour = -3; hour < 28; hour++) {
       Ticket ticket = order(receipt(null, at(hour).toString())).ticketFor(HASH);
       assertThat(files.endOfDayUnless(ticket, SettlementDate.ofDay(DAY.toEpochDay())) == null)

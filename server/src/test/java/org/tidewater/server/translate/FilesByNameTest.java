@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,18 +125,34 @@ class FilesByNameTest {
         .containsEntry("by_name", "false");
   }
 
-  @Test
-  void aFirmsNameIsNotTakenForAnotherBic() {
+  @ParameterizedTest
+  @CsvSource({
+    "BARCGB22, BARCLAYS, '', true",
+    "Barclays, '', BARCGB22, true",
+    "Barclays Bank PLC, '', BARCGB22, true",
+    "birch, OTHRGB2L, OTHRGB2L, false"
+  })
+  void aFirmsNameIsToldFromItsBic(String party, String name, String bic, boolean isOne) {
     Directory cards = new Directory(1, 1, List.of(entry("birch", "BARCGB22")));
     FileRules rules =
-        new FileRules(
-            InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards, true);
+        new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards);
     byte[] file =
-        csv(HEADER + ",Counterparty Name", SALE.replace("Birch", "BARCGB22") + ",BARCLAYS")
+        csv(
+                HEADER + ",Counterparty Name,Counterparty BIC,common_id",
+                String.join(",", SALE.replace("Birch", party), name, bic, "X"))
             .getBytes(UTF_8);
+    Supplier<String> counterparty =
+        () ->
+            InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1)
+                .getFirst()
+                .instruction()
+                .counterparty();
 
-    assertThat(InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1))
-        .hasSize(1);
+    if (isOne) {
+      assertThat(counterparty.get()).isEqualTo("BARCGB22");
+    } else {
+      assertThatThrownBy(counterparty::get).hasMessageContaining("not one party");
+    }
   }
 
   @Test
@@ -173,8 +190,7 @@ class FilesByNameTest {
     Directory cards =
         new Directory(1, 1, List.of(entry("birch", "BRCHGB2L"), entry("cedar", "CEDRGB2L")));
     FileRules rules =
-        new FileRules(
-            InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards, true);
+        new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards);
     byte[] file =
         csv(HEADER + ",Counterparty BIC", SALE.replace("Birch", name) + "," + bic).getBytes(UTF_8);
 
