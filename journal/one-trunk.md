@@ -29,7 +29,7 @@ The session and the body's number are sealed but not sent. That leaves 97 bytes,
 
 **Cards.** 0.4.0 refuses a card with a new field, and two cards that share a key or an alias. So the institution's key goes in an alias, masked with the card's own key. 0.4.0 takes such a card and keeps the alias, and no stored layout changed.
 
-**Who has which card.** A ledger that began under 0.4.0 cannot know whether a counterparty holds its old card. So it keeps the pair's own channel and door, and calls once on the trunk. The first parcel that arrives moves the pair for good.
+**Who has which card.** A ledger that began under 0.4.0 cannot know whether a counterparty holds its old card. So it keeps the pair's own channel and door, and calls once on the trunk. The first parcel that arrives moves the pair. We first made that final, and [a rebuild undid it at one end](bugs/rebuild-forgets-move-to-trunk.md).
 That is also why the pool stays, though we had hoped to delete it: it is all that protects a pair whose other side runs 0.4.0.
 
 ## A wrong guess

@@ -52,7 +52,8 @@ import org.tidewater.protocol.value.Ticket;
  * equal.
  */
 class OnePartyTest {
-  private static final List<String> OTHERS = List.of("beta", "gamma", "delta");
+  /** Two traders share a counterparty, or a channel for each pair would pass. */
+  private static final List<String> OTHERS = List.of("beta", "gamma", "beta");
   private static final List<String> INSIDE = List.of("alpha", "fund1", "fund2", "deep");
 
   private enum Way {
@@ -77,8 +78,8 @@ class OnePartyTest {
     }
   }
 
-  private static final List<String> OF_A_HOUSE =
-      new Run().outside("alpha/house/1 alpha/house/1 alpha/house/1");
+  private static final String A_HOUSE = "alpha/house/1 alpha/house/1 alpha/house/1";
+  private static final List<String> OF_A_HOUSE = new Run().outside(A_HOUSE, List.of(Start.values()));
 
   @ParameterizedTest
   @ValueSource(
@@ -92,7 +93,15 @@ class OnePartyTest {
     assertThat(String.join(" ", OF_A_HOUSE))
         .contains("alpha>cust1 Note", "alpha>bank1 Lock", "Refunded", "bid");
 
-    List<String> seen = new Run().outside(traders);
+    assertIsAsOfAHouse(new Run().outside(traders, List.of(Start.values())));
+  }
+
+  @Test
+  void norDoesItShowWhetherASideIsHeldOrShort() {
+    assertIsAsOfAHouse(new Run().outside(A_HOUSE, List.of(Start.FIRST, Start.SECOND, Start.SHORT, Start.HELD)));
+  }
+
+  private static void assertIsAsOfAHouse(List<String> seen) {
     for (int line = 0; line < OF_A_HOUSE.size(); line++) {
       assertThat(seen.get(line)).isEqualTo(OF_A_HOUSE.get(line));
     }
@@ -109,29 +118,51 @@ class OnePartyTest {
                 "alpha cust1 bank1",
                 "beta M C",
                 "gamma M C",
-                "delta M C",
+                
                 "fund1 alpha alpha",
                 "fund2 alpha alpha",
                 "deep fund2 fund2"));
     private final List<String> seen = new ArrayList<>();
     private int references;
 
-    List<String> outside(String traders) {
+    List<String> outside(String traders, List<Start> starts) {
       net.bids = true;
       Iterator<String> others = OTHERS.iterator();
       for (Trader trader : Stream.of(traders.split(" ", -1)).map(Trader::parse).toList()) {
         Pair pair = new Pair(trader, others.next());
         look("cards");
         for (Way way : Way.values()) {
-          for (Start start : Start.values()) {
+          for (Start start : starts) {
             for (Side side : Side.values()) {
-              pair.trade(way, start, side);
-              look(way + " " + start + " " + side);
+              pair.trade(way, start, side, 20_000, 20_000);
+              look(way + " " + starts.indexOf(start) + " " + side);
             }
           }
         }
+        pair.trade(Way.NOTES, Start.FIRST, Side.RECEIVE, 200, 20);
+        look("a price that no one account of a block could absorb");
+        tradeInsideByName(trader.ledger());
+        look("a trade inside");
+        net.reopenMail("cust1", "M");
+        net.pass(10_000);
+        look("the depository's rebuild");
       }
       return seen;
+    }
+
+    private void tradeInsideByName(String fund) {
+      if (fund.equals("alpha")) {
+        return;
+      }
+      Cards.exchange(net, fund, "alpha");
+      ByName terms = new ByName(new CommonId("inside"), 0, 0, 0);
+      for (Side side : Side.values()) {
+        List<String> parties = side == Side.DELIVER ? List.of(fund, "alpha") : List.of("alpha", fund);
+        net.submit(
+            parties.getFirst(),
+            new Order.Settle(side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
+                .named(new PartyNames(null, new PartyName(parties.getLast()), terms)));
+      }
     }
 
     private void look(String after) {
@@ -164,6 +195,8 @@ class OnePartyTest {
         case Message.Lock lock ->
             " " + lock.terms() + lock.via().isPresent() + (lock.tag().isPresent() ? " bid" : "");
         case Message.Settled settled -> " " + settled.balance();
+        case Message.Box box -> box.address().isDoor() ? " door" : "";
+        case Message.Note note -> note.address().isDoor() ? " door" : "";
         case Message.Probe probe -> " " + probe;
         default -> "";
       };
@@ -173,13 +206,14 @@ class OnePartyTest {
     private final class Pair {
       private final Trader trader;
       private final String other;
+      private final String desk = "desk" + references;
       private final Grant grant;
 
       Pair(Trader trader, String other) {
         this.trader = trader;
         this.other = other;
         this.grant =
-            CredentialsTest.grant(other, other, Rights.TRADER, trader.isDesk() ? other : null);
+            CredentialsTest.grant(desk, desk, Rights.TRADER, trader.isDesk() ? desk : null);
         net.apply(trader.ledger(), new Access.Issue(grant));
         // A pause is drawn afresh by each ledger, and PauseTest judges it.
         net.apply(
@@ -194,7 +228,7 @@ class OnePartyTest {
 
       private Stream<AccountPath> accounts() {
         return IntStream.range(0, trader.accounts())
-            .mapToObj(n -> new AccountPath(other + "/a" + n));
+            .mapToObj(n -> new AccountPath(desk + "/a" + n));
       }
 
       private Split spread(Asset asset, long units) {
@@ -205,12 +239,12 @@ class OnePartyTest {
                 .toList());
       }
 
-      void trade(Way way, Start start, Side side) {
+      void trade(Way way, Start start, Side side, long ourCents, long theirCents) {
         Order.Settle ours =
             new Order.Settle(
                     side,
                     spread(SHARE, 20),
-                    spread(EURO, 20_000),
+                    spread(EURO, ourCents),
                     net.in(60_000),
                     Scope.NETWORK,
                     0,
@@ -220,7 +254,7 @@ class OnePartyTest {
             new Order.Settle(
                 side == Side.DELIVER ? Side.RECEIVE : Side.DELIVER,
                 split(SHARE, 20),
-                split(EURO, 20_000),
+                split(EURO, theirCents),
                 ours.deadline(),
                 Scope.NETWORK,
                 0,

@@ -1,5 +1,10 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.Address;
+import org.tidewater.ledger.tape.HeapShelf;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.table.Salt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -241,6 +246,67 @@ class TrunkTest {
     net.instruct("beta", saleTo("alpha"));
     net.pass(500);
     assertThat(allegedAt("alpha")).isEqualTo(2);
+  }
+
+  @Test
+  void aLateCardIsAnsweredAtOnce() {
+    Cards.exchange(net, "alpha", "beta");
+    Cards.add(net, "beta", Cards.newest(net, "deep"));
+    net.instruct("beta", saleTo("deep"));
+    net.pass(25_000);
+
+    Cards.add(net, "deep", Cards.newest(net, "beta"));
+    net.pass(100);
+
+    assertThat(allegedAt("deep")).isEqualTo(1);
+  }
+
+  @Test
+  void aRebuiltFundThatAddsALostCardAgainIsToldWhatIsOpen() {
+    Cards.exchange(net, "alpha", "beta");
+    net.withTwin("fund1").forEach(copy -> copy.counterparties().rebuilt());
+    Correspondent beta = new Correspondent(net, "beta");
+
+    Cards.exchange(net, "beta", "fund1");
+    net.pass(3_000);
+
+    assertThat(beta.heard).containsExactly("fund1 restarted");
+  }
+
+  @Test
+  void aPairLeavesTheTrunkIfOneSideCallsAtItsDoorAndDoesNotAnswerOnTheTrunk() {
+    net = network();
+    Cards.exchange(net, "alpha", "beta");
+    net.pass(3_000);
+    List<byte[]> backup = net.ledgers.get("alpha").snapshot();
+    Cards.withInstitutionKeys(net);
+    Cards.exchange(net, "alpha", "beta");
+    net.instruct("beta", saleTo("alpha"));
+    net.pass(5_000);
+
+    // Only its mail goes back, so that no link needs a rebuild.
+    Ledger old = Ledger.restore(net.ledgers.get("alpha").config(), backup, new HeapShelf(), Salt.NONE);
+    LedgerName custodian = new LedgerName("cust1");
+    Link link = old.links().get(custodian);
+    long passedOn = link.sent();
+    old.apply(net.nowMillis, new Command.Tick());
+    old.counterparties().rebuilt();
+    net.tamper = hop -> {
+      if (hop.toString().equals("cust1>alpha Note")) {
+        old.apply(net.nowMillis, new Command.Deliver(custodian, link.received() + 1, List.of(hop.message()), 0));
+        return new Message.Shut(new Address(0));
+      }
+      return hop.message();
+    };
+    for (int step = 0; step < 200; step++) {
+      old.apply(net.nowMillis, new Command.Tick());
+      while (passedOn < link.sent()) {
+        net.forge("alpha", "cust1", link.after(passedOn++, 1).getFirst());
+      }
+      net.pass(100);
+    }
+
+    assertThat(old.allegements(0, 10)).hasSize(1);
   }
 
   private int allegedAt(String ledger) {

@@ -25,6 +25,7 @@ import org.tidewater.protocol.wire.MalformedException;
 final class Circuit implements Conduit {
   private static final int FIRST_CALL_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 4;
+  private static final int PATIENCE_MILLIS = 6_000;
   private static final int BACKLOG_LASTS_MILLIS = 2_000;
 
   private enum Signal {
@@ -65,6 +66,9 @@ final class Circuit implements Conduit {
   private long heardMillis;
   private int failures;
   private long retryMillis = Timers.NEVER;
+
+  /** When it leaves the pair to its own channel again, unless its call has been answered. */
+  private long yieldsMillis = Timers.NEVER;
 
   Circuit(Post post, Switchboard switchboard, int number, CardKey institution) {
     this.post = post;
@@ -154,17 +158,17 @@ final class Circuit implements Conduit {
     callAgain();
   }
 
-  /** Takes over from the pair's own channel, for good. */
+  /** Takes over from the pair's own channel. */
   void use() {
     if (isInUse) {
       return;
     }
     isInUse = true;
     counterparty.setLevel(Math.max(counterparty.level(), Dialect.PRIVATE_LEVEL));
-    keys.shutDoors();
     if (post.closeChannel(counterparty.number())) {
       probe();
-      insist();
+      hasSpoken = true;
+      planRetry();
       startOver();
     }
   }
@@ -229,7 +233,29 @@ final class Circuit implements Conduit {
     post.timers.set(counterparty.number(), millis, counterparty.number());
   }
 
+  /** The counterparty may have been rebuilt from before it had this ledger's new card. */
+  void calledAtTheDoor() {
+    yieldsMillis = Math.min(yieldsMillis, post.context.nowMillis() + PATIENCE_MILLIS);
+    if (!isCalling) {
+      renew();
+    }
+    insist();
+  }
+
+  private void yieldToChannel() {
+    isInUse = false;
+    yieldsMillis = Timers.NEVER;
+    dropUnsent();
+    Channel channel = post.channel(counterparty.number());
+    channel.renew();
+    channel.advance();
+  }
+
   void retry() {
+    if (yieldsMillis <= post.context.nowMillis()) {
+      yieldToChannel();
+      return;
+    }
     if (onTheirWay == 0 && counterparty.isLive()) {
       keys.tryAnother();
       failures++;
@@ -343,6 +369,7 @@ final class Circuit implements Conduit {
 
   private void connect() {
     isCalling = false;
+    yieldsMillis = Timers.NEVER;
     planRetry();
     unsent.forEach(this::write);
     dropUnsent();
@@ -360,7 +387,7 @@ final class Circuit implements Conduit {
               .writeInt(theirBacklog)
               .writeLong(heardMillis)
               .writeInt(failures);
-          out.writeInt(counterparty.level()).writeLong(retryMillis);
+          out.writeInt(counterparty.level()).writeLong(retryMillis).writeLong(yieldsMillis);
         }),
         out -> out.writeList(waiting, (body, _) -> out.writeBytes(body)));
   }
@@ -382,6 +409,7 @@ final class Circuit implements Conduit {
     failures = in.readInt();
     counterparty.setLevel(in.readInt());
     retryMillis = in.readLong();
+    yieldsMillis = in.readLong();
     if (isInUse) {
       retryAt(retryMillis);
     }

@@ -31,6 +31,9 @@ final class Circuits implements Switchboard.Owner {
    */
   private int reviewed;
 
+  /** If so, a card that seems new may have had a session, so each new circuit calls. */
+  private boolean wasRebuilt;
+
   Circuits(Post post, Links links, IntSupplier oldestGeneration) {
     this.post = post;
     this.oldestGeneration = oldestGeneration;
@@ -63,6 +66,7 @@ final class Circuits implements Switchboard.Owner {
       return;
     }
     boolean hasMoved = circuit != null && !circuit.institution.equals(theirs);
+    boolean mustCall = hasMoved || (circuit == null && wasRebuilt);
     if (circuit == null || hasMoved) {
       drop(contact);
       circuit = new Circuit(post, switchboard, contact.number, theirs);
@@ -77,8 +81,11 @@ final class Circuits implements Switchboard.Owner {
     } else if (!circuit.isInUse()) {
       circuit.probe();
     }
-    if (hasMoved) {
+    if (mustCall && circuit.isInUse()) {
       circuit.renew();
+    }
+    if (!needsDoors(contact)) {
+      contact.keys.shutDoors();
     }
   }
 
@@ -86,10 +93,9 @@ final class Circuits implements Switchboard.Owner {
     return key.isOnAllCardsFrom(oldestGeneration.getAsInt());
   }
 
-  /** A sibling's door serves only to show what it is to one that has a card without the key. */
+  /** They are for a counterparty that holds a card without the key, or goes back to one. */
   boolean needsDoors(Contact contact) {
-    return contact.circuitInUse() == null
-        && !(post.siblings.include(contact.number) && isOnOwnCards());
+    return !isOnOwnCards() || (contact.circuitInUse() == null && !post.siblings.include(contact.number));
   }
 
   /** Its next card may be another ledger's. */
@@ -117,6 +123,11 @@ final class Circuits implements Switchboard.Owner {
     } else {
       review(post.contact(reviewed + 1));
     }
+  }
+
+  void rebuilt() {
+    wasRebuilt = true;
+    forgotten();
   }
 
   /** This ledger or its parent was rebuilt. */
@@ -185,7 +196,7 @@ final class Circuits implements Switchboard.Owner {
       }
     }
     return Frozen.inOrder(
-        Frozen.copyOf(out -> key.write(out.writeInt(reviewed))),
+        Frozen.copyOf(out -> key.write(out.writeInt(reviewed).writeBoolean(wasRebuilt))),
         switchboard.freeze(),
         switchboard.trunks.freeze(),
         out -> out.writeList(all, (circuit, _) -> circuit.writeTo(out)));
@@ -193,6 +204,7 @@ final class Circuits implements Switchboard.Owner {
 
   private void restore(ByteReader in) {
     reviewed = in.readInt();
+    wasRebuilt = in.readBoolean();
     key.restore(in);
     switchboard.restore(in);
     switchboard.trunks.restore(in);

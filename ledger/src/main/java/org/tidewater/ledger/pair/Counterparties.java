@@ -318,7 +318,7 @@ public final class Counterparties {
     post.loans.doubt();
     trunks.renewChannels();
     post.renewChannels();
-    circuits.forgotten();
+    circuits.rebuilt();
   }
 
   public void runTimers() {

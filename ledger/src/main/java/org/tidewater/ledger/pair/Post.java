@@ -162,9 +162,18 @@ final class Post {
   }
 
   void receive(int number, Message.Note note) {
-    if (!(openConduit(number) instanceof Channel channel)) {
-      return;
+    switch (openConduit(number)) {
+      case Channel channel -> receive(number, channel, note);
+      case Circuit circuit -> {
+        if (note.address().isDoor()
+            && contact(number).keys.all().anyMatch(key -> ciphers.open(key.inward(), note) != null)) {
+          circuit.calledAtTheDoor();
+        }
+      }
     }
+  }
+
+  private void receive(int number, Channel channel, Message.Note note) {
     boolean isCall = note.address().isDoor();
     if (!isCall) {
       channel.usedUp(note.address());

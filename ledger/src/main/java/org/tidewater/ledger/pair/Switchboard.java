@@ -90,6 +90,9 @@ final class Switchboard {
       house.sendUp(new Message.Join(route.circuit(), route.institution()));
     } else {
       trunks.open(route.institution());
+      if (trunks.takeMissed(route.circuit())) {
+        tell(route.circuit(), Fate.FORGOTTEN);
+      }
     }
   }
 

@@ -1,8 +1,10 @@
 package org.tidewater.ledger.pair;
 
+import java.util.LinkedHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
@@ -22,6 +24,7 @@ final class Trunks implements Counterparties.Listener {
 
   private static final int MOST = 16_384;
   private static final int MOST_QUEUED = 64 * Conduit.MOST_QUEUED;
+  private static final int MOST_MISSED = 1_024;
   private static final PartyName NAME = new PartyName("trunk");
 
   /** Each institution is a contact here, whose one card has that institution's key. */
@@ -30,6 +33,9 @@ final class Trunks implements Counterparties.Listener {
   private final InstitutionKey key;
   private final Switchboard switchboard;
   private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
+
+  /** Circuits whose parcels came before anybody here had joined them, the oldest first. */
+  private final SequencedSet<Long> missed = new LinkedHashSet<>();
 
   Trunks(Post pairs, InstitutionKey key, Switchboard switchboard) {
     this.post = new Post(pairs, LABELS, MOST_QUEUED);
@@ -87,7 +93,15 @@ final class Trunks implements Counterparties.Listener {
           new Parcel.Postmark(from.level(), post.channel(from.number()).theirBacklog()));
     } else if (parcel.kind() != Parcel.Kind.RETURN) {
       var _ = send(keyOf(from), parcel.returned());
+      if (missed.add(circuit) && missed.size() > MOST_MISSED) {
+        missed.removeFirst();
+      }
     }
+  }
+
+  /** True once. Its caller would otherwise try again only after many seconds. */
+  boolean takeMissed(long circuit) {
+    return missed.remove(circuit);
   }
 
   @Override
@@ -113,11 +127,12 @@ final class Trunks implements Counterparties.Listener {
 
   Frozen freeze() {
     return Frozen.inOrder(
-        Frozen.copyOf(out -> out.writeLong(post.doorsMillis)), post.freezeContacts());
+        Frozen.copyOf(out -> out.writeLong(post.doorsMillis).writeList(missed, (circuit, _) -> out.writeLong(circuit))), post.freezeContacts());
   }
 
   void restore(ByteReader in) {
     post.doorsMillis = in.readLong();
+    missed.addAll(in.readList(ByteReader::readLong));
     post.restoreContacts(in, each -> byKey.put(each.keys.cards().getFirst().key(), each));
   }
 }

@@ -371,7 +371,7 @@ public sealed interface Message {
       TAKEN,
       /** Some that this circuit sent may be lost. */
       LOST,
-      /** A ledger on the way was rebuilt, so even some that were sent to it may be lost. */
+      /** Even some that were sent to it may be lost, in a rebuild or before it joined. */
       FORGOTTEN
     }
   }
