@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
@@ -54,6 +55,7 @@ import org.tidewater.protocol.value.Ticket;
 class OnePartyTest {
   /** Two traders share a counterparty, or a channel for each pair would pass. */
   private static final List<String> OTHERS = List.of("beta", "gamma", "beta");
+
   private static final List<String> INSIDE = List.of("alpha", "fund1", "fund2", "deep");
 
   private enum Way {
@@ -79,7 +81,8 @@ class OnePartyTest {
   }
 
   private static final String A_HOUSE = "alpha/house/1 alpha/house/1 alpha/house/1";
-  private static final List<String> OF_A_HOUSE = new Run().outside(A_HOUSE, List.of(Start.values()));
+  private static final List<String> OF_A_HOUSE =
+      new Run().outside(A_HOUSE, List.of(Start.values()));
 
   @ParameterizedTest
   @ValueSource(
@@ -98,7 +101,8 @@ class OnePartyTest {
 
   @Test
   void norDoesItShowWhetherASideIsHeldOrShort() {
-    assertIsAsOfAHouse(new Run().outside(A_HOUSE, List.of(Start.FIRST, Start.SECOND, Start.SHORT, Start.HELD)));
+    assertIsAsOfAHouse(
+        new Run().outside(A_HOUSE, List.of(Start.FIRST, Start.SECOND, Start.SHORT, Start.HELD)));
   }
 
   private static void assertIsAsOfAHouse(List<String> seen) {
@@ -118,7 +122,6 @@ class OnePartyTest {
                 "alpha cust1 bank1",
                 "beta M C",
                 "gamma M C",
-                
                 "fund1 alpha alpha",
                 "fund2 alpha alpha",
                 "deep fund2 fund2"));
@@ -139,7 +142,7 @@ class OnePartyTest {
             }
           }
         }
-        pair.trade(Way.NOTES, Start.FIRST, Side.RECEIVE, 200, 20);
+        pair.trade(Way.COMMON_ID, Start.FIRST, Side.RECEIVE, 200, 20);
         look("a price that no one account of a block could absorb");
         tradeInsideByName(trader.ledger());
         look("a trade inside");
@@ -157,10 +160,12 @@ class OnePartyTest {
       Cards.exchange(net, fund, "alpha");
       ByName terms = new ByName(new CommonId("inside"), 0, 0, 0);
       for (Side side : Side.values()) {
-        List<String> parties = side == Side.DELIVER ? List.of(fund, "alpha") : List.of("alpha", fund);
+        List<String> parties =
+            side == Side.DELIVER ? List.of(fund, "alpha") : List.of("alpha", fund);
         net.submit(
             parties.getFirst(),
-            new Order.Settle(side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
+            new Order.Settle(
+                    side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
                 .named(new PartyNames(null, new PartyName(parties.getLast()), terms)));
       }
     }

@@ -95,7 +95,8 @@ final class Circuits implements Switchboard.Owner {
 
   /** They are for a counterparty that holds a card without the key, or goes back to one. */
   boolean needsDoors(Contact contact) {
-    return !isOnOwnCards() || (contact.circuitInUse() == null && !post.siblings.include(contact.number));
+    return !isOnOwnCards()
+        || (contact.circuitInUse() == null && !post.siblings.include(contact.number));
   }
 
   /** Its next card may be another ledger's. */

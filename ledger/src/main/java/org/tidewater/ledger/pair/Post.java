@@ -166,7 +166,10 @@ final class Post {
       case Channel channel -> receive(number, channel, note);
       case Circuit circuit -> {
         if (note.address().isDoor()
-            && contact(number).keys.all().anyMatch(key -> ciphers.open(key.inward(), note) != null)) {
+            && contact(number)
+                .keys
+                .all()
+                .anyMatch(key -> ciphers.open(key.inward(), note) != null)) {
           circuit.calledAtTheDoor();
         }
       }

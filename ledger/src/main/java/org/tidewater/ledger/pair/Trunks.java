@@ -1,7 +1,7 @@
 package org.tidewater.ledger.pair;
 
-import java.util.LinkedHashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -127,7 +127,10 @@ final class Trunks implements Counterparties.Listener {
 
   Frozen freeze() {
     return Frozen.inOrder(
-        Frozen.copyOf(out -> out.writeLong(post.doorsMillis).writeList(missed, (circuit, _) -> out.writeLong(circuit))), post.freezeContacts());
+        Frozen.copyOf(out ->
+            out.writeLong(post.doorsMillis)
+                .writeList(missed, (circuit, _) -> out.writeLong(circuit))),
+        post.freezeContacts());
   }
 
   void restore(ByteReader in) {
