@@ -1,5 +1,6 @@
 package org.tidewater.ledger.section;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
@@ -24,6 +25,8 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record Section(String tag, Supplier<Frozen> freezer, Consumer<ByteReader> restorer) {
   private static final JsonSetter.Value EMPTY = JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY);
+  private static final JsonInclude.Value UNLESS_ZERO =
+      JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_DEFAULT);
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -31,6 +34,9 @@ public record Section(String tag, Supplier<Frozen> freezer, Consumer<ByteReader>
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .withConfigOverride(List.class, list -> list.setNullHandling(EMPTY))
           .withConfigOverride(Map.class, map -> map.setNullHandling(EMPTY))
+          .withConfigOverride(long.class, number -> number.setIncludeAsProperty(UNLESS_ZERO))
+          .withConfigOverride(int.class, number -> number.setIncludeAsProperty(UNLESS_ZERO))
+          .withConfigOverride(boolean.class, flag -> flag.setIncludeAsProperty(UNLESS_ZERO))
           .build();
 
   /** For flat state that is small enough to be written between two commands. */
