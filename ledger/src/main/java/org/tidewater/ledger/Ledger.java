@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import java.util.function.Function;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -256,7 +257,7 @@ public final class Ledger implements StateMachine {
       return new Balances.Refused(refusal);
     }
     parts.parties.countDues();
-    return parts.book.sheet(query).page(positions(child -> parts.links.get(child).sent()));
+    return marking(query).apply(parts.book.sheet(query).page(positions(child -> parts.links.get(child).sent())));
   }
 
   @Override
@@ -270,13 +271,14 @@ public final class Ledger implements StateMachine {
     BalanceSheet.Positions positions = positions(child -> sent.getOrDefault(child, 0L));
     parts.parties.countDues();
     BalanceSheet sheet = parts.book.frozenSheet(query);
-    return () -> sheet.all(positions);
-  }
+    Function<Balances, Balances> marking = marking(query); return () -> marking.apply(sheet.all(positions)); }
+
+private Function<Balances, Balances> marking(BalanceQuery query) {
+boolean isInDoubt = query.evenInDoubt() && parts.rebuild.whyUnreadable(query.account(), query::covers) != null;
+return found -> isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found; }
 
   private @Nullable Refusal whyUnreadable(BalanceQuery query) {
-    return parts.context.isFrozen()
-        ? Refusal.FROZEN
-        : parts.rebuild.whyUnreadable(query.account(), query::covers);
+    if (parts.context.isFrozen()) { return Refusal.FROZEN; } return query.evenInDoubt() ? null : parts.rebuild.whyUnreadable(query.account(), query::covers);
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.view.BalanceQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -62,7 +63,27 @@ class RebuildReadsTest extends RebuildFixture {
     assertThat(read("beta", MAIN, SHARE)).isInstanceOf(Balances.Page.class);
   }
 
-  private boolean withholds(String ledger, Tree tree, String child) {
+  @Test
+void aBankAsksItsParentWhichWaitsForTheBanksOwnStrayLeg() {
+pay("beta", "bank1");
+
+rebuildTogether(List.of("C", "bank1", "bank2"));
+
+assertThat(withholds("C", Tree.CASH, "bank1")).isTrue();
+}
+
+@Test
+void aReadAsItStandsIsAnsweredAndMarkedWhileADebitIsUnplaced() {
+pay("beta", "gamma");
+rebuild("beta");
+Ledger books = net.ledgers.get("beta");
+BalanceQuery cash = new BalanceQuery(MAIN, null, EURO, 0, null, 1).asItStands();
+
+assertThat(List.of(books.balances(cash), books.allBalances(cash).get())).hasOnlyElementsOfType(Balances.InDoubt.class);
+assertThat(books.balances(new BalanceQuery(MAIN, null, SHARE, 0, null, 1).asItStands())).isInstanceOf(Balances.Page.class);
+}
+
+private boolean withholds(String ledger, Tree tree, String child) {
     return net.ledgers.get(ledger).rebuild().mayLackSettlement(tree, new LedgerName(child));
   }
 }

@@ -156,7 +156,18 @@ class RebuildSearchesTest extends RebuildFixture {
     assertThat(net.ledgers.get("alpha").recovery().isServing()).isTrue();
   }
 
-  private Handle loseAPurchaseWithAFundAndItsInstitution() {
+  @Test
+void aCancelThatComesAheadOfItsInstructionLeavesNoLegStranded() {
+Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
+net.apply("fund1", new Command.Cancel(TestNetwork.CLIENT, purchase.first.reference()));
+
+assertThat(sendAgain(purchase)).isInstanceOf(Result.Accepted.class);
+goOn("fund1");
+
+assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+}
+
+private Handle loseAPurchaseWithAFundAndItsInstitution() {
     return loseAPurchaseWithAFundAndItsInstitution(() -> net.sell("beta", 5, 50));
   }
 

@@ -46,7 +46,8 @@ class RebuildRunbookTest {
       assertThat(follow(terminal, "disaster", "Rebuild a ledger")).contains("alder is rebuilt");
 
       assertThat(live.fail(balances)).contains("in suspense");
-      String export = folder.resolve("alder.audit").toString();
+      assertThat(live.succeed(balances + " --as-it-stands")).contains("may lack a settlement");
+String export = folder.resolve("alder.audit").toString();
       live.succeed("audit export --ledger alder", export);
       assertThat(live.succeed("audit verify", export)).contains("VERIFIED with debits in suspense");
       String hashes =

@@ -1,5 +1,6 @@
 package org.tidewater.harness.audit;
 
+import java.util.function.LongPredicate;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.HashMap;
@@ -39,21 +40,21 @@ public final class Audit {
 
   /** The workload's holdings must be all that the network held before the replay. */
   public static List<Check> of(Workload workload, FinalAnswers answers, List<Books> books) {
-    return checks(new Audit(workload, answers, books), false);
+    return checks(new Audit(workload, answers, books), _ -> false);
   }
 
-  /** The same, but a party that was told late counts only in that check's name. */
-  public static List<Check> excusingLateness(
+  /** The same, but a party that was told late at an excused time counts only in that check's name. */
+  public static List<Check> excusingLateness(LongPredicate excused, 
       Workload workload, FinalAnswers answers, List<Books> books) {
-    return checks(new Audit(workload, answers, books), true);
+    return checks(new Audit(workload, answers, books), excused);
   }
 
-  private static List<Check> checks(Audit audit, boolean mayBeLate) {
+  private static List<Check> checks(Audit audit, LongPredicate excused) {
     Workload workload = audit.workload;
     List<Books> books = audit.books;
     return Stream.<Supplier<Check>>of(
             audit::neverOneLeg,
-            () -> audit.told(mayBeLate),
+            () -> audit.told(excused),
             audit::balancesFollowFromTrades,
             audit::conservation,
             () -> BookChecks.totalsAddUp(books),
@@ -83,7 +84,7 @@ public final class Audit {
     return check;
   }
 
-  private Check told(boolean mayBeLate) {
+  private Check told(LongPredicate excused) {
     Check check = new Check("every party was told by the deadline");
     long late = 0;
     TradeSide[] parties = TradeSide.values();
@@ -99,13 +100,13 @@ public final class Audit {
           check.fail(describe(trades.get(index), party) + " was never told");
         } else if (answer != FinalAnswer.NONE && lateMillis > 0 && !cameTooLate) {
           late++;
-          if (!mayBeLate) {
+          if (!excused.test(answers.millis(index, party))) {
             check.fail(describe(trades.get(index), party) + " was told " + lateMillis + " ms late");
           }
         }
       }
     }
-    return mayBeLate && check.holds()
+    return late > 0 && check.holds()
         ? new Check("every party was told, " + late + " of them after the deadline")
         : check;
   }

@@ -124,7 +124,7 @@ public final class Resending {
   }
 
   /**
-   * The credit that pays for it may still be in suspense. If it never goes through, the audit shows
+   * The credit that pays for it may still be in suspense. One that waits for approval is left to lapse. If it never goes through, the audit shows
    * that.
    */
   private void move(Function<String, MoveRequest> request) {
@@ -134,7 +134,7 @@ public final class Resending {
             .move(request.apply("again." + moves.incrementAndGet()))
             .exceptionally(failure -> {
               ApiError error = ApiException.errorOf(failure);
-              if (error != null && error.code() == ErrorCode.INSUFFICIENT_BALANCE) {
+              if (error != null && (error.code() == ErrorCode.INSUFFICIENT_BALANCE || error.code() == ErrorCode.AWAITING_APPROVAL)) {
                 CompletableFuture.delayedExecutor(5 * PAUSE_MILLIS, TimeUnit.MILLISECONDS)
                     .execute(() -> move(request));
               }

@@ -16,6 +16,7 @@ import org.tidewater.protocol.value.Tree;
  * @param limit a page ends with the account that brings it to this many accounts and holdings
  * @param pagesAtOnce how many pages are read together. They share a bound on the accounts summed,
  *     and one that reaches its share ends early.
+ * @param evenInDoubt whether it is answered though a settlement in suspense may belong to it
  */
 public record BalanceQuery(
     @Nullable AccountPath account,
@@ -25,7 +26,7 @@ public record BalanceQuery(
     @Nullable AccountPath after,
     int limit,
     int pagesAtOnce,
-    AssetBand band) {
+    AssetBand band, boolean evenInDoubt) {
   public BalanceQuery(
       @Nullable AccountPath account,
       @Nullable Tree tree,
@@ -33,12 +34,13 @@ public record BalanceQuery(
       int levels,
       @Nullable AccountPath after,
       int limit) {
-    this(account, tree, asset, levels, after, limit, 1, AssetBand.ALL);
+    this(account, tree, asset, levels, after, limit, 1, AssetBand.ALL, false);
   }
 
   public BalanceQuery within(AssetBand other) {
-    return new BalanceQuery(account, tree, asset, levels, after, limit, pagesAtOnce, other);
-  }
+    return new BalanceQuery(account, tree, asset, levels, after, limit, pagesAtOnce, other, evenInDoubt); }
+
+public BalanceQuery asItStands() { return new BalanceQuery(account, tree, asset, levels, after, limit, pagesAtOnce, band, true); }
 
   /** Whether a fresh answer depends on settlements in this tree. */
   public boolean touches(Tree candidate) {

@@ -27,7 +27,10 @@ public sealed interface Balances {
       AssetBand band)
       implements Balances {}
 
-  /** The account is unknown, or the ledger is frozen. */
+  /** A page that may lack a settlement which is held or in suspense. */
+record InDoubt(Page page) implements Balances {}
+
+/** The account is unknown, or the ledger is frozen. */
   record Refused(Refusal reason) implements Balances {}
 
   /**

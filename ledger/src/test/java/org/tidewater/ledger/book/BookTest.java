@@ -177,7 +177,7 @@ class BookTest {
                   after,
                   query.limit(),
                   query.pagesAtOnce(),
-                  AssetBand.ALL));
+                  AssetBand.ALL, false));
       rows.addAll(page.accounts());
       after = page.next();
       if (after == null) {
@@ -241,7 +241,7 @@ class BookTest {
       book.credit(stake(path, ASSETS.get(account % ASSETS.size()), 1), CAUSE);
     }
     BalanceQuery query =
-        new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000, 4, AssetBand.ALL);
+        new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000, 4, AssetBand.ALL, false);
     Balances.Page first = page(query);
     assertThat(first.next()).isNotNull();
     assertThat(page(new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000)).accounts())

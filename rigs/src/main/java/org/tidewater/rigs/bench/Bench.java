@@ -232,9 +232,7 @@ public final class Bench {
         beside(
             "audit",
             () ->
-                scenario.excusesLateness()
-                    ? Audit.excusingLateness(opening, answers, books)
-                    : Audit.of(opening, answers, books));
+                Audit.excusingLateness(scenario::excusesLateness, opening, answers, books));
     results.writeBooks(workload, books);
     result(writing);
 

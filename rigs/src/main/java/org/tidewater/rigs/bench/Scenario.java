@@ -37,8 +37,8 @@ public interface Scenario {
     return List.of();
   }
 
-  /** Whether it takes a ledger away for longer than any deadline allows for. */
-  default boolean excusesLateness() {
+  /** Whether a party may be told late at this time of the replay, because a ledger was away. */
+  default boolean excusesLateness(long toldMillis) {
     return false;
   }
 }

@@ -194,7 +194,7 @@ public final class LostBooks {
     Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
     for (LedgerName victim : victims) {
       simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
-      blows.put(victim, prepare(victim, drawRemains(victim, victims, blows.keySet())));
+      blows.put(victim, prepare(victim, drawRemains(victim, victims)));
     }
     simulation.runFor(dice.anyScale(1, BUSY_MILLIS / 3));
     LedgerName first = victims.iterator().next();
@@ -262,9 +262,9 @@ public final class LostBooks {
 
   /**
    * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old.
-   * Nor can a child with older books tell a ledger that decides.
+   * Nor can a lost child tell a ledger that decides: see journal/bugs/ran-on-root-drops-transfer.md.
    */
-  private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims, Set<LedgerName> older) {
+  private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims) {
     if (dice.nextBoolean()) {
       return Remains.BACKUP;
     } else if (!cluster.keepers().isEmpty()) {
@@ -272,7 +272,7 @@ public final class LostBooks {
     }
     return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts)
             || (!cluster.layout().config(ledger).role().isHub()
-                && neighboursOf(ledger).stream().anyMatch(older::contains))
+                && neighboursOf(ledger).stream().anyMatch(victims::contains))
         ? Remains.BACKUP
         : Remains.OLD_DISKS;
   }

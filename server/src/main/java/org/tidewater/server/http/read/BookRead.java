@@ -64,12 +64,15 @@ public record BookRead(
     return only == null ? EnumSet.allOf(Tree.class) : EnumSet.of(only);
   }
 
-  /** The ledger's answer as the API shows it, or else its refusal as an {@link ApiException}. */
+  BalanceQuery withConsistency(BalanceQuery query) { return consistency == Consistency.FRESH ? query : query.asItStands(); }
+
+/** The ledger's answer as the API shows it, or else its refusal as an {@link ApiException}. */
   BalancePage page(BalanceQuery query, Balances answer) {
     Subtree viewer = caller.subtree();
     return switch (answer) {
       case Balances.Page page -> LedgerViews.balances(page, consistency, viewer);
-      case Balances.Refused(Refusal reason) when reason != Refusal.UNKNOWN_ACCOUNT ->
+      case Balances.InDoubt(Balances.Page page) -> page(query, page).markedInDoubt();
+case Balances.Refused(Refusal reason) when reason != Refusal.UNKNOWN_ACCOUNT ->
           throw new ApiException(Refusals.of(reason, Field.NONE));
       // A desk that has opened no account yet holds nothing, as a new ledger does.
       case Balances.Refused _ when Objects.equals(query.account(), viewer.top()) ->
@@ -83,7 +86,7 @@ public record BookRead(
   void all(int levels, Reply reply, Consumer<Supplier<BalancePage>> next) {
     BalanceQuery query = new BalanceQuery(account, tree, asset, levels, null, Integer.MAX_VALUE);
     run(
-        ledger -> ledger.allBalances(query),
+        ledger -> ledger.allBalances(withConsistency(query)),
         reply,
         snapshot -> next.accept(() -> page(query, snapshot.get())));
   }

@@ -63,7 +63,7 @@ public final class Overviews {
                     at.after,
                     limit,
                     branches.size(),
-                    AssetBand.ALL))
+                    AssetBand.ALL, false))
             .toList();
     read.run(
         ledger -> pagesThatFit(ledger, queries),

@@ -122,7 +122,7 @@ public final class ReadEndpoints {
                 request.pageSize())
             .within(cursor.band());
     read.run(
-        ledger -> ledger.balances(query),
+        ledger -> ledger.balances(read.withConsistency(query)),
         reply,
         found ->
             WholeListing.sendPage(
