@@ -21,6 +21,11 @@
 #define NO_OLD_LOCKS    11  /* a rebuilt ledger takes no lock that it may have refused before */
 #define WORD_IS_WHOLE   12  /* a rebuilt ledger is sure only once it has booked its parent's outcomes */
 #define MATCHED_FIRST   13  /* C settles only what it could tell M of, even after READY */
+#define LACK_IS_TOLD    14  /* M tells C that it has answered without a child, and later what that child shows */
+#define SHARES_WAIT     15  /* a rebuilt M keeps the buyer's record while the cash awaits a ruling */
+#define RULING_IS_TOLD  16  /* C states a trade that is ruled settled, though it has no posting of it */
+#define READS_WAIT      17  /* C answers no SYNC of a child while it holds what may be that child's */
+#define ENDS_AGREE      18  /* a rebuilt ledger serves only if its balances are its parent's */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -48,6 +53,15 @@
 /* Whether the attempt may end held, since nobody can know its outcome. */
 #ifndef MAY_HOLD
 #define MAY_HOLD 0
+#endif
+
+/* Whether M may answer C without its children. */
+#ifndef EXCUSES
+#define EXCUSES 0
+#endif
+/* Whether a fault may drop a posting from what a parent tells a party. */
+#ifndef OMITS
+#define OMITS 0
 #endif
 
 /* Whether the attempt begins with READY, and not with a bid. */
@@ -87,7 +101,7 @@ bool lostAbove[6], lostBelow[6];  /* that end has yet to hear the other's view *
 #define flows(link) (!lostAbove[link] && !lostBelow[link])
 
 /* What a neighbour tells a C that is being rebuilt. */
-mtype = { SEALED, UNSEALED, SAW_REFUND, NOT_SEEN, NEVER, UNKNOWN };
+mtype = { SEALED, UNSEALED, SAW_REFUND, NOT_SEEN, NEVER, UNKNOWN, LACKS_SOME };
 mtype word[6];
 bool payerKnown;  /* the bank has owned up to the lock */
 bool rebuilding, held;
@@ -228,6 +242,13 @@ active proctype CashRoot() {
        printf("> the bank says %e\n", word[CASH_OUT]) }
   :: d_step { asks(CASH_IN) -> word[CASH_IN] = childsWord(CASH_IN, SEALED); printf("> S says %e\n", word[CASH_IN]) }
   :: d_step { asks(ROOTS) -> word[ROOTS] = rootsWord; printf("> M says %e\n", word[ROOTS]) }
+  :: d_step { EXCUSES && asks(ROOTS) && rootUnsure -> printf("> M answers without its children\n");
+       word[ROOTS] = (with(LACK_IS_TOLD) -> LACKS_SOME : NOT_SEEN) }
+  :: d_step { word[ROOTS] == LACKS_SOME -> word[ROOTS] = rootsWord; printf("> M now says %e\n", word[ROOTS]) }
+  :: d_step { held && !CHEAT && anyWord(UNSEALED) -> printf("> C's operator rules that it settled\n");
+       decided = true; hasMatched = hasMatched || with(RULING_IS_TOLD);
+       above(CASH_IN) = SETTLED; above(CASH_OUT) = SETTLED;
+       resume() }
   lie(BANK, CASH_OUT, NOT_SEEN) lie(BANK, CASH_OUT, UNSEALED) lie(BANK, CASH_OUT, SAW_REFUND)
   lie(S, CASH_IN, NOT_SEEN) lie(S, CASH_IN, UNSEALED) lie(S, CASH_IN, SAW_REFUND)
   :: d_step { rebuilding && surelySettled -> printf("> C finds that it settled\n");
@@ -269,6 +290,11 @@ active proctype Rebuild() {
        /* The parent never had the lock, but the child has seen it end: it is over. */
        above(CLIENT) = (!above(CLIENT) && below(CLIENT) == REFUNDED -> REFUNDED : above(CLIENT));
        lostAbove[CLIENT] = false }
+  :: d_step { held && lostBelow[ROOTS] && !above(SHARES_IN) && !with(SHARES_WAIT) ->
+       printf("> M ends the buyer's record\n"); above(SHARES_IN) = REFUNDED }
+  :: d_step { OMITS && mayHear(CLIENT) && above(CLIENT) == SETTLED && (below(CLIENT) == SETTLED || !with(ENDS_AGREE)) ->
+       printf("> B is told of no posting, and serves\n"); lostBelow[CLIENT] = false;
+       below(CLIENT) = (below(CLIENT) == OPEN -> REFUNDED : below(CLIENT)) }
   :: d_step { mayHear(ROOTS) ->
        printf("> M takes C's word, and its children's\n");
        if
@@ -294,8 +320,13 @@ active proctype Rebuild() {
                        judged(3) && told[1] == view || judged(7) && told[3] == view)
 #define mixed ((saw(SETTLED) || wasTold(SETTLED)) && (saw(REFUNDED) || wasTold(REFUNDED)))
 
+/* B's SYNC has been answered by the bank and by C, and all that they had sent has arrived. */
+#define readsFresh (!CHEAT && serves(B) && flows(CLIENT) && !lacksOutcome(CLIENT) && !lacksOutcome(CASH_OUT) && \
+                    (flows(CASH_OUT) || held && !lostBelow[CASH_OUT] && !with(READS_WAIT)))
+
 active proctype Judge() {
   if
+  :: d_step { readsFresh && told[2] == SETTLED && below(CLIENT) != SETTLED -> require(false, stale_read) }
   :: d_step { mixed -> require(false, half_done) }
   :: atomic { timeout && held -> require(MAY_HOLD, stalled) }
   :: atomic { timeout && !held ->
