@@ -321,7 +321,8 @@ active proctype Rebuild() {
 #define mixed ((saw(SETTLED) || wasTold(SETTLED)) && (saw(REFUNDED) || wasTold(REFUNDED)))
 
 /* B's SYNC has been answered by the bank and by C, and all that they had sent has arrived. */
-#define readsFresh (!CHEAT && serves(B) && flows(CLIENT) && !lacksOutcome(CLIENT) && !lacksOutcome(CASH_OUT) && \
+#define judgesReads (!CHEAT && (!WITHOUT || !with(READS_WAIT)))
+#define readsFresh (judgesReads && serves(B) && flows(CLIENT) && !lacksOutcome(CLIENT) && !lacksOutcome(CASH_OUT) && \
                     (flows(CASH_OUT) || held && !lostBelow[CASH_OUT] && !with(READS_WAIT)))
 
 active proctype Judge() {

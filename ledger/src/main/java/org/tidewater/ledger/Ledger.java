@@ -1,12 +1,12 @@
 package org.tidewater.ledger;
 
-import java.util.function.Function;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -257,7 +257,8 @@ public final class Ledger implements StateMachine {
       return new Balances.Refused(refusal);
     }
     parts.parties.countDues();
-    return marking(query).apply(parts.book.sheet(query).page(positions(child -> parts.links.get(child).sent())));
+    return marking(query)
+        .apply(parts.book.sheet(query).page(positions(child -> parts.links.get(child).sent())));
   }
 
   @Override
@@ -271,14 +272,22 @@ public final class Ledger implements StateMachine {
     BalanceSheet.Positions positions = positions(child -> sent.getOrDefault(child, 0L));
     parts.parties.countDues();
     BalanceSheet sheet = parts.book.frozenSheet(query);
-    Function<Balances, Balances> marking = marking(query); return () -> marking.apply(sheet.all(positions)); }
+    Function<Balances, Balances> marking = marking(query);
+    return () -> marking.apply(sheet.all(positions));
+  }
 
-private Function<Balances, Balances> marking(BalanceQuery query) {
-boolean isInDoubt = query.evenInDoubt() && parts.rebuild.whyUnreadable(query.account(), query::covers) != null;
-return found -> isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found; }
+  private Function<Balances, Balances> marking(BalanceQuery query) {
+    boolean isInDoubt =
+        query.evenInDoubt() && parts.rebuild.whyUnreadable(query.account(), query::covers) != null;
+    return found ->
+        isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found;
+  }
 
   private @Nullable Refusal whyUnreadable(BalanceQuery query) {
-    if (parts.context.isFrozen()) { return Refusal.FROZEN; } return query.evenInDoubt() ? null : parts.rebuild.whyUnreadable(query.account(), query::covers);
+    if (parts.context.isFrozen()) {
+      return Refusal.FROZEN;
+    }
+    return query.evenInDoubt() ? null : parts.rebuild.whyUnreadable(query.account(), query::covers);
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {

@@ -111,31 +111,34 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
-void anOldReleaseLiftsNoHoldSinceItsInstructionMayHaveExpired() {
-Reference purchase = instruct("one", byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.NONE, true));
-send(new Control.Hold(CLIENT, purchase, false, new Revision(1)));
-loseAndSendAgain("beta");
-goOn("beta");
+  void anOldReleaseLiftsNoHoldSinceItsInstructionMayHaveExpired() {
+    Reference purchase =
+        instruct("one", byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.NONE, true));
+    send(new Control.Hold(CLIENT, purchase, false, new Revision(1)));
+    loseAndSendAgain("beta");
+    goOn("beta");
 
-net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
-net.pass(10_000);
-assertThat(statusOf(purchase)).isEqualTo(Status.HELD);
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
+    net.pass(10_000);
+    assertThat(statusOf(purchase)).isEqualTo(Status.HELD);
 
-send(new Control.Hold(CLIENT, purchase, false, lookUp(purchase).standing().holdRevision()));
-assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
-}
+    send(new Control.Hold(CLIENT, purchase, false, lookUp(purchase).standing().holdRevision()));
+    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
+  }
 
-@Test
-void theAlarmOfARestoreUnderTheLastReleaseIsNoQuarantine() {
-net.apply("beta", new Command.Restored());
-List.of("cust2", "bank2").forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
-String flag = ",\"hasNotedALoss\":true";
-net.goBack("beta", replaced(net.ledgers.get("beta").snapshot(), flag, " ".repeat(flag.length())));
+  @Test
+  void theAlarmOfARestoreUnderTheLastReleaseIsNoQuarantine() {
+    net.apply("beta", new Command.Restored());
+    List.of("cust2", "bank2")
+        .forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
+    String flag = ",\"hasNotedALoss\":true";
+    net.goBack(
+        "beta", replaced(net.ledgers.get("beta").snapshot(), flag, " ".repeat(flag.length())));
 
-assertThat(pay("beta", "gamma").status()).isEqualTo(Status.SETTLED);
-}
+    assertThat(pay("beta", "gamma").status()).isEqualTo(Status.SETTLED);
+  }
 
-@Test
+  @Test
   void aRestoreIsNotTakenForTheRebuildBeforeIt() {
     rebuild("beta");
     net.apply("beta", new Command.Restored());
@@ -338,14 +341,14 @@ assertThat(pay("beta", "gamma").status()).isEqualTo(Status.SETTLED);
   }
 
   /** The section's one byte follows its tag and its length. */
-  private static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) { return replaced(snapshot, "(?s)(ticket-marks.{4})\1", "$1\0"); }
+  private static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
+    return replaced(snapshot, "(?s)(ticket-marks.{4})\1", "$1\0");
+  }
 
-private static List<byte[]> replaced(List<byte[]> snapshot, String pattern, String replacement) {
+  private static List<byte[]> replaced(List<byte[]> snapshot, String pattern, String replacement) {
     return snapshot.stream()
         .map(chunk ->
-            new String(chunk, ISO_8859_1)
-                .replaceFirst(pattern, replacement)
-                .getBytes(ISO_8859_1))
+            new String(chunk, ISO_8859_1).replaceFirst(pattern, replacement).getBytes(ISO_8859_1))
         .toList();
   }
 

@@ -237,35 +237,37 @@ class RebuildByNameTest extends RebuildFixture {
   }
 
   @Test
-void eachOfTwoPurchasesTakesThePriceOfTheSellerThatItHadMatched() {
-List<Command.Instruct> purchases = List.of(order("beta", "one", 40, 461, 0), order("beta", "two", 40, 400, 0));
-trade("beta", purchases.getFirst());
-net.apply("alpha", order("alpha", "dearer", 40, 461, 0));
-net.apply("beta", purchases.getLast());
-net.pass(10_000);
-rebuild("beta");
+  void eachOfTwoPurchasesTakesThePriceOfTheSellerThatItHadMatched() {
+    List<Command.Instruct> purchases =
+        List.of(order("beta", "one", 40, 461, 0), order("beta", "two", 40, 400, 0));
+    trade("beta", purchases.getFirst());
+    net.apply("alpha", order("alpha", "dearer", 40, 461, 0));
+    net.apply("beta", purchases.getLast());
+    net.pass(10_000);
+    rebuild("beta");
 
-assertThat(purchases.reversed().stream().map(one -> net.apply("beta", one)))
-.extracting("instruction.match.agreed.cashUnits").containsExactly(461L, 400L);
-assertThat(net.balance("beta", EURO)).isEqualTo(139);
-}
+    assertThat(purchases.reversed().stream().map(one -> net.apply("beta", one)))
+        .extracting("instruction.match.agreed.cashUnits")
+        .containsExactly(461L, 400L);
+    assertThat(net.balance("beta", EURO)).isEqualTo(139);
+  }
 
-@Test
-void anOffersSearchWaitsForTheRulingOnItsTrade() {
-Command.Instruct purchase = order("beta", "one", 40, 400, 0);
-trade("beta", purchase);
-List<String> lost = List.of("beta", "bank2", "cust2", "C", "M", "bank1", "cust1");
-rebuildAsFarAsPossible(lost);
-net.apply("beta", purchase);
-net.pass(1_000);
+  @Test
+  void anOffersSearchWaitsForTheRulingOnItsTrade() {
+    Command.Instruct purchase = order("beta", "one", 40, 400, 0);
+    trade("beta", purchase);
+    List<String> lost = List.of("beta", "bank2", "cust2", "C", "M", "bank1", "cust1");
+    rebuildAsFarAsPossible(lost);
+    net.apply("beta", purchase);
+    net.pass(1_000);
 
-decideThatItSettled();
-askAgain(lost);
+    decideThatItSettled();
+    askAgain(lost);
 
-assertSettled(net.apply("beta", purchase));
-}
+    assertSettled(net.apply("beta", purchase));
+  }
 
-@Test
+  @Test
   void ifTheSellerNeverComesOnlyTheOperatorCanTakeTheBuyersAmount() {
     Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, "");
     sendAgain("beta", orders);

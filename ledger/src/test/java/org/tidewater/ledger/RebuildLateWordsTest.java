@@ -1,80 +1,90 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.config.Limits;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.view.Alarm;
+
 /** Both roots are lost, and what is left of a trade reaches one of them late. */
 class RebuildLateWordsTest extends RebuildFixture {
-private static final List<String> CASH_TREE = List.of("C", "alpha", "beta");
+  private static final List<String> CASH_TREE = List.of("C", "alpha", "beta");
 
-RebuildLateWordsTest() { super(new TestNetwork(Limits.DEFAULT, "top M -", "low top -", "alpha low C", "beta low C", "gamma M C")); }
+  RebuildLateWordsTest() {
+    super(
+        new TestNetwork(
+            Limits.DEFAULT, "top M -", "low top -", "alpha low C", "beta low C", "gamma M C"));
+  }
 
-@Test
-void aSealThatALateCustodianShowsMovesTheCashToo() {
-Handle purchase = trade("beta", 40, 400);
-rebuildAsFarAsPossible(with(CASH_TREE, "M"), "top");
+  @Test
+  void aSealThatALateCustodianShowsMovesTheCashToo() {
+    Handle purchase = trade("beta", 40, 400);
+    rebuildAsFarAsPossible(with(CASH_TREE, "M"), "top");
 
-hear("M", "top");
-net.run();
+    hear("M", "top");
+    net.run();
 
-assertThatItsBuyerPays(purchase);
-}
+    assertThatItsBuyerPays(purchase);
+  }
 
-@Test
-void soDoesItsBareWordOnceTheDepositorysOperatorTakesIt() {
-Handle purchase = trade("beta", 40, 400);
-rebuildAsFarAsPossible(with(CASH_TREE, "M", "top"), "top");
-askAgain(List.of("M", "top"));
+  @Test
+  void soDoesItsBareWordOnceTheDepositorysOperatorTakesIt() {
+    Handle purchase = trade("beta", 40, 400);
+    rebuildAsFarAsPossible(with(CASH_TREE, "M", "top"), "top");
+    askAgain(List.of("M", "top"));
 
-assertThat(net.apply("M", new Clearing.Decide(purchase.first.hash(), true))).isEqualTo(Result.DONE);
-askAgain(List.of("top"));
+    assertThat(net.apply("M", new Clearing.Decide(purchase.first.hash(), true)))
+        .isEqualTo(Result.DONE);
+    askAgain(List.of("top"));
 
-assertThatItsBuyerPays(purchase);
-}
+    assertThatItsBuyerPays(purchase);
+  }
 
-@Test
-void aRulingReachesADepositoryThatIsStillBeingRebuilt() {
-Handle purchase = trade("beta", 40, 400);
-with(CASH_TREE, "M", "top").forEach(this::begin);
-askAgain(List.of("top", "M"), "C");
-askAgain(List.of("C"));
+  @Test
+  void aRulingReachesADepositoryThatIsStillBeingRebuilt() {
+    Handle purchase = trade("beta", 40, 400);
+    with(CASH_TREE, "M", "top").forEach(this::begin);
+    askAgain(List.of("top", "M"), "C");
+    askAgain(List.of("C"));
 
-assertThat(net.apply("C", new Clearing.Decide(purchase.first.hash(), true))).isEqualTo(Result.DONE);
-askAgain(with(CASH_TREE, "M", "top"));
+    assertThat(net.apply("C", new Clearing.Decide(purchase.first.hash(), true)))
+        .isEqualTo(Result.DONE);
+    askAgain(with(CASH_TREE, "M", "top"));
 
-assertThat(net.health("top").alarms()).containsOnlyKeys(Alarm.REBUILT);
-}
+    assertThat(net.health("top").alarms()).containsOnlyKeys(Alarm.REBUILT);
+  }
 
-@Test
-void whatACustodianHasShownAndThenPassesOnIsBookedOnce() {
-Handle purchase = trade("gamma", 40, 400);
-net.acknowledgeAll();
-backups.put("top", net.ledgers.get("top").snapshot());
-List<String> lost = List.of("M", "C", "top", "low");
-rebuildAsFarAsPossible(lost, "low");
+  @Test
+  void whatACustodianHasShownAndThenPassesOnIsBookedOnce() {
+    Handle purchase = trade("gamma", 40, 400);
+    net.acknowledgeAll();
+    backups.put("top", net.ledgers.get("top").snapshot());
+    List<String> lost = List.of("M", "C", "top", "low");
+    rebuildAsFarAsPossible(lost, "low");
 
-askAgain(lost);
-net.apply("M", new Clearing.Decide(purchase.first.hash(), true));
-askAgain(lost);
+    askAgain(lost);
+    net.apply("M", new Clearing.Decide(purchase.first.hash(), true));
+    askAgain(lost);
 
-assertThat(List.of(omnibus("M", "top", SHARE), omnibus("top", "low", SHARE))).containsOnly(60L);
-}
+    assertThat(List.of(omnibus("M", "top", SHARE), omnibus("top", "low", SHARE))).containsOnly(60L);
+  }
 
-private void assertThatItsBuyerPays(Handle purchase) {
-sendAgain(purchase);
-goOn("beta");
-assertThat(purchase.status()).isEqualTo(Status.SETTLED);
-assertThat(omnibus("C", "beta", EURO)).isEqualTo(600);
-}
+  private void assertThatItsBuyerPays(Handle purchase) {
+    sendAgain(purchase);
+    goOn("beta");
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+    assertThat(omnibus("C", "beta", EURO)).isEqualTo(600);
+  }
 
-private static List<String> with(List<String> some, String... more) { return Stream.concat(some.stream(), Stream.of(more)).toList(); }
+  private static List<String> with(List<String> some, String... more) {
+    return Stream.concat(some.stream(), Stream.of(more)).toList();
+  }
 }

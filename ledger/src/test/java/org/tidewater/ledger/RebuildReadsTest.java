@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.view.BalanceQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -64,26 +64,28 @@ class RebuildReadsTest extends RebuildFixture {
   }
 
   @Test
-void aBankAsksItsParentWhichWaitsForTheBanksOwnStrayLeg() {
-pay("beta", "bank1");
+  void aBankAsksItsParentWhichWaitsForTheBanksOwnStrayLeg() {
+    pay("beta", "bank1");
 
-rebuildTogether(List.of("C", "bank1", "bank2"));
+    rebuildTogether(List.of("C", "bank1", "bank2"));
 
-assertThat(withholds("C", Tree.CASH, "bank1")).isTrue();
-}
+    assertThat(withholds("C", Tree.CASH, "bank1")).isTrue();
+  }
 
-@Test
-void aReadAsItStandsIsAnsweredAndMarkedWhileADebitIsUnplaced() {
-pay("beta", "gamma");
-rebuild("beta");
-Ledger books = net.ledgers.get("beta");
-BalanceQuery cash = new BalanceQuery(MAIN, null, EURO, 0, null, 1).asItStands();
+  @Test
+  void aReadAsItStandsIsAnsweredAndMarkedWhileADebitIsUnplaced() {
+    pay("beta", "gamma");
+    rebuild("beta");
+    Ledger books = net.ledgers.get("beta");
+    BalanceQuery cash = new BalanceQuery(MAIN, null, EURO, 0, null, 1).asItStands();
 
-assertThat(List.of(books.balances(cash), books.allBalances(cash).get())).hasOnlyElementsOfType(Balances.InDoubt.class);
-assertThat(books.balances(new BalanceQuery(MAIN, null, SHARE, 0, null, 1).asItStands())).isInstanceOf(Balances.Page.class);
-}
+    assertThat(List.of(books.balances(cash), books.allBalances(cash).get()))
+        .hasOnlyElementsOfType(Balances.InDoubt.class);
+    assertThat(books.balances(new BalanceQuery(MAIN, null, SHARE, 0, null, 1).asItStands()))
+        .isInstanceOf(Balances.Page.class);
+  }
 
-private boolean withholds(String ledger, Tree tree, String child) {
+  private boolean withholds(String ledger, Tree tree, String child) {
     return net.ledgers.get(ledger).rebuild().mayLackSettlement(tree, new LedgerName(child));
   }
 }

@@ -157,17 +157,17 @@ class RebuildSearchesTest extends RebuildFixture {
   }
 
   @Test
-void aCancelThatComesAheadOfItsInstructionLeavesNoLegStranded() {
-Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
-net.apply("fund1", new Command.Cancel(TestNetwork.CLIENT, purchase.first.reference()));
+  void aCancelThatComesAheadOfItsInstructionLeavesNoLegStranded() {
+    Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
+    net.apply("fund1", new Command.Cancel(TestNetwork.CLIENT, purchase.first.reference()));
 
-assertThat(sendAgain(purchase)).isInstanceOf(Result.Accepted.class);
-goOn("fund1");
+    assertThat(sendAgain(purchase)).isInstanceOf(Result.Accepted.class);
+    goOn("fund1");
 
-assertThat(purchase.status()).isEqualTo(Status.SETTLED);
-}
+    assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
 
-private Handle loseAPurchaseWithAFundAndItsInstitution() {
+  private Handle loseAPurchaseWithAFundAndItsInstitution() {
     return loseAPurchaseWithAFundAndItsInstitution(() -> net.sell("beta", 5, 50));
   }
 

@@ -266,18 +266,19 @@ class RebuildTest extends RebuildFixture {
   }
 
   @Test
-void aLedgerFallsBehindIfTheBooksThatConfirmedItsRestoreAreGivenUp() {
-pay("beta", "gamma");
-net.goBack("beta", backups.get("beta"));
-net.apply("beta", new Command.Restored());
-List.of("cust2", "bank2").forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
+  void aLedgerFallsBehindIfTheBooksThatConfirmedItsRestoreAreGivenUp() {
+    pay("beta", "gamma");
+    net.goBack("beta", backups.get("beta"));
+    net.apply("beta", new Command.Restored());
+    List.of("cust2", "bank2")
+        .forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
 
-rebuildAsFarAsPossible(List.of("bank2"));
+    rebuildAsFarAsPossible(List.of("bank2"));
 
-assertThat(net.ledgers.get("beta").recovery().stage()).isEqualTo(Recovery.Stage.BEHIND);
-}
+    assertThat(net.ledgers.get("beta").recovery().stage()).isEqualTo(Recovery.Stage.BEHIND);
+  }
 
-@Test
+  @Test
   void booksThatNothingDoubtsAreNotRebuilt() {
     net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
 

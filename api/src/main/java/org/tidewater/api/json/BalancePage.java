@@ -10,19 +10,30 @@ import org.tidewater.api.text.Decimals;
  * @param totals the sum over all that was asked for; for the whole ledger, its omnibus
  * @param parentPositions for each tree with a parent, how many of that parent's messages are booked
  * @param next the cursor of the next page, absent on the last
- * @param inDoubt only in a read as it stands, after a rebuild: a settlement that is held or in suspense may belong to these accounts. Their sum may then differ from the omnibus, so the parents' positions are left out
+ * @param inDoubt only in a read as it stands, after a rebuild: a settlement that is held or in
+ *     suspense may belong to these accounts. Their sum may then differ from the omnibus, so the
+ *     parents' positions are left out
  */
 public record BalancePage(
     Consistency consistency,
     List<Holding> totals,
     List<Account> accounts,
     Positions parentPositions,
-    @Nullable String next, @Nullable Boolean inDoubt) {
+    @Nullable String next,
+    @Nullable Boolean inDoubt) {
 
-public BalancePage(Consistency consistency, List<Holding> totals, List<Account> accounts, Positions parentPositions, @Nullable String next) { this(consistency, totals, accounts, parentPositions, next, null); }
+  public BalancePage(
+      Consistency consistency,
+      List<Holding> totals,
+      List<Account> accounts,
+      Positions parentPositions,
+      @Nullable String next) {
+    this(consistency, totals, accounts, parentPositions, next, null);
+  }
 
-public BalancePage markedInDoubt() { return new BalancePage(consistency, totals, accounts, new Positions(null, null), next, true); }
-
+  public BalancePage markedInDoubt() {
+    return new BalancePage(consistency, totals, accounts, new Positions(null, null), next, true);
+  }
 
   /**
    * One account, rolled up if it is not a leaf. A child's omnibus is {@code @child}.

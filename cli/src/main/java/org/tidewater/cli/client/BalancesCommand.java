@@ -32,7 +32,11 @@ public final class BalancesCommand extends BookCommand {
     page.accounts()
         .forEach(row -> addRows(rows, row.account() + (row.leaf() ? "" : "/"), row.holdings()));
     addRows(rows, account == null ? "(total)" : "(total of " + account + ")", page.totals());
-    return DocumentText.table(HEADINGS, rows, TEXT_COLUMNS) + caveat() + (page.inDoubt() == null ? "" : "\nThese figures may lack a settlement that is held or in suspense.");
+    return DocumentText.table(HEADINGS, rows, TEXT_COLUMNS)
+        + caveat()
+        + (page.inDoubt() == null
+            ? ""
+            : "\nThese figures may lack a settlement that is held or in suspense.");
   }
 
   private static void addRows(

@@ -47,7 +47,7 @@ class RebuildRunbookTest {
 
       assertThat(live.fail(balances)).contains("in suspense");
       assertThat(live.succeed(balances + " --as-it-stands")).contains("may lack a settlement");
-String export = folder.resolve("alder.audit").toString();
+      String export = folder.resolve("alder.audit").toString();
       live.succeed("audit export --ledger alder", export);
       assertThat(live.succeed("audit verify", export)).contains("VERIFIED with debits in suspense");
       String hashes =

@@ -1,6 +1,5 @@
 package org.tidewater.harness.audit;
 
-import java.util.function.LongPredicate;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,9 +43,11 @@ public final class Audit {
     return checks(new Audit(workload, answers, books), _ -> false);
   }
 
-  /** The same, but a party that was told late at an excused time counts only in that check's name. */
-  public static List<Check> excusingLateness(LongPredicate excused, 
-      Workload workload, FinalAnswers answers, List<Books> books) {
+  /**
+   * The same, but a party that was told late at an excused time counts only in that check's name.
+   */
+  public static List<Check> excusingLateness(
+      LongPredicate excused, Workload workload, FinalAnswers answers, List<Books> books) {
     return checks(new Audit(workload, answers, books), excused);
   }
 

@@ -124,8 +124,8 @@ public final class Resending {
   }
 
   /**
-   * The credit that pays for it may still be in suspense. One that waits for approval is left to lapse. If it never goes through, the audit shows
-   * that.
+   * The credit that pays for it may still be in suspense. One that waits for approval is left to
+   * lapse. If it never goes through, the audit shows that.
    */
   private void move(Function<String, MoveRequest> request) {
     var _ =
@@ -134,7 +134,9 @@ public final class Resending {
             .move(request.apply("again." + moves.incrementAndGet()))
             .exceptionally(failure -> {
               ApiError error = ApiException.errorOf(failure);
-              if (error != null && (error.code() == ErrorCode.INSUFFICIENT_BALANCE || error.code() == ErrorCode.AWAITING_APPROVAL)) {
+              if (error != null
+                  && (error.code() == ErrorCode.INSUFFICIENT_BALANCE
+                      || error.code() == ErrorCode.AWAITING_APPROVAL)) {
                 CompletableFuture.delayedExecutor(5 * PAUSE_MILLIS, TimeUnit.MILLISECONDS)
                     .execute(() -> move(request));
               }

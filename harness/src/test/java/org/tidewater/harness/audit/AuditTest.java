@@ -101,13 +101,15 @@ class AuditTest {
   }
 
   @Test
-void excusesALateAnswerOnlyAtAnExcusedTime() {
-tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 20_001);
-assertThat(Audit.excusingLateness(told -> told <= 20_001, workload, answers, books())).allMatch(Check::holds);
-assertThat(Audit.excusingLateness(told -> told <= 20_000, workload, answers, books())).anyMatch(check -> !check.holds());
-}
+  void excusesALateAnswerOnlyAtAnExcusedTime() {
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 20_001);
+    assertThat(Audit.excusingLateness(told -> told <= 20_001, workload, answers, books()))
+        .allMatch(Check::holds);
+    assertThat(Audit.excusingLateness(told -> told <= 20_000, workload, answers, books()))
+        .anyMatch(check -> !check.holds());
+  }
 
-@Test
+  @Test
   void catchesAMissingAnswer() {
     answers.tell(0, TradeSide.SELLER, FinalAnswer.REFUNDED, 120);
     assertThat(failures()).contains("every party was told by the deadline");

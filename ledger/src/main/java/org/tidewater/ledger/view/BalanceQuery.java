@@ -26,7 +26,8 @@ public record BalanceQuery(
     @Nullable AccountPath after,
     int limit,
     int pagesAtOnce,
-    AssetBand band, boolean evenInDoubt) {
+    AssetBand band,
+    boolean evenInDoubt) {
   public BalanceQuery(
       @Nullable AccountPath account,
       @Nullable Tree tree,
@@ -38,9 +39,13 @@ public record BalanceQuery(
   }
 
   public BalanceQuery within(AssetBand other) {
-    return new BalanceQuery(account, tree, asset, levels, after, limit, pagesAtOnce, other, evenInDoubt); }
+    return new BalanceQuery(
+        account, tree, asset, levels, after, limit, pagesAtOnce, other, evenInDoubt);
+  }
 
-public BalanceQuery asItStands() { return new BalanceQuery(account, tree, asset, levels, after, limit, pagesAtOnce, band, true); }
+  public BalanceQuery asItStands() {
+    return new BalanceQuery(account, tree, asset, levels, after, limit, pagesAtOnce, band, true);
+  }
 
   /** Whether a fresh answer depends on settlements in this tree. */
   public boolean touches(Tree candidate) {

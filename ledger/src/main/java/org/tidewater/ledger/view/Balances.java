@@ -28,9 +28,9 @@ public sealed interface Balances {
       implements Balances {}
 
   /** A page that may lack a settlement which is held or in suspense. */
-record InDoubt(Page page) implements Balances {}
+  record InDoubt(Page page) implements Balances {}
 
-/** The account is unknown, or the ledger is frozen. */
+  /** The account is unknown, or the ledger is frozen. */
   record Refused(Refusal reason) implements Balances {}
 
   /**

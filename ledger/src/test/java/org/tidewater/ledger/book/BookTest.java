@@ -177,7 +177,8 @@ class BookTest {
                   after,
                   query.limit(),
                   query.pagesAtOnce(),
-                  AssetBand.ALL, false));
+                  AssetBand.ALL,
+                  false));
       rows.addAll(page.accounts());
       after = page.next();
       if (after == null) {

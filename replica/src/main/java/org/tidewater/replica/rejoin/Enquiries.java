@@ -76,7 +76,8 @@ final class Enquiries {
   private boolean isWitness(Link link, boolean toRestored) {
     Recovery recovery = ledger.recovery();
     if (!recovery.isWitnessTo(link.neighbour())
-        || (toRestored && (isUnprovedTo.test(link.neighbour()) || recovery.protection().isReloaded()))) {
+        || (toRestored
+            && (isUnprovedTo.test(link.neighbour()) || recovery.protection().isReloaded()))) {
       return false;
     }
     boolean unconfirmed = !isOpen.getAsBoolean() || (toRestored && recovery.awaitsParent());

@@ -231,8 +231,7 @@ public final class Bench {
     Future<List<Check>> auditing =
         beside(
             "audit",
-            () ->
-                Audit.excusingLateness(scenario::excusesLateness, opening, answers, books));
+            () -> Audit.excusingLateness(scenario::excusesLateness, opening, answers, books));
     results.writeBooks(workload, books);
     result(writing);
 

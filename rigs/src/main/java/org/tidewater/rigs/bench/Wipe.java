@@ -35,14 +35,15 @@ import org.tidewater.protocol.value.Tree;
 final class Wipe implements Scenario {
   private static final long KEEPERS_LOSS_MILLIS = 10_000;
 
-/** As long as the longest attempt, with some slack. */
-private static final long CATCHING_UP_MILLIS = 15_000;
+  /** As long as the longest attempt, with some slack. */
+  private static final long CATCHING_UP_MILLIS = 15_000;
 
   private final LedgerName ledger;
   private final boolean withKeeper;
   private final boolean isCashRoot;
   private final long dueMillis;
-  private @Nullable Resending resending; private volatile long mendedMillis;
+  private @Nullable Resending resending;
+  private volatile long mendedMillis;
 
   Wipe(Workload workload, LedgerName ledger, boolean withKeeper) {
     this.withKeeper = withKeeper;
@@ -61,7 +62,8 @@ private static final long CATCHING_UP_MILLIS = 15_000;
   @Override
   public String run(LocalNetwork network, CountDownLatch replayEnded, Consumer<String> out)
       throws IOException, InterruptedException {
-    Instant began = Instant.now(); long lostMillis = withKeeper ? Math.min(KEEPERS_LOSS_MILLIS, dueMillis) : 0;
+    Instant began = Instant.now();
+    long lostMillis = withKeeper ? Math.min(KEEPERS_LOSS_MILLIS, dueMillis) : 0;
     var _ = replayEnded.await(dueMillis - lostMillis, TimeUnit.MILLISECONDS);
     KeepersPast past = withKeeper ? new KeepersPast(network, ledger) : null;
     if (replayEnded.await(lostMillis, TimeUnit.MILLISECONDS)) {
@@ -88,13 +90,15 @@ private static final long CATCHING_UP_MILLIS = 15_000;
     } finally {
       network.adoptSuccessors();
     }
-    Duration outage = Duration.between(wiped, Instant.now()); mendedMillis = Duration.between(began, Instant.now()).toMillis();
+    Duration outage = Duration.between(wiped, Instant.now());
+    mendedMillis = Duration.between(began, Instant.now()).toMillis();
     if (resending != null) {
       tidewater(network, out, "clear-alarms");
       out.accept("  sent " + resending.sendAllAgain() + " instructions again");
       // Purchases take their legs only on the operator's word that all has been sent.
       tidewater(network, out, "clear-alarms");
-      mendedMillis = Duration.between(began, Instant.now()).toMillis(); replayEnded.await();
+      mendedMillis = Duration.between(began, Instant.now()).toMillis();
+      replayEnded.await();
       out.accept(
           "  booked "
               + resending.bookedAgain()
@@ -141,6 +145,7 @@ private static final long CATCHING_UP_MILLIS = 15_000;
   }
 
   @Override
-  public boolean excusesLateness(long toldMillis) { return toldMillis >= dueMillis && toldMillis <= mendedMillis + CATCHING_UP_MILLIS;
+  public boolean excusesLateness(long toldMillis) {
+    return toldMillis >= dueMillis && toldMillis <= mendedMillis + CATCHING_UP_MILLIS;
   }
 }

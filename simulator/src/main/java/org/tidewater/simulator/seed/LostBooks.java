@@ -262,7 +262,8 @@ public final class LostBooks {
 
   /**
    * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old.
-   * Nor can a lost child tell a ledger that decides: see journal/bugs/ran-on-root-drops-transfer.md.
+   * Nor can a lost child tell a ledger that decides: see
+   * journal/bugs/ran-on-root-drops-transfer.md.
    */
   private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims) {
     if (dice.nextBoolean()) {

@@ -64,15 +64,17 @@ public record BookRead(
     return only == null ? EnumSet.allOf(Tree.class) : EnumSet.of(only);
   }
 
-  BalanceQuery withConsistency(BalanceQuery query) { return consistency == Consistency.FRESH ? query : query.asItStands(); }
+  BalanceQuery withConsistency(BalanceQuery query) {
+    return consistency == Consistency.FRESH ? query : query.asItStands();
+  }
 
-/** The ledger's answer as the API shows it, or else its refusal as an {@link ApiException}. */
+  /** The ledger's answer as the API shows it, or else its refusal as an {@link ApiException}. */
   BalancePage page(BalanceQuery query, Balances answer) {
     Subtree viewer = caller.subtree();
     return switch (answer) {
       case Balances.Page page -> LedgerViews.balances(page, consistency, viewer);
       case Balances.InDoubt(Balances.Page page) -> page(query, page).markedInDoubt();
-case Balances.Refused(Refusal reason) when reason != Refusal.UNKNOWN_ACCOUNT ->
+      case Balances.Refused(Refusal reason) when reason != Refusal.UNKNOWN_ACCOUNT ->
           throw new ApiException(Refusals.of(reason, Field.NONE));
       // A desk that has opened no account yet holds nothing, as a new ledger does.
       case Balances.Refused _ when Objects.equals(query.account(), viewer.top()) ->

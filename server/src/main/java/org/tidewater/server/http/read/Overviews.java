@@ -63,7 +63,8 @@ public final class Overviews {
                     at.after,
                     limit,
                     branches.size(),
-                    AssetBand.ALL, false))
+                    AssetBand.ALL,
+                    false))
             .toList();
     read.run(
         ledger -> pagesThatFit(ledger, queries),

@@ -78,7 +78,10 @@ public record WholeListing(
         .sum();
   }
 
-  static long rowsOf(Balances answer) { if (answer instanceof Balances.InDoubt(Balances.Page page)) { return rowsOf(page); }
+  static long rowsOf(Balances answer) {
+    if (answer instanceof Balances.InDoubt(Balances.Page page)) {
+      return rowsOf(page);
+    }
     return answer instanceof Balances.Page page
         ? page.totals().size()
             + page.accounts().stream().mapToLong(account -> 1 + account.holdings().size()).sum()
