@@ -299,6 +299,9 @@ public final class Host implements AutoCloseable {
     long end = loop.nowMillis();
     long syncMillis = loop.store().syncMillis() - notedSyncMillis;
     notedSyncMillis += syncMillis;
+    if (loop.budget().isStretched()) {
+      loop.stalls().noteFlood(end);
+    }
     loop.stalls().note(Math.max(syncMillis, end - Math.min(wantedMillis, startMillis)), end);
     longestSync.note(syncMillis, end);
     longestTurn.note(end - startMillis, end);

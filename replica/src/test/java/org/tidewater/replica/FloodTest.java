@@ -43,6 +43,20 @@ class FloodTest {
     assertThat(answers).filteredOn(Answer.Ok.class::isInstance).hasSize(BATCHES - refused.size());
   }
 
+  /** As when its collector copies all that the flood has left on the heap. */
+  @Test
+  void aLeaderThatIsThenSilentForHalfASecondKeepsItsPlace() {
+    int term = leader.status().term();
+    flood();
+    rig.runUntil(() -> answers.size() > BATCHES / 2);
+    rig.drop = sent -> sent.touches(leader);
+    rig.run(500);
+    rig.drop = _ -> false;
+    rig.run(2_000);
+
+    assertThat(leader.status().term()).isEqualTo(term);
+  }
+
   private boolean hasActed(int batch) {
     return Orders.has(leader.replica().inspect(), batch + "-0");
   }

@@ -75,7 +75,7 @@ public final class Pacer {
   /** A wait counts so many times over, since a slower network slows notes and attempts alike. */
   private static final long CAUTION_WITH_NOTES = 4;
 
-  /** A spell of lag is expected to go on for so many times its age. */
+  /** A spell of lag is expected to go on for so many times its age before the present lag. */
   private static final long SPELLS_TO_COME = 2;
 
   private static final long LONG_AGO_MILLIS = 1;
@@ -220,7 +220,7 @@ public final class Pacer {
         ? 2 * LAGS_BY_NOTES * lagMillis
         : Math.min(
             LAGS_BY_NOTES * lagMillis,
-            lagMillis + SPELLS_TO_COME * lane.spell().ageMillis(nowMillis));
+            lagMillis + SPELLS_TO_COME * Math.max(0, lane.spell().ageMillis(nowMillis) - lagMillis));
   }
 
   /** The first sign of a queue. By the time that it is plain, too many may be on their way. */

@@ -9,7 +9,7 @@ public final class Stalls {
   /** The wait on a host that never stalls. */
   static final int LEAST_PATIENCE_MILLIS = 150;
 
-  /** However bad the stalls, a failover must end well within a second. */
+  /** Except in a flood, a failover must end well within a second. */
   private static final int MOST_PATIENCE_MILLIS = 550;
 
   /** A longer stall is a failure, which nobody should learn to wait for. */
@@ -20,15 +20,32 @@ public final class Stalls {
 
   private static final int FADE_MILLIS = 10;
 
+  // Under a flood the collector's pauses are long, and each election would only add to the work.
+  private static final int MOST_PATIENCE_IN_A_FLOOD_MILLIS = 1_100;
+  private static final int FAILURE_IN_A_FLOOD_MILLIS = 2_000;
+
+  private long floodUntilMillis = Long.MIN_VALUE;
   private long longestMillis;
   private long notedMillis;
 
+  /** The host has had nearly all the work that it can do. */
+  public void noteFlood(long nowMillis) {
+    floodUntilMillis = nowMillis + HOLD_MILLIS;
+    if (remembered(nowMillis) <= MOST_PATIENCE_MILLIS) {
+      longestMillis = MOST_PATIENCE_MILLIS;
+      notedMillis = nowMillis;
+    }
+  }
+
   public void note(long stallMillis, long nowMillis) {
+    boolean inFlood = nowMillis < floodUntilMillis;
+    int mostMillis = inFlood ? MOST_PATIENCE_IN_A_FLOOD_MILLIS : MOST_PATIENCE_MILLIS;
+    int failureMillis = inFlood ? FAILURE_IN_A_FLOOD_MILLIS : FAILURE_MILLIS;
     long remembered = remembered(nowMillis);
     long believed =
         Math.min(
-            stallMillis, Math.clamp(5 * remembered, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS));
-    if (believed >= remembered && stallMillis <= FAILURE_MILLIS) {
+            stallMillis, Math.clamp(5 * remembered, LEAST_PATIENCE_MILLIS, mostMillis));
+    if (believed >= remembered && stallMillis <= failureMillis) {
       longestMillis = believed;
       notedMillis = nowMillis;
     }

@@ -67,6 +67,11 @@ public final class WorkBudget {
     }
   }
 
+  /** Whether work waits for room, or most of the budget is in use. */
+  public boolean isStretched() {
+    return !line.isEmpty() || behind > 0 || 2 * (messages + requests) > inputs;
+  }
+
   private boolean hasRoomBesideTheStuck(long nowMillis) {
     long moving = 0;
     for (Share share : busy) {
