@@ -204,7 +204,7 @@ public final class Pacer {
       return ladder.shortestAttemptMillis() / 2;
     }
     return (waitMillis > ladder.hopMillis()
-            ? ladder.longestAttemptMillis() / 2
+            ? ladder.longestAttemptMillis() / 3
             : ladder.shortestAttemptMillis())
         + CAUTION_WITH_NOTES * waitMillis
         + Math.min(millisOfLags(lane, nowMillis), 2 * ladder.longestAttemptMillis());
