@@ -92,18 +92,9 @@ class OverloadByNameTest {
     aFloodOfABuyingBranch(Bottleneck.BUYERS_CUSTODIAN, 6, true);
   }
 
-  @Test
-  void oneInWhichMostSellersAreAway() {
-    floodWithMostSellersAway(true);
-  }
-
-  @Test
-  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
-  void andThatWithNoIds() {
-    floodWithMostSellersAway(false);
-  }
-
-  private static void floodWithMostSellersAway(boolean hasIds) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneInWhichMostSellersAreAway(boolean hasIds) {
     LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, 200, 15).byName(hasIds);
     model.absentSellers = 90;
     model.offer(1_200, 26_000);

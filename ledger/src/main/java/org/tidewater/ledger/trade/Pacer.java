@@ -220,7 +220,8 @@ public final class Pacer {
         ? 2 * LAGS_BY_NOTES * lagMillis
         : Math.min(
             LAGS_BY_NOTES * lagMillis,
-            lagMillis + SPELLS_TO_COME * Math.max(0, lane.spell().ageMillis(nowMillis) - lagMillis));
+            lagMillis
+                + SPELLS_TO_COME * Math.max(0, lane.spell().ageMillis(nowMillis) - lagMillis));
   }
 
   /** The first sign of a queue. By the time that it is plain, too many may be on their way. */

@@ -43,8 +43,7 @@ public final class Stalls {
     int failureMillis = inFlood ? FAILURE_IN_A_FLOOD_MILLIS : FAILURE_MILLIS;
     long remembered = remembered(nowMillis);
     long believed =
-        Math.min(
-            stallMillis, Math.clamp(5 * remembered, LEAST_PATIENCE_MILLIS, mostMillis));
+        Math.min(stallMillis, Math.clamp(5 * remembered, LEAST_PATIENCE_MILLIS, mostMillis));
     if (believed >= remembered && stallMillis <= failureMillis) {
       longestMillis = believed;
       notedMillis = nowMillis;
