@@ -91,7 +91,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
             CLIENT, new Reference("twin"), side("alpha", deadline, 0, 0), net.drawSecret()));
     rebuildTogether(List.of("beta"));
     net.pass(10_000);
-    long twins = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
+    long twins = net.ledgers.get("beta").allegements(0, 2).getLast().id();
 
     net.apply("beta", purchase.with(side("beta", deadline, 0, twins)));
     assertItSettlesOnceReleased("beta");
