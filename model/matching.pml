@@ -1,7 +1,8 @@
 /*
  * Matching by name: up to two sales at one ledger against two purchases at another, with a
  * tolerance, guesses, cancels, slices and reissues. Notes are FIFO with any delay. A buyer's own
- * offer is only advice, and is left out but for the id that it brings ahead of a TAKE.
+ * offer is only advice. It is left out, but for the id that it brings ahead of a TAKE, unless the
+ * buyer's ledger is FULL. With HINTS a purchase may tell its terms while it guesses.
  * The ledger has no slices or reissues yet.
  *
  * settlement.pml is taken as given: C settles two open locks with one hash and equal legs, or refunds
@@ -30,6 +31,11 @@
 #define SELLER_ASKED      17  /* a seller turns a stranger away while it has that stranger's namesake, even one that guesses */
 #define BUYER_LOOKS       18  /* a buyer leaves a stranger's ticket while it has that ticket's namesake */
 #define OFFERS_AGAIN      19  /* a ticket that has turned a taker away is offered again */
+#define KEEPS_USEFUL      20  /* a full buyer returns no ticket that an unmatched purchase fits */
+#define ADVICE_RECALLS    21  /* a returned ticket goes again when an offer that fits it comes */
+#define RETURN_LOOKS      22  /* and also if that offer came before the RETURN */
+#define INVITES           23  /* a buyer that has room again invites what it returned */
+#define HINT_COMPARES     24  /* a hint ends only a guess whose terms differ */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -54,6 +60,12 @@
 #endif
 #ifndef EXPIRY
 #define EXPIRY 0
+#endif
+#ifndef FULL
+#define FULL 0
+#endif
+#ifndef HINTS
+#define HINTS 0
 #endif
 /* A cheat sends any note at any time, and has whatever lock suits it. */
 #define SELLER 1
@@ -80,7 +92,8 @@
 #define due(cash, shares) ((cash) * (shares) / SHARES)
 
 mtype = { GUESSING, SILENT, UNMATCHED, TAKING, CONFIRMING, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED,
-          DECIDED, OFFER, WITHDRAW, TAKE, CONFIRM, AGREE, RETRACT, REISSUE, CANCEL };
+          DECIDED, OFFER, WITHDRAW, TAKE, CONFIRM, AGREE, RETRACT, REISSUE, CANCEL,
+          ADVISE, UNADVISE, RETURN, INVITE, HINT };
 
 mtype phase[4];                      /* 0 until it is instructed */
 byte hash[4], slice[4], price[4];    /* the ticket that a side would lock for */
@@ -99,8 +112,17 @@ mtype inbox[2];                      /* at the buyer's ledger, for each sale */
 byte latestHash[2], latestSlice[2];
 byte reissues;
 
+bool isFull = FULL, owesInvite;        /* at the buyer's ledger */
+bool offered[4], hinted[4];          /* for each purchase */
+bool advised[4], returned[2];        /* at the seller's ledger, for each purchase and each sale */
+
 chan toBuyer = [10] of { mtype, byte, byte, byte };  /* the sale, a hash and a slice */
-chan toSeller = [4] of { mtype, byte };              /* the sale, and in a TAKE twice the id too */
+#if FULL || HINTS
+#define TO_SELLER 10
+#else
+#define TO_SELLER 4
+#endif
+chan toSeller = [TO_SELLER] of { mtype, byte };      /* the sale or the purchase, and in a TAKE twice the id too */
 
 hidden byte k, n, h, q, note;
 
@@ -110,6 +132,8 @@ hidden byte k, n, h, q, note;
 #define unmatched(k) (phase[k] == GUESSING || phase[k] == SILENT || phase[k] == UNMATCHED)
 #define hasNamesake(first, name) (name && (unmatched(first) && id(first) == name || \
                                            unmatched(first + 1) && id(first + 1) == name))
+#define isOfUse(i) (unmatched(2) && fits(i, 2) || unmatched(3) && fits(i, 3))
+#define isWanted(i) (advised[2] && fits(i, 2) || advised[3] && fits(i, 3))
 #define halfBooked(l) (lock[l] == DECIDED && (gotShares[l] || gotCash[l]))
 
 /* The steps that a ledger is bound to take. When none is left, the two ledgers must agree. */
@@ -122,7 +146,9 @@ hidden byte k, n, h, q, note;
                        (shares[j] + latestSlice[sale[j]] <= SHARES || !with(SLICE_FITS)))
 #define mustEnd(k) (open(k) && myCancel[k] && theirCancel[k] && (idle(k) || !with(END_WHEN_IDLE) || \
                     !with(END_AFTER_BOTH) && halfBooked(2 * (k))))
-#define busy(k) (!idle(k) || mustList(k) || mustTake(k, 0) || mustTake(k, 1) || mustSwitch(k) || mustEnd(k))
+#define mustAdvise(j) (FULL && !sells(j) && phase[j] == UNMATCHED && !myCancel[j] && !offered[j])
+#define mustInvite (!isFull && owesInvite && with(INVITES))
+#define busy(k) (!idle(k) || mustAdvise(k) || mustList(k) || mustTake(k, 0) || mustTake(k, 1) || mustSwitch(k) || mustEnd(k))
 
 inline takeTicket(side, ticketHash, ticketSlice, whose) {
   hash[side] = ticketHash;
@@ -158,19 +184,25 @@ inline list() {
   fi
 }
 
+inline endAdvice() {
+  if :: offered[me] -> offered[me] = false; toSeller ! UNADVISE, me :: else fi
+}
+
 inline take(i) {
   printf("> takes the ticket of sale %d\n", i);
   phase[me] = (with(SELLER_CONFIRMS) -> TAKING : MATCHED);
   sale[me] = i;
   inbox[i] = (with(TICKET_USED_ONCE) -> TAKEN : WAITING);
   require(id(me) || !hasNamesake(2, id(i)), wrong_party);
-  toSeller ! TAKE, i + 2 * id(me)
+  toSeller ! TAKE, i + 2 * id(me);
+  endAdvice()
 }
 
 /* An amendment is such a cancel, and a new instruction. */
 inline cancel() {
   printf("> cancels\n");
   myCancel[me] = true;
+  endAdvice();
   if
   :: sells(me) && phase[me] == MATCHED ->
        toBuyer ! CANCEL, me, 0, 0;
@@ -178,7 +210,9 @@ inline cancel() {
   :: !sells(me) && phase[me] == MATCHED ->
        toSeller ! CANCEL, sale[me];
        theirCancel[me] = theirCancel[me] || !with(BUYER_ASKS)
-  :: sells(me) && phase[me] == UNMATCHED -> toBuyer ! WITHDRAW, me, 0, 0; phase[me] = CANCELLED
+  :: sells(me) && phase[me] == UNMATCHED ->
+       if :: returned[me] -> returned[me] = false :: else -> toBuyer ! WITHDRAW, me, 0, 0 fi;
+       phase[me] = CANCELLED
   :: phase[me] == TAKING -> phase[me] = CANCELLED; sale[me] = NOBODY
   :: phase[me] == CONFIRMING && with(SELLER_WAITS)
   :: else -> theirCancel[me] = true
@@ -219,6 +253,9 @@ active [4] proctype Side() {
   :: d_step { mayReissue(2) -> reissue(2) }
   :: d_step { mayReissue(3) -> reissue(3) }
   :: d_step { mustList(me) -> printf("> is listed\n"); list() }
+  :: d_step { mustAdvise(me) -> printf("> sends its offer\n"); offered[me] = true; toSeller ! ADVISE, me }
+  :: d_step { HINTS && !sells(me) && phase[me] == GUESSING && !hinted[me] ->
+       printf("> sends a HINT\n"); hinted[me] = true; toSeller ! HINT, me }
   :: d_step { mustTake(me, 0) -> take(0) }
   :: d_step { mustTake(me, 1) -> take(1) }
   :: d_step { mustSwitch(me) ->
@@ -243,10 +280,41 @@ inline tellPurchase() {
   fi
 }
 
+inline offerReturned(wanted) {
+  for (k : 0 .. 1) {
+    if :: returned[k] && wanted -> returned[k] = false; toBuyer ! OFFER, k, hash[k], SHARES :: else fi
+  }
+}
+
+/* A guess that a hint has ended takes no new lock, and is listed once it is idle. */
+inline takeHint() {
+  for (k : 0 .. 1) {
+    if
+    :: phase[k] == GUESSING && id(k) == id(n) && (terms(k) != terms(n) || !with(HINT_COMPARES)) ->
+         require(guessHash(k) != guessHash(n), stalled); phase[k] = SILENT
+    :: else
+    fi
+  }
+}
+
+inline tellSellersLedger() {
+  if
+  :: note == ADVISE -> advised[n] = true; offerReturned(fits(k, n) && with(ADVICE_RECALLS))
+  :: note == UNADVISE -> advised[n] = false
+  :: note == RETURN && phase[n] == UNMATCHED -> returned[n] = true; offerReturned(k == n && isWanted(k) && with(RETURN_LOOKS))
+  :: note == INVITE -> offerReturned(true)
+  :: note == HINT -> takeHint()
+  :: else
+  fi
+}
+
 active proctype Mail() {
   do
+  :: d_step { isFull -> printf("> has room for allegements again\n"); isFull = false }
+  :: d_step { mustInvite -> printf("> sends INVITE\n"); owesInvite = false; toSeller ! INVITE, 0 }
   :: d_step { CHEAT != SELLER && nempty(toSeller) ->
        toSeller ? note, n;
+       tellSellersLedger();
        h = n / 2; n = n % 2;
        q = !id(n) && hasNamesake(0, h);
        printf("> gives sale %d its %e\n", n, note);
@@ -269,6 +337,11 @@ active proctype Mail() {
        toBuyer ? note, n, h, q;
        printf("> gives the buyer %e of sale %d\n", note, n);
        if
+       :: note == OFFER && isFull && !(isOfUse(n) && with(KEEPS_USEFUL)) -> note = RETURN
+       :: else
+       fi;
+       if
+       :: note == RETURN -> owesInvite = true; toSeller ! RETURN, n
        :: note == OFFER -> inbox[n] = WAITING; latestHash[n] = h; latestSlice[n] = q
        :: note == REISSUE && inbox[n] -> latestHash[n] = h; latestSlice[n] = q
        :: note == WITHDRAW -> inbox[n] = 0
@@ -347,7 +420,8 @@ inline judgeSide() {
 
 inline judgeAtRest() {
   require(sale[2] != k || sale[3] != k, false_match);
-  require((phase[k] == UNMATCHED) == (inbox[k] == WAITING), false_allegement);
+  require((phase[k] == UNMATCHED && !returned[k]) == (inbox[k] == WAITING), false_allegement);
+  require(!returned[k] || isFull && !isOfUse(k), stalled);
   require(!open(k) || !myCancel[k] || phase[k] == MATCHED, stalled);
   n = (sale[2] == k -> 2 : (sale[3] == k -> 3 : NOBODY));
   if
@@ -364,7 +438,7 @@ hidden byte atRest;
 active proctype Judge() {
   do
   :: d_step {
-       atRest = !CHEAT && !EXPIRY && !len(toBuyer) && !len(toSeller);
+       atRest = !CHEAT && !EXPIRY && !len(toBuyer) && !len(toSeller) && !mustInvite;
        for (k : 0 .. 3) { judgeSide(); atRest = atRest && !busy(k) }
        for (k : 0 .. 1) { if :: atRest -> judgeAtRest() :: else fi }
        skip }

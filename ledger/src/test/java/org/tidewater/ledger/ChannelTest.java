@@ -145,7 +145,8 @@ class ChannelTest {
     alpha.restoreTwin();
     net.pass(300);
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 1_024));
-    assertThat(alpha.heard).containsOnly("beta has room");
+    // Advice waits for a short queue, so each acknowledgement of a long one is news.
+assertThat(alpha.heard).containsOnly("beta has room").hasSizeLessThan(2);
     assertThat(notes("alpha", "cust1").size() + notes("beta", "cust2").size()).isLessThan(1_500);
     assertFallsSilent();
   }

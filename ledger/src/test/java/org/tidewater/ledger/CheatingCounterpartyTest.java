@@ -73,18 +73,9 @@ class CheatingCounterpartyTest extends NamedDesks {
 
   @Test
   void aFloodOfOffersRaisesAnAlarmAndIsDroppedWithItsCard() {
-    new Correspondent(net, "gamma");
-    MatchTerms terms = MatchTerms.of(purchase().order());
-    for (int sent = 0; sent <= 2 * Matching.MOST_ALLEGEMENTS; sent++) {
-      ByteWriter offer = new ByteWriter();
-      new HashLock(1, 0, 0, sent).write(offer);
-      // One that claims to answer an offer is never returned.
-      terms.write(offer.writeByte(1).writeVarint(1));
-      send(offer.toArray());
-      if (sent % 500 == 0) {
-        net.pass(500);
-      }
-    }
+// One that claims to answer an offer is never returned.
+flood(1);
+
     assertThat(net.health("alpha").alarms()).containsOnlyKeys(Alarm.ALLEGEMENT_FLOOD);
     assertThat(allegements("alpha")).hasSize(2 * Matching.MOST_ALLEGEMENTS);
 
@@ -93,7 +84,28 @@ class CheatingCounterpartyTest extends NamedDesks {
     assertThat(allegements("alpha")).isEmpty();
   }
 
-  private Draft draft() {
+  @Test
+void aFloodOfPlainOffersIsReturnedAndLeavesNothingOwed() {
+long before = net.ledgers.get("alpha").usedBytes();
+flood(0);
+net.pass(5_000);
+assertThat(allegements("alpha")).hasSize(Matching.MOST_ALLEGEMENTS);
+assertThat(net.ledgers.get("alpha").usedBytes() - before).isLessThan(850L * Matching.MOST_ALLEGEMENTS); }
+
+private void flood(long answers) {    new Correspondent(net, "gamma");
+    MatchTerms terms = MatchTerms.of(purchase().order());
+    for (int sent = 0; sent <= 2 * Matching.MOST_ALLEGEMENTS; sent++) {
+      ByteWriter offer = new ByteWriter();
+      new HashLock(1, 0, 0, sent).write(offer);
+      terms.write(offer.writeByte(1).writeVarint(answers));
+      send(offer.toArray());
+      if (sent % 500 == 0) {
+        net.pass(500);
+      }
+    }
+}
+
+private Draft draft() {
     return new Draft("alpha", random.nextBoolean() ? Side.DELIVER : Side.RECEIVE, "gamma")
         .shares(1)
         .id(random.nextBoolean() ? null : "X");

@@ -70,7 +70,7 @@ final class Contest {
       long hopMillis,
       long creditMillis,
       long stallMillis,
-      long stallEndMillis) {}
+      long stallEndMillis, boolean paymentsAreOfCash) {}
 
   private record Event(long atMillis, Runnable action) {}
 
@@ -172,8 +172,7 @@ final class Contest {
     look();
     fates = entrants.stream().map(this::fateOf).toList();
     net.restoreTwin("alpha");
-    return new Outcome(sights, fates, hopMillis, creditMillis, stallMillis, stallEndMillis);
-  }
+    return new Outcome(sights, fates, hopMillis, creditMillis, stallMillis, stallEndMillis, asset.equals(EURO)); }
 
   private void look() {
     Map<Entrant, Seen> open = new LinkedHashMap<>();

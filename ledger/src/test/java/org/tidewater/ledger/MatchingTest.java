@@ -62,8 +62,7 @@ class MatchingTest extends NamedDesks {
         });
 
     Handle other = second.with(draft -> draft.counterparty = bicOf(first.ledger) + "XXX").send();
-    net.pass((firstId == null) == (secondId == null) ? 0 : 6_000);
-    talk();
+    talk(); net.pass((firstId == null) == (secondId == null) ? 0 : SIX_SECONDS - NOTES_MILLIS);
 
     assertAll(Status.SETTLED, first, other);
     assertThat(List.of(first, other)).allMatch(NamedDesks::isMatched);
@@ -530,11 +529,10 @@ class MatchingTest extends NamedDesks {
         .isEqualTo(new Result.Refused(reason, Field.COUNTERPARTY));
   }
 
-  @Test
-  void offersPastTheLimitWaitAtTheirSenderAndHoldUpNobodyElse() {
+  @ParameterizedTest @ValueSource(booleans = {false, true}) void offersPastTheLimitWaitAtTheirSenderAndHoldUpNobodyElse(boolean areHeld) {
     List<Handle> sales =
         IntStream.rangeClosed(0, Matching.MOST_ALLEGEMENTS)
-            .mapToObj(n -> sale().shares(n + 11L).held().send())
+            .mapToObj(n -> sale().shares(n + 11L).with(draft -> draft.held = areHeld).send())
             .toList();
     Handle other = sale().with(draft -> draft.counterparty = "gamma").send();
     new Draft("gamma", Side.RECEIVE, "alpha").send();

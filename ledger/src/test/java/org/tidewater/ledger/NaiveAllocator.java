@@ -48,7 +48,7 @@ final class NaiveAllocator {
   private final long[] holdingSinceMillis = {NEVER, NEVER};
   private final long[] lastHeldMillis = {-NEVER, -NEVER};
 
-  private long stallOverMillis = -NEVER;
+  private long stallOverMillis = -NEVER; private final Set<Entrant> haveWaited = new LinkedHashSet<>();
 
   private NaiveAllocator(Contest.Outcome outcome) {
     this.outcome = outcome;
@@ -65,9 +65,7 @@ final class NaiveAllocator {
         model.absenteesHoldNobodyBackForLong(one, before, after.millis());
         model.pausesLeaveTime(one, before);
       }
-      if (!after.balances().equals(before.balances())) {
-        model.heldBackMillis.clear();
-      }
+      model.notePayments(before, after);
       for (Entrant one : after.open().keySet()) {
         model.theHigherIsFundedFirst(one, before, after);
         model.nothingIsLostToALowerOne(one, before, after);
@@ -77,7 +75,14 @@ final class NaiveAllocator {
     return model.breaches;
   }
 
-  private void follow(Sight sight, long untilMillis) {
+  /** Rule 3: the wait on an account starts again once it has paid one that had to wait. */
+private void notePayments(Sight before, Sight after) {
+before.open().forEach((one, seen) -> {
+if (seen.status() == SHORT || seen.pausedUntilMillis() != 0) { haveWaited.add(one); }
+for (int account : one.accounts()) {
+if (haveWaited.contains(one) && seen.status() == LOCKED && before.balances().get(account) - after.balances().get(account) == one.need()) { heldBackMillis.keySet().removeIf(other -> other.accounts().contains(account)); } } }); }
+
+private void follow(Sight sight, long untilMillis) {
     stallOverMillis = sight.isStalled() ? untilMillis + AFTER_A_STALL_MILLIS : stallOverMillis;
     for (int account = 0; account < holdingSinceMillis.length; account++) {
       if (sight.millis() > lastHeldMillis[account] + MOST_PATIENCE_MILLIS) {
@@ -216,7 +221,7 @@ final class NaiveAllocator {
   private void absenteesHoldNobodyBackForLong(Entrant one, Sight sight, long untilMillis) {
     Seen seen = sight.open().get(one);
     boolean couldSettle =
-        sight.millis() >= Math.max(Math.max(one.dueMillis(), heardMillis(one)), stallOverMillis)
+        sight.millis() >= Math.max(Math.max(one.dueMillis(), heardMillis(one)), stallOverMillis(one))
             && seen.status() != LOCKED
             && one.accounts().stream()
                 .allMatch(account ->
@@ -239,7 +244,13 @@ final class NaiveAllocator {
     }
   }
 
-  private static boolean isRival(Entrant one, Entrant rival, Seen its, Sight sight) {
+  /** The bank is not on the route of a transfer of shares. */
+private long stallOverMillis(Entrant one) { return one.isPayment() && !outcome.paymentsAreOfCash() && noneWaitsOutTheStallAheadOf(one) ? -NEVER : stallOverMillis; }
+
+/** Rule 2 holds through a stall on a higher priority's own route. */
+private boolean noneWaitsOutTheStallAheadOf(Entrant one) { return outcome.fates().stream().map(Fate::entrant).noneMatch(other -> !other.isPayment() && other.priority() > one.priority()); }
+
+private static boolean isRival(Entrant one, Entrant rival, Seen its, Sight sight) {
     return !rival.equals(one)
         && rival.readyMillis() <= sight.millis()
         && (its.status() == PENDING || its.status() == LOCKED);

@@ -35,7 +35,10 @@ abstract class NamedDesks {
   /** Long enough for a pair's first notes, and far shorter than a guess. */
   static final long NOTES_MILLIS = 1_500;
 
-  final TestNetwork net = Cards.withInstitutionKeys(TestNetwork.standard());
+  /** The manual's bound on a guess, and on the wait of strangers. */
+static final long SIX_SECONDS = 6_000;
+
+final TestNetwork net = Cards.withInstitutionKeys(TestNetwork.standard());
   final Deadline deadline;
 
   NamedDesks() {
@@ -145,8 +148,7 @@ abstract class NamedDesks {
 
   /** As {@link #talk}, after the time for which a guess lasts, and strangers wait. */
   void talkLater() {
-    net.pass(5_000);
-    talk();
+    net.pass(SIX_SECONDS - NOTES_MILLIS); talk();
   }
 
   List<Allegement> allegements(String ledger) {

@@ -45,7 +45,10 @@ class RandomMatchingTest extends NamedDesks {
     all.forEach(one -> hold(one, false));
     net.pass(25_000);
 
-    assertThat(trades("alpha")).isEqualTo(trades("beta")).isNotEmpty();
+    assertNoneThatFitAreLeft(true);
+cancelNamesakes();
+
+assertThat(trades("alpha")).isEqualTo(trades("beta")).isNotEmpty();
     assertThat(all).filteredOn(NamedDesks::isMatched).allMatch(one -> one.status().isFinal());
     assertThat(allegements("beta"))
         .extracting(Allegement::terms)
@@ -53,16 +56,7 @@ class RandomMatchingTest extends NamedDesks {
     assertThat(allegements("alpha"))
         .extracting(Allegement::terms)
         .containsExactlyInAnyOrderElementsOf(unmatched("beta"));
-    for (MatchTerms sale : unmatched("alpha")) {
-      assertThat(unmatched("beta"))
-          .as("none that fit are left")
-          .noneMatch(purchase ->
-              purchase.securities().equals(sale.securities())
-                  && Math.abs(purchase.cashUnits() - sale.cashUnits()) <= 200
-                  && (purchase.commonId() == sale.commonId()
-                      || (purchase.commonId() == 0 && !hasNamesake(sale, "beta"))
-                      || (sale.commonId() == 0 && !hasNamesake(purchase, "alpha"))));
-    }
+assertNoneThatFitAreLeft(false);
     assertThat(net.balance("alpha", EURO))
         .isEqualTo(
             at("alpha")
@@ -72,7 +66,26 @@ class RandomMatchingTest extends NamedDesks {
     assertNothingIsLeft();
   }
 
-  private Stream<Instruction> at(String ledger) {
+  private void assertNoneThatFitAreLeft(boolean namesakesCount) {    for (MatchTerms sale : unmatched("alpha")) {
+      assertThat(unmatched("beta"))
+          .as("none that fit are left")
+          .noneMatch(purchase ->
+              purchase.securities().equals(sale.securities())
+                  && Math.abs(purchase.cashUnits() - sale.cashUnits()) <= 200
+                  && (purchase.commonId() == sale.commonId()
+                      || (purchase.commonId() == 0 && !(namesakesCount && hasNamesake(sale, "beta")))
+                      || (sale.commonId() == 0 && !(namesakesCount && hasNamesake(purchase, "alpha")))));
+    }
+}
+
+/** One side of each mismatch under a common id, so that no stranger has to wait any more. */
+private void cancelNamesakes() {
+for (Handle one : all) {
+MatchTerms terms = MatchTerms.of((Order.Settle) one.now().order());
+if (!isMatched(one) && terms.commonId() != 0 && hasNamesake(terms, one.ledger.equals("alpha") ? "beta" : "alpha")) { one.cancel(); } }
+net.pass(7_000); }
+
+private Stream<Instruction> at(String ledger) {
     return all.stream().filter(one -> one.ledger.equals(ledger)).map(Handle::now);
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.simulator.seed;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -57,7 +58,10 @@ final class NamedTraffic {
   private final Topology topology;
   private final FundedAccounts holders;
   private final Dice dice;
-  private final RandomCards cards;
+  /** For amendments that change nothing, and so excuse nothing. */
+private final Dice idle;
+
+private final RandomCards cards;
   private final RandomControls controls;
   private final int deals;
   private final long scale;
@@ -69,7 +73,7 @@ final class NamedTraffic {
     this.clients = simulation.clients();
     this.topology = simulation.cluster().topology();
     this.holders = holders;
-    this.dice = dice;
+    this.dice = dice; this.idle = dice.fork("idle amendments");
     this.cards = new RandomCards(simulation, dice.fork("cards"));
     this.controls = new RandomControls(simulation, dice.fork("meddling"));
     boolean tradesByName = dice.percent(60) || !simulation.oracle().trust().isMailSafe();
@@ -154,7 +158,12 @@ final class NamedTraffic {
       simulation.after(amendMillis, amend);
       freeMillis = before.held() ? Integer.MAX_VALUE : Math.max(freeMillis, amendMillis);
     }
-    List<SimulatedParty> regretful =
+    else if (idle.percent(25)) {
+Order.Settle before = (Order.Settle) other.order();
+PartyNames names = before.names();
+Order.Settle same = before.deferred(before.date(), false).named(new PartyNames(null, names.counterparty(), new ByName(requireNonNull(names.byName()).commonId(), 0, 1, 0)));
+simulation.after(idle.between(startMillis, Math.max(bothMillis, spareMillis)), () -> clients.amend(other, same)); }
+List<SimulatedParty> regretful =
         dice.shuffled(List.of(one, other)).subList(0, dice.percent(20) ? dice.between(1, 2) : 0);
     regretful.forEach(party -> simulation.after(around(bothMillis), () -> clients.cancel(party)));
     LedgerName third = dice.pick(outsiders(deal.maker().ledger()));
