@@ -33,9 +33,8 @@
 #define OFFERS_AGAIN      19  /* a ticket that has turned a taker away is offered again */
 #define KEEPS_USEFUL      20  /* a full buyer returns no ticket that an unmatched purchase fits */
 #define ADVICE_RECALLS    21  /* a returned ticket goes again when an offer that fits it comes */
-#define RETURN_LOOKS      22  /* and also if that offer came before the RETURN */
-#define INVITES           23  /* a buyer that has room again invites what it returned */
-#define HINT_COMPARES     24  /* a hint ends only a guess whose terms differ */
+#define INVITES           22  /* a buyer that has room again invites what it returned */
+#define HINT_COMPARES     23  /* a hint ends only a guess whose terms differ */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -198,7 +197,7 @@ inline take(i) {
   endAdvice()
 }
 
-/* An amendment is such a cancel, and a new instruction. */
+/* An amendment is such a cancel, and a new instruction. Its REPLACE is a WITHDRAW that only sways a preference. */
 inline cancel() {
   printf("> cancels\n");
   myCancel[me] = true;
@@ -301,7 +300,7 @@ inline tellSellersLedger() {
   if
   :: note == ADVISE -> advised[n] = true; offerReturned(fits(k, n) && with(ADVICE_RECALLS))
   :: note == UNADVISE -> advised[n] = false
-  :: note == RETURN && phase[n] == UNMATCHED -> returned[n] = true; offerReturned(k == n && isWanted(k) && with(RETURN_LOOKS))
+  :: note == RETURN && phase[n] == UNMATCHED -> require(!isWanted(n), stalled); returned[n] = true  /* or it would go to and fro */
   :: note == INVITE -> offerReturned(true)
   :: note == HINT -> takeHint()
   :: else

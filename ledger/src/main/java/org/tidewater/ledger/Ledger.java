@@ -326,7 +326,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public List<Allegement> allegements(long after, int limit) {
-    return parts.parties.naming().matching().allegements(after, limit);
+    return parts.parties.naming().matching().allegements().page(after, limit);
   }
 
   @Override

@@ -135,7 +135,8 @@ private Draft draft() {
     ByteWriter out = new ByteWriter();
     (random.nextInt(3) == 0 ? recent(withTheCheat).now().hash() : recent(hashes)).write(out);
     int type = 1 + random.nextInt(9);
-    out.writeByte(type);
+// Every other WITHDRAW is a REPLACE.
+out.writeByte(type == 2 && hashes.size() % 2 == 0 ? 10 : type);
     switch (type) {
       case 1 ->
           MatchTerms.of(draft().cents(9_900L + random.nextInt(200)).order())

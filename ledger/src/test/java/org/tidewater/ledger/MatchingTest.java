@@ -532,7 +532,9 @@ class MatchingTest extends NamedDesks {
   @ParameterizedTest @ValueSource(booleans = {false, true}) void offersPastTheLimitWaitAtTheirSenderAndHoldUpNobodyElse(boolean areHeld) {
     List<Handle> sales =
         IntStream.rangeClosed(0, Matching.MOST_ALLEGEMENTS)
-            .mapToObj(n -> sale().shares(n + 11L).with(draft -> draft.held = areHeld).send())
+            .mapToObj(n -> {
+// One that is due is refused unless the channel can carry it in time.
+if (!areHeld && n % 500 == 0) { net.pass(200); } return sale().shares(n + 11L).with(draft -> draft.held = areHeld).send(); })
             .toList();
     Handle other = sale().with(draft -> draft.counterparty = "gamma").send();
     new Draft("gamma", Side.RECEIVE, "alpha").send();

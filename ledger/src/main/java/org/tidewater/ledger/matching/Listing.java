@@ -54,7 +54,7 @@ final class Listing extends Row {
     CANCEL,
     WITHDRAW,
     RETURN,
-    INVITE;
+    INVITE, REPLACE;
 
     @SuppressWarnings("EnumOrdinal")
     private long bit() {
@@ -73,7 +73,8 @@ final class Listing extends Row {
   private static final Field MARK_VERSION = LAYOUT.word();
   private static final Field MARK_REFERENCE = LAYOUT.word();
   private static final Field NUMBER = LAYOUT.word();
-  private static final Field PARTY = LAYOUT.word();
+  private static final Field AGE = LAYOUT.word();
+private static final Field PARTY = LAYOUT.word();
   private static final Field ISIN = LAYOUT.word();
   private static final Field QUANTITY = LAYOUT.word();
   private static final Field AMOUNT = LAYOUT.word();
@@ -93,7 +94,7 @@ final class Listing extends Row {
   private static final Field PAIR = LAYOUT.bits(16);
   private static final Field SIDE = LAYOUT.flag();
   private static final Field STATE = LAYOUT.bits(3);
-  private static final Field OWED = LAYOUT.bits(9);
+  private static final Field OWED = LAYOUT.bits(10);
   private static final Field RETURNED = LAYOUT.flag();
   private static final Field OFFERED = LAYOUT.flag();
   private static final Field RECALLED = LAYOUT.flag();
@@ -111,6 +112,7 @@ final class Listing extends Row {
   private static final int ORPHAN_BIT = 17;
   private static final int ACCEPTANCE_BIT = 18;
   private static final int MET_BIT = 19;
+private static final int AGE_BIT = 20;
 
   static final int WIDTH = LAYOUT.words();
 
@@ -119,7 +121,7 @@ final class Listing extends Row {
   }
 
   void fill(long number, int pair, HashLock offer, long nowMillis) {
-    set(NUMBER, number);
+    set(NUMBER, number); set(AGE, number);
     set(PAIR, pair);
     set(OFFER, offer);
     set(HASH, offer);
@@ -163,7 +165,13 @@ final class Listing extends Row {
     return get(NUMBER);
   }
 
-  /** Its {@link Counterparty#number}. */
+  /** Its first version's number, by which the oldest matches first. */
+long age() { return get(AGE); }
+
+/** It must be in no index. */
+void setAge(long age) { set(AGE, age); }
+
+/** Its {@link Counterparty#number}. */
   int pair() {
     return (int) get(PAIR);
   }
@@ -277,7 +285,7 @@ final class Listing extends Row {
     set(ANSWERS, party);
   }
 
-  /** As {@link Note.Confirm#taker}. One that only sends an invitation has its count here. */
+  /** As {@link Note.Confirm#taker}. A closed one has the number that its last note bears. */
   long taker() {
     return get(TAKER);
   }
@@ -420,7 +428,8 @@ final class Listing extends Row {
       case AGREE, RETRACT -> new Note.Answer(hash(), taker(), owed == Owed.AGREE);
       case CANCEL -> new Note.Cancel(hash());
       case WITHDRAW -> new Note.Withdraw(offer());
-      case RETURN -> new Note.Return(hash());
+      case REPLACE -> new Note.Replace(offer(), taker());
+case RETURN -> new Note.Return(hash());
       case INVITE -> new Note.Invite(hash(), taker());
     };
   }
@@ -439,10 +448,10 @@ final class Listing extends Row {
                 | (get(RETURNED) << RETURNED_BIT)
                 | (get(ORPHAN) << ORPHAN_BIT)
                 | (get(ACCEPTANCE) << ACCEPTANCE_BIT)
-                | (is(MET) ? 1L << MET_BIT : 0))
+                | (is(MET) ? 1L << MET_BIT : 0) | (age() != number() ? 1L << AGE_BIT : 0))
         .writeVarint(secondLookMillis());
     out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(wasRecalled());
-    out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
+    out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels()); if (age() != number()) { out.writeVarint(age()); }
   }
 
   void read(ByteReader in) {
@@ -459,16 +468,18 @@ final class Listing extends Row {
     set(ANSWERS, in.readVarint());
     long owed = in.readVarint();
     set(OWED, owed % (1L << RETURNED_BIT));
-    set(RETURNED, (owed >> RETURNED_BIT) & 1);
-    set(ORPHAN, (owed >> ORPHAN_BIT) & 1);
-    setAcceptance(((owed >> ACCEPTANCE_BIT) & 1) == 1 || (is(PARTY) && is(ANSWERS)));
-    setMet(((owed >> MET_BIT) & 1) == 1 ? metMillis : 0);
+    set(RETURNED, isSet(owed, RETURNED_BIT));
+    set(ORPHAN, isSet(owed, ORPHAN_BIT));
+    setAcceptance(isSet(owed, ACCEPTANCE_BIT) || (is(PARTY) && is(ANSWERS)));
+    setMet(isSet(owed, MET_BIT) ? metMillis : 0);
     setSecondLook(in.readVarint());
     setTaker(in.readVarint());
     setPassedOver(in.readBoolean());
     set(RECALLED, in.readBoolean());
     set(OFFERED, in.readBoolean());
     set(CANCELS, in.readBoolean());
-    set(COUNTERPARTY_CANCELS, in.readBoolean());
+    set(COUNTERPARTY_CANCELS, in.readBoolean()); setAge(isSet(owed, AGE_BIT) ? in.readVarint() : number());
   }
+
+private static boolean isSet(long bits, int bit) { return ((bits >> bit) & 1) == 1; }
 }

@@ -31,10 +31,12 @@ public final class Matching {
    */
   public static final int MOST_ALLEGEMENTS = 20_000;
 
-  private static final long MARGINS_TO_A_SECOND_LOOK = 4;
+  /** The age of one that replaces no other. */
+public static final long NEW = 0;
 
-  /** A wrong ISIN puts a trade's two halves far apart in the index. */
-  private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
+private static final long MARGINS_TO_A_SECOND_LOOK = 4;
+
+  
 
   final Listings listings;
   final Outgoing outgoing;
@@ -42,12 +44,12 @@ public final class Matching {
   final Choices choices;
   final Room room;
   final Epochs epochs;
-  final Crossings crossings;
+  final Crossings crossings; final Heirs heirs = new Heirs();
 
   private final Context context;
   private final Counterparties counterparties;
   private final Principals principals;
-  private final NearMisses nearMisses;
+  private final Allegements allegements;
   private final TidyingPace pace = new TidyingPace();
 
   public Matching(Context context, Counterparties counterparties, Principals principals) {
@@ -60,11 +62,10 @@ public final class Matching {
     room = new Room(context, counterparties, listings, outgoing);
     choices = new Choices(context, listings, fit);
     crossings = new Crossings(context, listings, fit);
-    nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
     Incoming incoming = new Incoming(context, this, principals);
     epochs =
         new Epochs(context, this, (note, pair) -> incoming.hear(counterparties.get(pair), note));
-    counterparties.listen(incoming);
+    allegements = new Allegements(counterparties, listings, fit, epochs); counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
     context.whenTheCalendarChanges(this::lookAgainSoon);
   }
@@ -73,11 +74,11 @@ public final class Matching {
    * Takes note of an instruction at once, so that nothing which is meant for it goes to another.
    */
   public void enter(
-      long party, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance) {
+      long party, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance, long age) {
     Listing own = listings.blank(pair, Note.NO_HASH);
     own.setParty(party);
     own.setTerms(asListed(terms));
-    own.setAcceptance(isAcceptance);
+    own.setAcceptance(isAcceptance); own.setAge(age == NEW ? own.number() : age);
     own.setOrphan(crossings.isOrphan(own));
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
   }
@@ -130,7 +131,7 @@ public final class Matching {
     own.setOffer(hash);
     listings.change(own, State.OPEN, hash);
     // After a loss its number may mean another, but its own ticket has been kept for it.
-    Listing accepted = listings.reservedFor(own) == null ? allegement(pair, allegement) : null;
+    Listing accepted = listings.reservedFor(own) == null ? allegements.allegement(pair, allegement) : null;
     if (accepted != null && !own.isIssuer() && choices.mayTake(own, accepted)) {
       take(own, accepted);
     } else {
@@ -330,7 +331,18 @@ public final class Matching {
     }
   }
 
-  /** A listed instruction has its outcome, or has been amended. */
+  /**
+ * Just before an amendment closes it. Returns its age, which the next version is to {@link #enter} with.
+ *
+ * @param heir the hash of that version's offer
+ */
+public long bequeath(long party, HashLock heir) {
+Listing own = listings.ofParty(party);
+if (own.state() == State.OPEN && own.isOffered() && Note.areAllKnownTo(counterparties.get(own.pair()))) {
+outgoing.setOffered(own, !outgoing.answerStray(own.pair(), own.offer(), Owed.REPLACE, heir.word0())); }
+return own.age(); }
+
+/** A listed instruction has its outcome, or has been amended. */
   public void close(long party) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
@@ -359,57 +371,27 @@ public final class Matching {
     return context.nowMillis() >= context.ladder().expiryMillis(deadline);
   }
 
-  /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
-  public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
-    Listing theirs = allegement(pair, allegement);
-    return theirs == null || theirs.isReserved() || listings.isOpen(theirs.acceptor())
-        ? null
-        : fit.differences(terms, theirs.terms());
-  }
 
-  /** Whether an unmatched instruction here may be meant as that allegement's other side. */
-  public boolean isDisputed(int pair, long allegement) {
-    Listing theirs = allegement(pair, allegement);
-    return theirs != null && resemblesOwn(theirs, NEIGHBOURS_OF_AN_ACCEPTANCE);
-  }
 
-  public SettlementDate dateOf(int pair, long allegement) {
-    Listing theirs = allegement(pair, allegement);
-    return theirs == null ? SettlementDate.NONE : theirs.terms().date();
-  }
 
-  private @Nullable Listing allegement(int pair, long number) {
-    return isChangingEpoch(pair) ? null : listings.allegement(pair, number);
-  }
 
-  private boolean isChangingEpoch(int pair) {
+
+
+
+
+  public Allegements allegements() { return allegements; }
+
+private boolean isChangingEpoch(int pair) {
     return epochs.isChanging(pair);
   }
 
-  private boolean resemblesOwn(Listing theirs, int reach) {
-    return listings.likenesses().hasAnyLike(theirs)
-        || listings.unmatched().stream()
-            .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
-  }
 
-  public List<Allegement> allegements(long after, int limit) {
-    return listings
-        .allegementsAfter(after)
-        .filter(one -> !isChangingEpoch(one.pair()))
-        .limit(limit)
-        .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
-        .toList();
-  }
 
-  public NearMisses nearMisses() {
-    return nearMisses;
-  }
 
-  /** As things are now, for any one thread to ask later. */
-  public NearMisses frozenNearMisses() {
-    List<Directory.Entry> entries = counterparties.directory().entries();
-    return new NearMisses(fit, listings.freezeAlleged(), pair -> entries.get(pair - 1).name());
-  }
+
+
+
+
 
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
@@ -435,7 +417,7 @@ public final class Matching {
   }
 
   public long heapBytes() {
-    return listings.heapBytes() + crossings.heapBytes();
+    return listings.heapBytes() + crossings.heapBytes() + heirs.heapBytes();
   }
 
   /** How long a new instruction's first note would wait for those before it. */
@@ -449,7 +431,7 @@ public final class Matching {
         section(restored),
         outgoing.section(),
         room.section(),
-        crossings.section(),
+        crossings.section(), heirs.section(),
         epochs.section(),
         Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }

@@ -58,7 +58,10 @@ sealed interface Note {
   /** Its sender is guessing with these terms, and goes on. From level 2. */
   record Hint(HashLock hash, MatchTerms terms) implements Note {}
 
-  static boolean areAllKnownTo(Counterparty counterparty) {
+  /** As {@link Withdraw}, for an amended offer. {@code heir} starts its next hash. From level 2. */
+record Replace(HashLock hash, long heir) implements Note {}
+
+static boolean areAllKnownTo(Counterparty counterparty) {
     return counterparty.level() >= 2;
   }
 
@@ -77,7 +80,8 @@ sealed interface Note {
       case Confirm confirm -> confirm.settling().write(out.writeByte(4).writeLong(confirm.taker()));
       case Cancel _ -> out.writeByte(5);
       case Hint hint -> hint.terms().write(out.writeByte(9));
-      case Return _ -> out.writeByte(7);
+      case Replace replace -> out.writeByte(10).writeLong(replace.heir());
+case Return _ -> out.writeByte(7);
       case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
       case Answer answer ->
           out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees());
@@ -110,7 +114,8 @@ sealed interface Note {
       case 7 -> new Return(hash);
       case 8 -> new Invite(hash, in.readVarint());
       case 9 -> new Hint(hash, MatchTerms.read(in));
-      default -> throw new MalformedException("no such note");
+      case 10 -> new Replace(hash, in.readLong());
+default -> throw new MalformedException("no such note");
     };
   }
 }

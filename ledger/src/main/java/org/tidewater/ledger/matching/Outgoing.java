@@ -73,15 +73,9 @@ final class Outgoing {
     listing.setOffered(isOffered);
   }
 
-  /** A note about something that this ledger has no listing for. */
-  void answerStray(int pair, HashLock hash, Owed note, long taker) {
-    if (Room.isWithinReason(listings, pair)) {
-      Listing answer = listings.blank(pair, hash);
-      answer.setTaker(taker);
-      listings.add(answer, State.CLOSED);
-      owe(answer, note);
-    }
-  }
+/** A note about something that this ledger has no listing for. Returns whether it will go. */
+boolean answerStray(int pair, HashLock hash, Owed note, long taker) { if (!Room.isWithinReason(listings, pair)) { return false; }
+Listing answer = listings.blank(pair, hash); answer.setTaker(taker); listings.add(answer, State.CLOSED); owe(answer, note); return true; }
 
   /** An open listing owes its offer: at once, or when the counterparty has room. */
   void offer(Listing own, boolean isReturned) {

@@ -192,7 +192,7 @@ final class TermsIndex {
   private static List<Key> keysOf(Listing listing) {
     MatchTerms terms = listing.terms();
     LongFunction<Key> under =
-        id -> Key.of(listing.pair(), id, terms, terms.side(), listing.number());
+        id -> Key.of(listing.pair(), id, terms, terms.side(), listing.age());
     Key own = under.apply(terms.commonId());
     if (listing.isOrphan()) {
       return List.of(own, under.apply(ANY_ID), under.apply(ORPHANS));
@@ -243,7 +243,7 @@ final class TermsIndex {
             one.terms().deadline().equals(terms.deadline())
                 ? 0
                 : one.terms().deadline().epochMillis())
-        .thenComparingLong(Listing::number);
+        .thenComparingLong(Listing::age);
   }
 
   /** For each pair of dates, the closest amount that has a fit, from above and from below. */

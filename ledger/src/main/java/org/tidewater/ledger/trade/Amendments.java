@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.matching.Matching;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -70,15 +71,15 @@ record Amendments(Parties parties, PastRefusals refusals) {
             parties.days().handOver(old));
 
     refusals.noteAmendment(request, before);
-    parties.departures().retire(old, false);
+    long age = old.hasListing() ? parties.naming().bequeath(old, request) : Matching.NEW;
+parties.departures().retire(old, false);
     parties.party(old).advance();
     return parties
         .arrivals()
         .startByName(
             request,
             needsApproval ? hold.awaitingApproval(sender) : hold,
-            original,
-            inheritance::giveTo);
+            original, age, inheritance::giveTo);
   }
 
   private record Inheritance(

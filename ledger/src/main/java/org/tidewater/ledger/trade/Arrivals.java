@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.matching.Matching;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -58,15 +59,15 @@ final class Arrivals {
 
   /** {@code original} is as in {@link Match}. */
   PartyRow startByName(Command.Instruct request, HoldState hold, int original) {
-    return startByName(request, hold, original, _ -> {});
+    return startByName(request, hold, original, Matching.NEW, _ -> {});
   }
 
   PartyRow startByName(
-      Command.Instruct request, HoldState hold, int original, Consumer<PartyRow> inherit) {
+      Command.Instruct request, HoldState hold, int original, long age, Consumer<PartyRow> inherit) {
     PartyRow row = make(++lastNumber, request);
     row.noteInstructed(context.nowMillis());
     inherit.accept(row);
-    row.setHash(parties.naming().begin(row, request, original));
+    row.setHash(parties.naming().begin(row, request, original, age));
     return start(row, request.reference(), hold);
   }
 

@@ -85,17 +85,17 @@ public final class Naming implements Principals {
     ByName byName = order.byName();
     return other == null || byName == null
         ? SettlementDate.NONE
-        : matching.dateOf(other.number(), byName.allegement());
+        : matching.allegements().dateOf(other.number(), byName.allegement());
   }
 
   /** For a new row. Returns the hash that it starts with. */
-  HashLock begin(PartyRow row, Command.Instruct request, int original) {
+  HashLock begin(PartyRow row, Command.Instruct request, int original, long age) {
     Order.Settle order = (Order.Settle) request.order();
     Counterparty other = requireNonNull(counterpartyOf(order));
     row.name(other.number(), requireNonNull(request.secret()), order, original);
     MatchTerms terms = MatchTerms.of(order, context.hasher());
     HashLock hash = tryGuess(row, order, other, terms);
-    enter(row, order, terms);
+    enter(row, order, terms, age);
     return hash != null ? hash : offerOf(row);
   }
 
@@ -125,7 +125,10 @@ public final class Naming implements Principals {
     return context.hasher().hash(Mark.stem(row.ownSecret()));
   }
 
-  /** Before it is hidden. */
+  /** As {@link Matching#bequeath}. */
+long bequeath(PartyRow amended, Command.Instruct next) { return matching.bequeath(amended.number(), context.hasher().hash(Mark.stem(requireNonNull(next.secret())))); }
+
+/** Before it is hidden. */
   Mark markOf(ClientId client, Reference reference, Secret own) {
     Seals seals = context.seals();
     return Mark.of(
@@ -152,16 +155,15 @@ public final class Naming implements Principals {
       matching.close(row.number());
     }
     row.become(Pairing.WAITING);
-    enter(row, row.order(), MatchTerms.of(row.order()));
+    enter(row, row.order(), MatchTerms.of(row.order()), Matching.NEW);
   }
 
-  private void enter(PartyRow row, Order.Settle order, MatchTerms terms) {
-    matching.enter(
+  private void enter(PartyRow row, Order.Settle order, MatchTerms terms, long age) { matching.enter(
         table.enrol(row),
         row.pair(),
         terms,
         row.isGuessing(),
-        requireNonNull(order.byName()).allegement() != 0);
+        requireNonNull(order.byName()).allegement() != 0, age);
   }
 
   /** It settled under this hash, and for this much, in books that were lost. */
@@ -353,7 +355,7 @@ public final class Naming implements Principals {
         PartyTable.oldestFirst(
             table.rows(),
             one -> one.hasListing() && !one.isFinished() && !matching.knows(one.number()))) {
-      enter(row, row.order(), MatchTerms.of(row.order()));
+      enter(row, row.order(), MatchTerms.of(row.order()), Matching.NEW);
     }
   }
 }

@@ -75,7 +75,7 @@ public final class OpenWorkLister {
     PartyTable table = parties.table();
     long nowMillis = views.nowMillis();
     Rows<PartyDetails> frozen = table.rows().freeze();
-    NearMisses nearMisses = parties.naming().matching().frozenNearMisses();
+    NearMisses nearMisses = parties.naming().matching().allegements().frozenNearMisses();
     ToIntFunction<PartyRow> holdsOwed = parties.revocations().frozenHoldsOwed();
     FreeBalances balances = parties.book().frozenFreeBalances();
     Predicate<PartyRow> isCovered = row -> balances.covers(requireNonNull(row.order().gives()));

@@ -180,7 +180,7 @@ final class PartyViews {
   }
 
   private NearMisses nearMisses() {
-    return parties.naming().matching().nearMisses();
+    return parties.naming().matching().allegements().nearMisses();
   }
 
   long dueMillis(PartyRow row) {

@@ -291,14 +291,14 @@ final class Vetting {
       return PASSED;
     }
     List<Field> differences =
-        parties.naming().matching().differences(other.number(), allegement, MatchTerms.of(order));
+        parties.naming().matching().allegements().differences(other.number(), allegement, MatchTerms.of(order));
     if (differences == null
         || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);
     }
     if (differences.isEmpty()
         && order.amendment() == 0
-        && parties.naming().matching().isDisputed(other.number(), allegement)) {
+        && parties.naming().matching().allegements().isDisputed(other.number(), allegement)) {
       return refuse(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT);
     }
     return differences.isEmpty()

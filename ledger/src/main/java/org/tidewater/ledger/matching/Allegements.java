@@ -1,0 +1,68 @@
+package org.tidewater.ledger.matching;
+
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.ledger.command.Allegement;
+/** What clients see of counterparties' unmatched instructions, and whether they may accept one. */
+public final class Allegements {
+/** A wrong ISIN puts a trade's two halves far apart in the index. */
+private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
+
+private final Counterparties counterparties; private final Listings listings; private final Fit fit; private final Epochs epochs; private final NearMisses nearMisses;
+
+Allegements(Counterparties counterparties, Listings listings, Fit fit, Epochs epochs) { this.counterparties = counterparties; this.listings = listings; this.fit = fit; this.epochs = epochs; nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());}
+
+  /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
+  public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
+    Listing theirs = allegement(pair, allegement);
+    return theirs == null || theirs.isReserved() || listings.isOpen(theirs.acceptor())
+        ? null
+        : fit.differences(terms, theirs.terms());
+  }
+
+  /** Whether an unmatched instruction here may be meant as that allegement's other side. */
+  public boolean isDisputed(int pair, long allegement) {
+    Listing theirs = allegement(pair, allegement);
+    return theirs != null && resemblesOwn(theirs, NEIGHBOURS_OF_AN_ACCEPTANCE);
+  }
+
+  public SettlementDate dateOf(int pair, long allegement) {
+    Listing theirs = allegement(pair, allegement);
+    return theirs == null ? SettlementDate.NONE : theirs.terms().date();
+  }
+
+  @Nullable Listing allegement(int pair, long number) {
+    return epochs.isChanging(pair) ? null : listings.allegement(pair, number);
+  }
+
+  private boolean resemblesOwn(Listing theirs, int reach) {
+    return listings.likenesses().hasAnyLike(theirs)
+        || listings.unmatched().stream()
+            .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
+  }
+
+  public List<Allegement> page(long after, int limit) {
+    return listings
+        .allegementsAfter(after)
+        .filter(one -> !epochs.isChanging(one.pair()))
+        .limit(limit)
+        .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
+        .toList();
+  }
+
+  public NearMisses nearMisses() {
+    return nearMisses;
+  }
+
+  /** As things are now, for any one thread to ask later. */
+  public NearMisses frozenNearMisses() {
+    List<Directory.Entry> entries = counterparties.directory().entries();
+    return new NearMisses(fit, listings.freezeAlleged(), pair -> entries.get(pair - 1).name());
+  }
+
+}
