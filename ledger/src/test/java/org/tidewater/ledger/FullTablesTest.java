@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -174,4 +175,26 @@ class FullTablesTest extends NamedDesks {
     talk();
     assertThat(isMatched(purchase)).isTrue();
   }
+
+
+@ParameterizedTest
+@ValueSource(booleans = {true, false})
+void thousandsOfWithdrawalsHoldUpNoUrgentTrade(boolean sells) {
+List<Handle> far = held(sells ? "alpha" : "beta", sells ? Side.DELIVER : Side.RECEIVE, 11, 12_000);
+net.pass(10_000);
+far.forEach(Handle::cancel);
+List<Handle> urgent = List.of(sale().send(), purchase().send());
+new SlowLinks(net, 20).pass(2_500);
+assertThat(urgent).extracting(Handle::status).containsOnly(Status.SETTLED);
+net.pass(10_000);
+assertThat(allegements(sells ? "beta" : "alpha")).isEmpty(); }
+
+@Test
+void eachOfManyPaymentsWithAWrongDateIsShownItsOwnOtherSide() {
+List<Handle> all = new ArrayList<>();
+for (int n = 1; n <= 60; n++) { for (Draft draft : List.of(sale(), purchase())) {
+draft.fromMillis = net.nowMillis - (draft.side == Side.DELIVER ? 1 : 86_400_000);
+all.add(draft.shares(0).cents(100L * n).send()); } }
+talk();
+assertThat(all).allSatisfy(one -> assertThat(one.now().match().nearest().differences()).containsExactly(Field.SETTLEMENT_DATE)); }
 }

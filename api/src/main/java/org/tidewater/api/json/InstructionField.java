@@ -29,7 +29,7 @@ public enum InstructionField {
   DEADLINE(
       Form.TIME,
       InstructionRequest::deadline,
-      "Required, unless it is to be the ticket's, or else the settlement date's cut-off. A look-up has it only if the instruction or its ticket states one."),
+      "Required, unless it is to be the ticket's, or else the settlement date's cut-off. That date with T23:59:59Z also stands for the cut-off; write +00:00 to mean that second. A look-up has it only if the instruction or its ticket states one."),
   SECURITIES_ACCOUNT(
       Form.ACCOUNT, InstructionRequest::securitiesAccount, "The securities account."),
   CASH_ACCOUNT(

@@ -189,7 +189,7 @@ class ByNameTest {
     live.succeed(
         sell("evening", 53, "5300") + " --deadline " + day.plusDays(1) + "T18:59:59-05:00");
     live.succeed("amend evening --ledger alder --settlement-date " + day.plusDays(1));
-    assertThat(termsOf("evening").deadline()).isEqualTo(day.plusDays(1) + "T23:59:59Z");
+    assertThat(termsOf("evening").deadline()).isEqualTo(day.plusDays(1) + "T23:59:59+00:00");
     assertThat(live.client(ALDER).lookUp("evening").join().businessDay()).isNull();
 
     LocalDate last = day.plusDays(6);
@@ -197,7 +197,7 @@ class ByNameTest {
         sell("late", 54, "5400")
             + " --settlement-date %s --deadline %sT23:59:59Z".formatted(day.plusDays(5), last));
     correctInWorksheet("," + day.plusDays(5) + ",", "," + last + ",");
-    assertThat(termsOf("late").deadline()).isEqualTo(last + "T23:59:59Z");
+    assertThat(termsOf("late").deadline()).isEqualTo(last + "T23:59:59+00:00");
 
     live.succeed(sell("dated", 52, "5200") + " --settlement-date " + day);
     correctInWorksheet("," + day + ",", "," + day.minusDays(1) + ",");

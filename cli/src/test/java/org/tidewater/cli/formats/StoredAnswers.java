@@ -142,9 +142,9 @@ final class StoredAnswers {
     }
   }
 
-  /** So 0.4.0 showed no deadline. Earlier books had a real one. */
+  /** So 0.4.0 showed, and a new request still gives, no deadline. Earlier books had a real one. */
   private static boolean standsForNone(String place, JsonNode deadline, JsonNode request) {
-    return place.startsWith(Samples.FOURTH_RELEASE)
+    return (place.startsWith(Samples.FOURTH_RELEASE) || place.equals("request"))
         && deadline.asString().equals(request.path("settlement_date").asString("") + "T23:59:59Z");
   }
 }

@@ -129,9 +129,8 @@ final class TimeSpelling {
         && !month.atDay(dayOfMonth).isAfter(last.plusDays(1));
   }
 
-  /** As the API spells it. */
-  String parse(String text) {
-    return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(parseWithOffset(text));
+  /** As the API spells it. It keeps +00:00, with which no deadline stands for a cut-off. */
+String parse(String text) { String spelt = DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(parseWithOffset(text)); return text.contains("+") ? spelt.replace("Z", "+00:00") : spelt;
   }
 
   private OffsetDateTime parseWithOffset(String text) {

@@ -48,7 +48,7 @@ final class Crossings {
   private final Listings listings;
   private final Fit fit;
 
-  /** The strangers' tickets whose TAKE has had no answer, by the taker's number. */
+  /** The stranger's ticket that each open taker has taken, by the taker's number. */
   private final Map<Long, Crossing> asked = new TreeMap<>();
 
   /** By the side that is yet to come, the oldest first. */
@@ -73,7 +73,7 @@ final class Crossings {
 
   /** Returns the listings that have become orphans. */
   List<Listing> confirmed(Listing taker) {
-    Crossing ticket = asked.remove(taker.number());
+    Crossing ticket = asked.get(taker.number());
     if (ticket == null) {
       return List.of();
     }
@@ -98,7 +98,12 @@ final class Crossings {
     }
   }
 
-  private void forgetOldest() {
+  /** Its match has been cancelled or has expired, and so leaves no orphan. */
+void undo(Listing taker) {
+Crossing ticket = asked.get(taker.number());
+if (ticket != null && taker.state() == Listing.State.MATCHED) { for (Crossing side : List.of(ticket, new Crossing(taker.pair(), taker.terms()))) { made.remove(side.key(), side); } } }
+
+private void forgetOldest() {
     long most =
         Math.min(
             Matching.MOST_ALLEGEMENTS,

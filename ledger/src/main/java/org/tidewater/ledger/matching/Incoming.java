@@ -129,7 +129,7 @@ final class Incoming implements Counterparties.Listener {
     matching.heirs.giveAgeTo(theirs); theirs.setOrphan(matching.crossings.isOrphan(theirs));
     listings.add(theirs, State.ALLEGED);
     Listing meant = listings.findOpenTaker(pair, offer.answers());
-    if (meant != null && matching.choices.mayTake(meant, theirs)) {
+    if (meant != null && matching.choices.fitButForIds(meant, theirs)) {
       matching.take(meant, theirs);
     } else if (theirs.isIssuer() && offer.answers() != 0) {
       // It may be matched already, and then its confirmation is close behind.

@@ -141,7 +141,7 @@ private static final int AGE_BIT = 20;
     return is(COMMON_ID);
   }
 
-  /** As in {@link Crossings}. */
+  /** Whether {@link Crossings} has found it to be one. That may since have been undone. */
   boolean isOrphan() {
     return is(ORPHAN);
   }
@@ -241,7 +241,9 @@ void setAge(long age) { set(AGE, age); }
     set(COMMON_ID, terms.commonId());
   }
 
-  boolean hasSecurities() {
+  boolean hasEndedUnmatched() { return state() == State.CLOSED && is(PARTY) && !is(AGREED_DEADLINE); }
+
+boolean hasSecurities() {
     return is(QUANTITY);
   }
 

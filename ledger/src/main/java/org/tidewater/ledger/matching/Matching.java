@@ -60,8 +60,7 @@ private static final long MARGINS_TO_A_SECOND_LOOK = 4;
     listings = new Listings(context, fit);
     outgoing = new Outgoing(context, counterparties, listings, this::isChangingEpoch);
     room = new Room(context, counterparties, listings, outgoing);
-    choices = new Choices(context, listings, fit);
-    crossings = new Crossings(context, listings, fit);
+    crossings = new Crossings(context, listings, fit); choices = new Choices(context, listings, fit, crossings);
     Incoming incoming = new Incoming(context, this, principals);
     epochs =
         new Epochs(context, this, (note, pair) -> incoming.hear(counterparties.get(pair), note));
@@ -338,9 +337,10 @@ private static final long MARGINS_TO_A_SECOND_LOOK = 4;
  */
 public long bequeath(long party, HashLock heir) {
 Listing own = listings.ofParty(party);
-if (own.state() == State.OPEN && own.isOffered() && Note.areAllKnownTo(counterparties.get(own.pair()))) {
-outgoing.setOffered(own, !outgoing.answerStray(own.pair(), own.offer(), Owed.REPLACE, heir.word0())); }
+own.setTaker(own.state() == State.OPEN ? heir.word0() : own.taker());
 return own.age(); }
+
+public void endsUnsettled(long party) { crossings.undo(listings.ofParty(party)); }
 
 /** A listed instruction has its outcome, or has been amended. */
   public void close(long party) {
@@ -354,14 +354,14 @@ return own.age(); }
         (own.wasRecalled() && own.isIssuer())
             ? !hasLapsed(own.agreed().deadline())
             : own.state() == State.OPEN && own.isOffered();
-    outgoing.drop(own, Owed.OFFER);
-    if (withdraws || own.firstOwed() != null) {
+    boolean hasHeir = own.state() == State.OPEN && own.taker() != 0 && Note.areAllKnownTo(counterparties.get(pair));
+outgoing.drop(own, Owed.OFFER); if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());
     } else {
       listings.remove(own);
     }
     if (withdraws) {
-      outgoing.owe(own, Owed.WITHDRAW);
+      outgoing.owe(own, hasHeir ? Owed.REPLACE : Owed.WITHDRAW);
     }
     outgoing.send(pair);
   }

@@ -11,16 +11,18 @@ import org.tidewater.protocol.value.Deadline;
 final class NoteQueue {
   /** A limit or a backlog in one lane holds up none before it. */
   enum Lane {
-    /** All but new offers. */
+    /** All but new offers and their withdrawals. */
     ANSWERS,
     TICKETS,
     /** Takers' offers, which match nothing. */
     ADVICE,
-    /** Offers that the counterparty has no room for. */
+/** Of offers that ended unmatched. A worksheet can bring tens of thousands at once. */
+WITHDRAWALS,
+/** Offers that the counterparty has no room for. */
     RETURNED;
 
     static Lane ofOffer(Listing own) {
-      if (own.isReturned()) {
+      if (own.hasEndedUnmatched()) { return WITHDRAWALS; } else if (own.isReturned()) {
         return RETURNED;
       }
       return own.isIssuer() ? TICKETS : ADVICE;
@@ -40,8 +42,7 @@ final class NoteQueue {
             .thenComparingLong(Place::number);
 
     static Place of(Listing listing) {
-      return listing.state() == State.OPEN
-          ? new Place(
+      return listing.state() == State.OPEN || listing.hasEndedUnmatched() ? new Place(
               listing.pair(),
               Lane.ofOffer(listing),
               listing.deadline().epochMillis(),

@@ -25,7 +25,10 @@ final class Outgoing {
   /** Advice passes a ticket only if it is so much more pressing. */
   private static final long ADVICE_LEAD_MILLIS = 60_000;
 
-  private final Counterparties counterparties;
+  /** Longer than any backlog of withdrawals takes. */
+private static final long PRESSING_MILLIS = 600_000;
+
+private final Context context; private final Counterparties counterparties;
   private final Listings listings;
   private final Counts offered = new Counts();
   private final NoteQueue owing;
@@ -35,7 +38,7 @@ final class Outgoing {
 
   Outgoing(
       Context context, Counterparties counterparties, Listings listings, IntPredicate mustWait) {
-    this.mustWait = mustWait;
+    this.context = context; this.mustWait = mustWait;
     this.owing = new NoteQueue(listings);
     this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
@@ -73,9 +76,9 @@ final class Outgoing {
     listing.setOffered(isOffered);
   }
 
-/** A note about something that this ledger has no listing for. Returns whether it will go. */
-boolean answerStray(int pair, HashLock hash, Owed note, long taker) { if (!Room.isWithinReason(listings, pair)) { return false; }
-Listing answer = listings.blank(pair, hash); answer.setTaker(taker); listings.add(answer, State.CLOSED); owe(answer, note); return true; }
+/** A note about something that this ledger has no listing for. */
+void answerStray(int pair, HashLock hash, Owed note, long taker) { if (Room.isWithinReason(listings, pair)) {
+Listing answer = listings.blank(pair, hash); answer.setTaker(taker); listings.add(answer, State.CLOSED); owe(answer, note); } }
 
   /** An open listing owes its offer: at once, or when the counterparty has room. */
   void offer(Listing own, boolean isReturned) {
@@ -115,9 +118,17 @@ Listing answer = listings.blank(pair, hash); answer.setTaker(taker); listings.ad
 
   private @Nullable Listing next(int pair) {
     Listing answer = owing.first(pair, Lane.ANSWERS);
-    if (answer != null || offered.of(pair) >= MOST_OFFERS) {
-      return answer;
-    }
+    if (answer != null) { return answer; }
+Listing offer = offered.of(pair) < MOST_OFFERS ? nextOffer(pair) : null;
+Listing withdrawn = owing.first(pair, Lane.WITHDRAWALS);
+if (withdrawn == null || (offer != null && passes(offer, withdrawn))) { return offer; }
+// Like advice, they leave room in the channel for answers.
+return counterparties.get(pair).queued() < Counterparty.BODIES_A_ROUND_TRIP ? withdrawn : null; }
+
+/** An offer that has the hash of a withdrawn one has its deadline too, and so never passes it. */
+private boolean passes(Listing offer, Listing withdrawn) { return offer.deadline().epochMillis() < Math.min(withdrawn.deadline().epochMillis(), context.nowMillis() + PRESSING_MILLIS); }
+
+private @Nullable Listing nextOffer(int pair) {
     Listing ticket = owing.first(pair, Lane.TICKETS);
     Listing advice = mayAdvise(counterparties.get(pair)) ? owing.first(pair, Lane.ADVICE) : null;
     if (ticket == null || advice == null) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -250,11 +251,7 @@ final class TermsIndex {
   private void collect(
       Key wanted, LongPredicate tolerates, Predicate<Listing> fits, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
-    Key first = slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0));
-    int vainLeft = MOST_VAIN_AMOUNTS;
-    for (int left = MOST_DATES;
-        left > 0 && first != null && first.compareGoods(wanted) == 0;
-        left--) {
+    int vainLeft = MOST_VAIN_AMOUNTS; for (Key first : firstOfEachDates(wanted).toList()) {
       Key last = first.lastOfItsDates();
       if (first.mayHaveDatesOf(wanted)) {
         Key middle = first.firstWith(wanted.amount);
@@ -271,7 +268,6 @@ final class TermsIndex {
           }
         }
       }
-      first = slots.higherKey(last);
     }
   }
 
@@ -311,10 +307,17 @@ final class TermsIndex {
   /** Those that lie nearest to where the other side of these terms would. */
   List<Listing> neighbours(int pair, MatchTerms terms, int reach, Sieve sieve) {
     List<Listing> found = new ArrayList<>();
-    around(mirror(pair, CommonId.NONE, terms), reach, sieve, found);
-    around(mirror(pair, ANY_ID, terms), reach, sieve, found);
-    return found;
-  }
+    for (long id : new long[] {CommonId.NONE, ANY_ID}) {
+Key wanted = mirror(pair, id, terms);
+around(wanted, reach, sieve, found);
+// Dates sort before amounts, so one with a wrong date may lie anywhere among that date's.
+firstOfEachDates(wanted).forEach(first -> around(first.firstWith(wanted.amount), 1, sieve, found)); }
+return found; }
+
+/** Of those with these goods, the first with each pair of dates. */
+private Stream<Key> firstOfEachDates(Key wanted) {
+NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
+return Stream.iterate(slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0)), first -> first != null && first.compareGoods(wanted) == 0, first -> slots.higherKey(first.lastOfItsDates())).limit(MOST_DATES); }
 
   private void around(Key middle, int reach, Sieve sieve, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(middle.pair);

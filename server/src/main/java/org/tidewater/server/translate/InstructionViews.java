@@ -110,8 +110,7 @@ public final class InstructionViews {
 
   /** The request that would make this order, with every value in its plainest spelling. */
   public static InstructionRequest request(String reference, Order.Settle order) {
-    Deadline stated = order.statedDeadline();
-    Instant deadline = Instant.ofEpochMilli(stated == null ? 0 : stated.epochMillis());
+    Instant deadline = Instant.ofEpochMilli(order.deadline().epochMillis());
     InstructionRequest.Builder request =
         order.side() == Side.DELIVER
             ? InstructionRequest.deliver(reference, deadline)
@@ -140,7 +139,7 @@ public final class InstructionViews {
             .party(Objects.toString(order.names().party(), null))
             .counterparty(Objects.toString(order.names().counterparty(), null))
             .build();
-    return stated == null ? built.with(InstructionField.DEADLINE, null) : built;
+    return built.with(InstructionField.DEADLINE, Deadlines.format(order));
   }
 
   static @Nullable String date(SettlementDate date) {

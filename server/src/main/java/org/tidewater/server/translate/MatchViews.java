@@ -57,7 +57,7 @@ public final class MatchViews {
         code(terms.cash()),
         tradeDate(terms.tradeDay()),
         InstructionViews.date(terms.date()),
-        deadline == null ? null : Times.format(deadline),
+        deadline == null ? null : Deadlines.format(deadline, terms.date()),
         terms.commonId() != CommonId.NONE,
         Instant.ofEpochMilli(theirs.receivedMillis()),
         theirs.resemblesOwn());

@@ -92,7 +92,7 @@ function fillIn(form, { side, hold, by_name: _, securities_allocations: securiti
     action: actionOf({ side, ...terms }).toLowerCase(),
     securities_account: terms.securities_account ?? block(securities),
     cash_account: block(cash) ?? (terms.cash_account === terms.securities_account ? '' : terms.cash_account),
-    deadline: terms.deadline?.replace('Z', ''),
+    deadline: terms.deadline?.replace(/Z|\+00:00/, ''),
   };
   if (terms.settlement_date?.includes('T')) form.elements.settlement_date.type = 'text';
   for (const [name, value] of Object.entries(values)) form.elements[name].value = value ?? '';
@@ -144,7 +144,8 @@ function request(typed, decimals) {
     ...accounts('securities', text('securities_account'), isin, decimals),
     ...accounts('cash', text('cash_account'), currency),
     settlement_date: text('settlement_date'),
-    deadline: text('deadline') && new Date(`${text('deadline')}Z`).toISOString(),
+    // With a Z, 23:59:59 on the settlement date would stand for the cut-off.
+    deadline: text('deadline') && new Date(`${text('deadline')}Z`).toISOString().replace('Z', '+00:00'),
     priority: number('priority'),
     internal: number('internal'),
     hold: typed.hold ? true : undefined,

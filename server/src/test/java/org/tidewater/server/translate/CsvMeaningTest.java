@@ -53,7 +53,7 @@ class CsvMeaningTest {
         .isEqualTo(
             only(
                 HEADER + ",settlement_date",
-                A.replace("2031-03-20T17:00:00Z", "") + ",2031-03-20"));
+                A.replace("17:00:00", "23:59:59") + ",2031-03-20"));
     refused("lacks deadline, or settlement_date", HEADER.replace("deadline", "Trade Date"), A);
   }
 

@@ -59,7 +59,7 @@ class Sese023Test {
     String csv =
         """
         reference,side,isin,quantity,amount,currency,deadline,securities_account,settlement_date
-        R&D-1,deliver,US0378331005,1500,281250.70,USD,,f/a,2030-01-31
+        R&D-1,deliver,US0378331005,1500,281250.70,USD,2030-01-31T23:59:59Z,f/a,2030-01-31
         """;
     assertThat(read(SALE)).isEqualTo(read(csv));
     assertThat(rows(SALE.getBytes(UTF_8)).getFirst().instruction().settlementDate())
