@@ -1,13 +1,13 @@
 package org.tidewater.ledger;
 
-import java.util.Random;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -151,48 +151,74 @@ class AmendmentsTest extends NamedDesks {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
-void onesThatChangeNothingChangeNothingBetweenTwoDesks(int seed) { assertThat(storyOf(seed, true)).isEqualTo(new AmendmentsTest().storyOf(seed, false)); }
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void onesThatChangeNothingChangeNothingBetweenTwoDesks(int seed) {
+    assertThat(storyOf(seed, true)).isEqualTo(new AmendmentsTest().storyOf(seed, false));
+  }
 
-/** What both desks see after each round of instructions, holds, releases and cancels. */
-private List<String> storyOf(int seed, boolean amends) {
-Random random = new Random(seed);
-Random meddler = new Random(-seed);
-List<Draft> drafts = new ArrayList<>();
-for (int shares = 1; shares <= 12; shares++) {
-for (Draft draft : List.of(sale(), purchase())) {
-draft.held = random.nextInt(3) == 0;
-draft.until = net.in(random.nextBoolean() ? 600_000 : 150_000);
-drafts.add(draft.shares(shares % 4 == 0 ? 2_000L + shares : shares).cents(10_000 + 150L * random.nextInt(3)).id(random.nextInt(3) == 0 ? null : "X" + shares)); } }
-Collections.shuffle(drafts, random);
-List<Handle> sent = new ArrayList<>();
-List<String> story = new ArrayList<>();
-for (int round = 1; round <= 12; round++) {
-drafts.stream().skip(sent.size()).limit(3).forEach(draft -> sent.add(draft.send()));
-net.pass(round);
-for (int n = 0; amends && n < sent.size(); n++) { if (meddler.nextBoolean()) { drafts.get(n).with(draft -> draft.held = false).amend(sent.get(n), round); } }
-net.pass(11_000);
-hold(sent.get(random.nextInt(sent.size())), random.nextInt(3) == 0);
-sent.get(random.nextInt(sent.size())).cancel();
-talk();
-sent.stream().map(Handle::now).forEach(now -> story.add("%s %s %s %b %b %d".formatted(now.reference(), now.status(), now.match().agreed(), now.cancelRequested(), now.match().counterpartyCancels(), now.timeline().instructedMillis()))); }
-return story; }
+  /** What both desks see after each round of instructions, holds, releases and cancels. */
+  private List<String> storyOf(int seed, boolean amends) {
+    Random random = new Random(seed);
+    Random meddler = new Random(-seed);
+    List<Draft> drafts = new ArrayList<>();
+    for (int shares = 1; shares <= 12; shares++) {
+      for (Draft draft : List.of(sale(), purchase())) {
+        draft.held = random.nextInt(3) == 0;
+        draft.until = net.in(random.nextBoolean() ? 600_000 : 150_000);
+        drafts.add(
+            draft
+                .shares(shares % 4 == 0 ? 2_000L + shares : shares)
+                .cents(10_000 + 150L * random.nextInt(3))
+                .id(random.nextInt(3) == 0 ? null : "X" + shares));
+      }
+    }
+    Collections.shuffle(drafts, random);
+    List<Handle> sent = new ArrayList<>();
+    List<String> story = new ArrayList<>();
+    for (int round = 1; round <= 12; round++) {
+      drafts.stream().skip(sent.size()).limit(3).forEach(draft -> sent.add(draft.send()));
+      net.pass(round);
+      for (int n = 0; amends && n < sent.size(); n++) {
+        if (meddler.nextBoolean()) {
+          drafts.get(n).with(draft -> draft.held = false).amend(sent.get(n), round);
+        }
+      }
+      net.pass(11_000);
+      hold(sent.get(random.nextInt(sent.size())), random.nextInt(3) == 0);
+      sent.get(random.nextInt(sent.size())).cancel();
+      talk();
+      sent.stream()
+          .map(Handle::now)
+          .forEach(now ->
+              story.add(
+                  "%s %s %s %b %b %d"
+                      .formatted(
+                          now.reference(),
+                          now.status(),
+                          now.match().agreed(),
+                          now.cancelRequested(),
+                          now.match().counterpartyCancels(),
+                          now.timeline().instructedMillis())));
+    }
+    return story;
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void theOldestOfTwoEqualOnesStillMatchesFirstOnceItIsAmended(boolean sells) {
-Supplier<Draft> own = sells ? this::sale : this::purchase;
-Handle oldest = own.get().send();
-talk();
-own.get().send();
-talk();
-own.get().amend(oldest, 1);
-talk();
-(sells ? purchase() : sale()).send();
-talk();
-assertAll(Status.SETTLED, oldest); }
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOldestOfTwoEqualOnesStillMatchesFirstOnceItIsAmended(boolean sells) {
+    Supplier<Draft> own = sells ? this::sale : this::purchase;
+    Handle oldest = own.get().send();
+    talk();
+    own.get().send();
+    talk();
+    own.get().amend(oldest, 1);
+    talk();
+    (sells ? purchase() : sale()).send();
+    talk();
+    assertAll(Status.SETTLED, oldest);
+  }
 
-private Draft due(int seconds) {
+  private Draft due(int seconds) {
     return sale().with(draft -> draft.until = net.in(1_000L * seconds));
   }
 

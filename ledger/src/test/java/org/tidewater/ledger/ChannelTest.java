@@ -146,7 +146,9 @@ class ChannelTest {
     net.pass(300);
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 1_024));
     // Advice waits for a short queue, so each acknowledgement of a long one is news.
-assertThat(alpha.heard).containsOnly("beta has room").hasSizeLessThan(notes("beta", "cust2").size());
+    assertThat(alpha.heard)
+        .containsOnly("beta has room")
+        .hasSizeLessThan(notes("beta", "cust2").size());
     assertThat(notes("alpha", "cust1").size() + notes("beta", "cust2").size()).isLessThan(1_500);
     assertFallsSilent();
   }

@@ -73,8 +73,8 @@ class CheatingCounterpartyTest extends NamedDesks {
 
   @Test
   void aFloodOfOffersRaisesAnAlarmAndIsDroppedWithItsCard() {
-// One that claims to answer an offer is never returned.
-flood(1);
+    // One that claims to answer an offer is never returned.
+    flood(1);
 
     assertThat(net.health("alpha").alarms()).containsOnlyKeys(Alarm.ALLEGEMENT_FLOOD);
     assertThat(allegements("alpha")).hasSize(2 * Matching.MOST_ALLEGEMENTS);
@@ -85,14 +85,17 @@ flood(1);
   }
 
   @Test
-void aFloodOfPlainOffersIsReturnedAndLeavesNothingOwed() {
-long before = net.ledgers.get("alpha").usedBytes();
-flood(0);
-net.pass(5_000);
-assertThat(allegements("alpha")).hasSize(Matching.MOST_ALLEGEMENTS);
-assertThat(net.ledgers.get("alpha").usedBytes() - before).isLessThan(850L * Matching.MOST_ALLEGEMENTS); }
+  void aFloodOfPlainOffersIsReturnedAndLeavesNothingOwed() {
+    long before = net.ledgers.get("alpha").usedBytes();
+    flood(0);
+    net.pass(5_000);
+    assertThat(allegements("alpha")).hasSize(Matching.MOST_ALLEGEMENTS);
+    assertThat(net.ledgers.get("alpha").usedBytes() - before)
+        .isLessThan(850L * Matching.MOST_ALLEGEMENTS);
+  }
 
-private void flood(long answers) {    new Correspondent(net, "gamma");
+  private void flood(long answers) {
+    new Correspondent(net, "gamma");
     MatchTerms terms = MatchTerms.of(purchase().order());
     for (int sent = 0; sent <= 2 * Matching.MOST_ALLEGEMENTS; sent++) {
       ByteWriter offer = new ByteWriter();
@@ -103,9 +106,9 @@ private void flood(long answers) {    new Correspondent(net, "gamma");
         net.pass(500);
       }
     }
-}
+  }
 
-private Draft draft() {
+  private Draft draft() {
     return new Draft("alpha", random.nextBoolean() ? Side.DELIVER : Side.RECEIVE, "gamma")
         .shares(1)
         .id(random.nextBoolean() ? null : "X");
@@ -135,8 +138,8 @@ private Draft draft() {
     ByteWriter out = new ByteWriter();
     (random.nextInt(3) == 0 ? recent(withTheCheat).now().hash() : recent(hashes)).write(out);
     int type = 1 + random.nextInt(9);
-// Every other WITHDRAW is a REPLACE.
-out.writeByte(type == 2 && hashes.size() % 2 == 0 ? 10 : type);
+    // Every other WITHDRAW is a REPLACE.
+    out.writeByte(type == 2 && hashes.size() % 2 == 0 ? 10 : type);
     switch (type) {
       case 1 ->
           MatchTerms.of(draft().cents(9_900L + random.nextInt(200)).order())

@@ -70,7 +70,8 @@ final class Contest {
       long hopMillis,
       long creditMillis,
       long stallMillis,
-      long stallEndMillis, boolean paymentsAreOfCash) {}
+      long stallEndMillis,
+      boolean paymentsAreOfCash) {}
 
   private record Event(long atMillis, Runnable action) {}
 
@@ -172,7 +173,9 @@ final class Contest {
     look();
     fates = entrants.stream().map(this::fateOf).toList();
     net.restoreTwin("alpha");
-    return new Outcome(sights, fates, hopMillis, creditMillis, stallMillis, stallEndMillis, asset.equals(EURO)); }
+    return new Outcome(
+        sights, fates, hopMillis, creditMillis, stallMillis, stallEndMillis, asset.equals(EURO));
+  }
 
   private void look() {
     Map<Entrant, Seen> open = new LinkedHashMap<>();

@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
@@ -176,25 +176,33 @@ class FullTablesTest extends NamedDesks {
     assertThat(isMatched(purchase)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void thousandsOfWithdrawalsHoldUpNoUrgentTrade(boolean sells) {
+    List<Handle> far =
+        held(sells ? "alpha" : "beta", sells ? Side.DELIVER : Side.RECEIVE, 11, 12_000);
+    net.pass(10_000);
+    far.forEach(Handle::cancel);
+    List<Handle> urgent = List.of(sale().send(), purchase().send());
+    new SlowLinks(net, 20).pass(2_500);
+    assertThat(urgent).extracting(Handle::status).containsOnly(Status.SETTLED);
+    net.pass(10_000);
+    assertThat(allegements(sells ? "beta" : "alpha")).isEmpty();
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void thousandsOfWithdrawalsHoldUpNoUrgentTrade(boolean sells) {
-List<Handle> far = held(sells ? "alpha" : "beta", sells ? Side.DELIVER : Side.RECEIVE, 11, 12_000);
-net.pass(10_000);
-far.forEach(Handle::cancel);
-List<Handle> urgent = List.of(sale().send(), purchase().send());
-new SlowLinks(net, 20).pass(2_500);
-assertThat(urgent).extracting(Handle::status).containsOnly(Status.SETTLED);
-net.pass(10_000);
-assertThat(allegements(sells ? "beta" : "alpha")).isEmpty(); }
-
-@Test
-void eachOfManyPaymentsWithAWrongDateIsShownItsOwnOtherSide() {
-List<Handle> all = new ArrayList<>();
-for (int n = 1; n <= 60; n++) { for (Draft draft : List.of(sale(), purchase())) {
-draft.fromMillis = net.nowMillis - (draft.side == Side.DELIVER ? 1 : 86_400_000);
-all.add(draft.shares(0).cents(100L * n).send()); } }
-talk();
-assertThat(all).allSatisfy(one -> assertThat(one.now().match().nearest().differences()).containsExactly(Field.SETTLEMENT_DATE)); }
+  @Test
+  void eachOfManyPaymentsWithAWrongDateIsShownItsOwnOtherSide() {
+    List<Handle> all = new ArrayList<>();
+    for (int n = 1; n <= 60; n++) {
+      for (Draft draft : List.of(sale(), purchase())) {
+        draft.fromMillis = net.nowMillis - (draft.side == Side.DELIVER ? 1 : 86_400_000);
+        all.add(draft.shares(0).cents(100L * n).send());
+      }
+    }
+    talk();
+    assertThat(all)
+        .allSatisfy(one ->
+            assertThat(one.now().match().nearest().differences())
+                .containsExactly(Field.SETTLEMENT_DATE));
+  }
 }

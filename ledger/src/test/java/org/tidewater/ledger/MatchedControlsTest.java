@@ -376,15 +376,15 @@ class MatchedControlsTest extends NamedDesks {
     assertAll(Status.HELD, sale);
   }
 
-
-@Test
-void aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo() {
-Handle sale = sale().held().send();
-talk();
-Handle purchase = purchase().send();
-net.hold(hop -> hop.from().equals("beta") && isMatched(purchase));
-net.pass(sale.now().timeline().expiryMillis() + 1_000 - net.nowMillis);
-net.release();
-assertAll(Status.EXPIRED, sale, purchase);
-assertThat(List.of(sale, purchase)).allMatch(NamedDesks::isMatched); }
+  @Test
+  void aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo() {
+    Handle sale = sale().held().send();
+    talk();
+    Handle purchase = purchase().send();
+    net.hold(hop -> hop.from().equals("beta") && isMatched(purchase));
+    net.pass(sale.now().timeline().expiryMillis() + 1_000 - net.nowMillis);
+    net.release();
+    assertAll(Status.EXPIRED, sale, purchase);
+    assertThat(List.of(sale, purchase)).allMatch(NamedDesks::isMatched);
+  }
 }

@@ -62,7 +62,8 @@ class MatchingTest extends NamedDesks {
         });
 
     Handle other = second.with(draft -> draft.counterparty = bicOf(first.ledger) + "XXX").send();
-    talk(); net.pass((firstId == null) == (secondId == null) ? 0 : SIX_SECONDS - NOTES_MILLIS);
+    talk();
+    net.pass((firstId == null) == (secondId == null) ? 0 : SIX_SECONDS - NOTES_MILLIS);
 
     assertAll(Status.SETTLED, first, other);
     assertThat(List.of(first, other)).allMatch(NamedDesks::isMatched);
@@ -529,12 +530,18 @@ class MatchingTest extends NamedDesks {
         .isEqualTo(new Result.Refused(reason, Field.COUNTERPARTY));
   }
 
-  @ParameterizedTest @ValueSource(booleans = {false, true}) void offersPastTheLimitWaitAtTheirSenderAndHoldUpNobodyElse(boolean areHeld) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offersPastTheLimitWaitAtTheirSenderAndHoldUpNobodyElse(boolean areHeld) {
     List<Handle> sales =
         IntStream.rangeClosed(0, Matching.MOST_ALLEGEMENTS)
             .mapToObj(n -> {
-// One that is due is refused unless the channel can carry it in time.
-if (!areHeld && n % 500 == 0) { net.pass(200); } return sale().shares(n + 11L).with(draft -> draft.held = areHeld).send(); })
+              // One that is due is refused unless the channel can carry it in time.
+              if (!areHeld && n % 500 == 0) {
+                net.pass(200);
+              }
+              return sale().shares(n + 11L).with(draft -> draft.held = areHeld).send();
+            })
             .toList();
     Handle other = sale().with(draft -> draft.counterparty = "gamma").send();
     new Draft("gamma", Side.RECEIVE, "alpha").send();

@@ -48,7 +48,8 @@ final class NaiveAllocator {
   private final long[] holdingSinceMillis = {NEVER, NEVER};
   private final long[] lastHeldMillis = {-NEVER, -NEVER};
 
-  private long stallOverMillis = -NEVER; private final Set<Entrant> haveWaited = new LinkedHashSet<>();
+  private long stallOverMillis = -NEVER;
+  private final Set<Entrant> haveWaited = new LinkedHashSet<>();
 
   private NaiveAllocator(Contest.Outcome outcome) {
     this.outcome = outcome;
@@ -76,13 +77,24 @@ final class NaiveAllocator {
   }
 
   /** Rule 3: the wait on an account starts again once it has paid one that had to wait. */
-private void notePayments(Sight before, Sight after) {
-before.open().forEach((one, seen) -> {
-if (seen.status() == SHORT || seen.pausedUntilMillis() != 0) { haveWaited.add(one); }
-for (int account : one.accounts()) {
-if (haveWaited.contains(one) && seen.status() == LOCKED && before.balances().get(account) - after.balances().get(account) == one.need()) { heldBackMillis.keySet().removeIf(other -> other.accounts().contains(account)); } } }); }
+  private void notePayments(Sight before, Sight after) {
+    before
+        .open()
+        .forEach((one, seen) -> {
+          if (seen.status() == SHORT || seen.pausedUntilMillis() != 0) {
+            haveWaited.add(one);
+          }
+          for (int account : one.accounts()) {
+            if (haveWaited.contains(one)
+                && seen.status() == LOCKED
+                && before.balances().get(account) - after.balances().get(account) == one.need()) {
+              heldBackMillis.keySet().removeIf(other -> other.accounts().contains(account));
+            }
+          }
+        });
+  }
 
-private void follow(Sight sight, long untilMillis) {
+  private void follow(Sight sight, long untilMillis) {
     stallOverMillis = sight.isStalled() ? untilMillis + AFTER_A_STALL_MILLIS : stallOverMillis;
     for (int account = 0; account < holdingSinceMillis.length; account++) {
       if (sight.millis() > lastHeldMillis[account] + MOST_PATIENCE_MILLIS) {
@@ -221,7 +233,8 @@ private void follow(Sight sight, long untilMillis) {
   private void absenteesHoldNobodyBackForLong(Entrant one, Sight sight, long untilMillis) {
     Seen seen = sight.open().get(one);
     boolean couldSettle =
-        sight.millis() >= Math.max(Math.max(one.dueMillis(), heardMillis(one)), stallOverMillis(one))
+        sight.millis()
+                >= Math.max(Math.max(one.dueMillis(), heardMillis(one)), stallOverMillis(one))
             && seen.status() != LOCKED
             && one.accounts().stream()
                 .allMatch(account ->
@@ -245,12 +258,20 @@ private void follow(Sight sight, long untilMillis) {
   }
 
   /** The bank is not on the route of a transfer of shares. */
-private long stallOverMillis(Entrant one) { return one.isPayment() && !outcome.paymentsAreOfCash() && noneWaitsOutTheStallAheadOf(one) ? -NEVER : stallOverMillis; }
+  private long stallOverMillis(Entrant one) {
+    return one.isPayment() && !outcome.paymentsAreOfCash() && noneWaitsOutTheStallAheadOf(one)
+        ? -NEVER
+        : stallOverMillis;
+  }
 
-/** Rule 2 holds through a stall on a higher priority's own route. */
-private boolean noneWaitsOutTheStallAheadOf(Entrant one) { return outcome.fates().stream().map(Fate::entrant).noneMatch(other -> !other.isPayment() && other.priority() > one.priority()); }
+  /** Rule 2 holds through a stall on a higher priority's own route. */
+  private boolean noneWaitsOutTheStallAheadOf(Entrant one) {
+    return outcome.fates().stream()
+        .map(Fate::entrant)
+        .noneMatch(other -> !other.isPayment() && other.priority() > one.priority());
+  }
 
-private static boolean isRival(Entrant one, Entrant rival, Seen its, Sight sight) {
+  private static boolean isRival(Entrant one, Entrant rival, Seen its, Sight sight) {
     return !rival.equals(one)
         && rival.readyMillis() <= sight.millis()
         && (its.status() == PENDING || its.status() == LOCKED);

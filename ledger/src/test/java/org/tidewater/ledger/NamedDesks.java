@@ -36,9 +36,9 @@ abstract class NamedDesks {
   static final long NOTES_MILLIS = 1_500;
 
   /** The manual's bound on a guess, and on the wait of strangers. */
-static final long SIX_SECONDS = 6_000;
+  static final long SIX_SECONDS = 6_000;
 
-final TestNetwork net = Cards.withInstitutionKeys(TestNetwork.standard());
+  final TestNetwork net = Cards.withInstitutionKeys(TestNetwork.standard());
   final Deadline deadline;
 
   NamedDesks() {
@@ -148,7 +148,8 @@ final TestNetwork net = Cards.withInstitutionKeys(TestNetwork.standard());
 
   /** As {@link #talk}, after the time for which a guess lasts, and strangers wait. */
   void talkLater() {
-    net.pass(SIX_SECONDS - NOTES_MILLIS); talk();
+    net.pass(SIX_SECONDS - NOTES_MILLIS);
+    talk();
   }
 
   List<Allegement> allegements(String ledger) {

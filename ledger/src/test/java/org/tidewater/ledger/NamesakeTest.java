@@ -206,19 +206,19 @@ class NamesakeTest extends NamedDesks {
     assertThat(List.of(fit, dated)).allMatch(NamedDesks::isMatched);
   }
 
-
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void twoIdsMatchOnlyWhileBothTheirOtherSidesMatchesStand(boolean oneIsCancelled) {
-List<Handle> first = List.of(sale().held().send(), purchase().id("A").send());
-net.pass(12_000);
-sale().id("B").send();
-purchase().send();
-net.pass(12_000);
-first.stream().filter(_ -> oneIsCancelled).forEach(Handle::cancel);
-talk();
-Handle sale = sale().id("A").send();
-purchase().id("B").send();
-net.pass(15_000);
-assertThat(isMatched(sale)).isNotEqualTo(oneIsCancelled); }
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoIdsMatchOnlyWhileBothTheirOtherSidesMatchesStand(boolean oneIsCancelled) {
+    List<Handle> first = List.of(sale().held().send(), purchase().id("A").send());
+    net.pass(12_000);
+    sale().id("B").send();
+    purchase().send();
+    net.pass(12_000);
+    first.stream().filter(_ -> oneIsCancelled).forEach(Handle::cancel);
+    talk();
+    Handle sale = sale().id("A").send();
+    purchase().id("B").send();
+    net.pass(15_000);
+    assertThat(isMatched(sale)).isNotEqualTo(oneIsCancelled);
+  }
 }

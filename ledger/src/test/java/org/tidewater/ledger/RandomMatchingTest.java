@@ -46,9 +46,9 @@ class RandomMatchingTest extends NamedDesks {
     net.pass(25_000);
 
     assertNoneThatFitAreLeft(true);
-cancelNamesakes();
+    cancelNamesakes();
 
-assertThat(trades("alpha")).isEqualTo(trades("beta")).isNotEmpty();
+    assertThat(trades("alpha")).isEqualTo(trades("beta")).isNotEmpty();
     assertThat(all).filteredOn(NamedDesks::isMatched).allMatch(one -> one.status().isFinal());
     assertThat(allegements("beta"))
         .extracting(Allegement::terms)
@@ -56,7 +56,7 @@ assertThat(trades("alpha")).isEqualTo(trades("beta")).isNotEmpty();
     assertThat(allegements("alpha"))
         .extracting(Allegement::terms)
         .containsExactlyInAnyOrderElementsOf(unmatched("beta"));
-assertNoneThatFitAreLeft(false);
+    assertNoneThatFitAreLeft(false);
     assertThat(net.balance("alpha", EURO))
         .isEqualTo(
             at("alpha")
@@ -66,26 +66,35 @@ assertNoneThatFitAreLeft(false);
     assertNothingIsLeft();
   }
 
-  private void assertNoneThatFitAreLeft(boolean namesakesCount) {    for (MatchTerms sale : unmatched("alpha")) {
+  private void assertNoneThatFitAreLeft(boolean namesakesCount) {
+    for (MatchTerms sale : unmatched("alpha")) {
       assertThat(unmatched("beta"))
           .as("none that fit are left")
           .noneMatch(purchase ->
               purchase.securities().equals(sale.securities())
                   && Math.abs(purchase.cashUnits() - sale.cashUnits()) <= 200
                   && (purchase.commonId() == sale.commonId()
-                      || (purchase.commonId() == 0 && !(namesakesCount && hasNamesake(sale, "beta")))
-                      || (sale.commonId() == 0 && !(namesakesCount && hasNamesake(purchase, "alpha")))));
+                      || (purchase.commonId() == 0
+                          && !(namesakesCount && hasNamesake(sale, "beta")))
+                      || (sale.commonId() == 0
+                          && !(namesakesCount && hasNamesake(purchase, "alpha")))));
     }
-}
+  }
 
-/** One side of each mismatch under a common id, so that no stranger has to wait any more. */
-private void cancelNamesakes() {
-for (Handle one : all) {
-MatchTerms terms = MatchTerms.of((Order.Settle) one.now().order());
-if (!isMatched(one) && terms.commonId() != 0 && hasNamesake(terms, one.ledger.equals("alpha") ? "beta" : "alpha")) { one.cancel(); } }
-net.pass(7_000); }
+  /** One side of each mismatch under a common id, so that no stranger has to wait any more. */
+  private void cancelNamesakes() {
+    for (Handle one : all) {
+      MatchTerms terms = MatchTerms.of((Order.Settle) one.now().order());
+      if (!isMatched(one)
+          && terms.commonId() != 0
+          && hasNamesake(terms, one.ledger.equals("alpha") ? "beta" : "alpha")) {
+        one.cancel();
+      }
+    }
+    net.pass(7_000);
+  }
 
-private Stream<Instruction> at(String ledger) {
+  private Stream<Instruction> at(String ledger) {
     return all.stream().filter(one -> one.ledger.equals(ledger)).map(Handle::now);
   }
 

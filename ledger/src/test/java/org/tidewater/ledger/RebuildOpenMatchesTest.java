@@ -59,6 +59,26 @@ class RebuildOpenMatchesTest extends RebuildFixture {
   }
 
   @Test
+  void evenIfAnotherAllegementWouldNowHaveItsId() {
+    Order sale = held(side("alpha", deadline, 0, 0));
+    TestNetwork.Handle withdrawn = net.instruct("alpha", sale);
+    net.pass(2_000);
+    withdrawn.cancel();
+    send("alpha", sale);
+    long allegement = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
+    net.instruct("alpha", side("alpha", deadline, 0, 0));
+    Command.Instruct purchase = send("beta", side("beta", deadline, 0, allegement));
+    rebuildTogether(List.of("beta"));
+    net.pass(10_000);
+
+    assertThat(net.ledgers.get("beta").allegements(0, 9))
+        .hasSize(2)
+        .noneMatch(one -> one.id() == allegement);
+    assertThat(net.apply("beta", purchase)).isInstanceOf(Result.Accepted.class);
+    assertItSettlesOnceReleased("beta");
+  }
+
+  @Test
   void anAmendmentGetsItsMatchBackThoughItsFirstVersionIsTooLate() {
     Command.Instruct first = send("alpha", side("alpha", net.in(30_000), 0, 0));
     Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));

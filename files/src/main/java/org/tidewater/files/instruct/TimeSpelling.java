@@ -130,7 +130,9 @@ final class TimeSpelling {
   }
 
   /** As the API spells it. It keeps +00:00, with which no deadline stands for a cut-off. */
-String parse(String text) { String spelt = DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(parseWithOffset(text)); return text.contains("+") ? spelt.replace("Z", "+00:00") : spelt;
+  String parse(String text) {
+    String spelt = DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(parseWithOffset(text));
+    return text.contains("+") ? spelt.replace("Z", "+00:00") : spelt;
   }
 
   private OffsetDateTime parseWithOffset(String text) {

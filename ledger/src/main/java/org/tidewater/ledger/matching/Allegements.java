@@ -1,21 +1,32 @@
 package org.tidewater.ledger.matching;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Allegement;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.view.Directory;
-import org.tidewater.ledger.command.MatchTerms;
-import org.tidewater.ledger.command.Field;
 import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.ledger.command.Allegement;
+
 /** What clients see of counterparties' unmatched instructions, and whether they may accept one. */
 public final class Allegements {
-/** A wrong ISIN puts a trade's two halves far apart in the index. */
-private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
+  /** A wrong ISIN puts a trade's two halves far apart in the index. */
+  private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
 
-private final Counterparties counterparties; private final Listings listings; private final Fit fit; private final Epochs epochs; private final NearMisses nearMisses;
+  private final Counterparties counterparties;
+  private final Listings listings;
+  private final Fit fit;
+  private final Epochs epochs;
+  private final NearMisses nearMisses;
 
-Allegements(Counterparties counterparties, Listings listings, Fit fit, Epochs epochs) { this.counterparties = counterparties; this.listings = listings; this.fit = fit; this.epochs = epochs; nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());}
+  Allegements(Counterparties counterparties, Listings listings, Fit fit, Epochs epochs) {
+    this.counterparties = counterparties;
+    this.listings = listings;
+    this.fit = fit;
+    this.epochs = epochs;
+    nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
+  }
 
   /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
   public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
@@ -64,5 +75,4 @@ Allegements(Counterparties counterparties, Listings listings, Fit fit, Epochs ep
     List<Directory.Entry> entries = counterparties.directory().entries();
     return new NearMisses(fit, listings.freezeAlleged(), pair -> entries.get(pair - 1).name());
   }
-
 }

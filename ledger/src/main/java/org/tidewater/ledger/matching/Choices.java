@@ -23,14 +23,23 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
   /** Two sides of one execution seldom instruct further apart. */
   private static final long MARGINS_OF_PATIENCE = 20;
 
-boolean mayTake(Listing taker, Listing ticket) {
-if (ticket.isReserved()) { return ticket.taker() == taker.offer().word0() && fitButForIds(taker, ticket); }
-return isOrphan(taker) && isOrphan(ticket) ? fitButForIds(taker, ticket) : fit.matches(ticket.terms(), taker.terms(), context.nowMillis()); }
+  boolean mayTake(Listing taker, Listing ticket) {
+    if (ticket.isReserved()) {
+      return ticket.taker() == taker.offer().word0() && fitButForIds(taker, ticket);
+    }
+    return (isOrphan(taker) && isOrphan(ticket))
+        ? fitButForIds(taker, ticket)
+        : fit.matches(ticket.terms(), taker.terms(), context.nowMillis());
+  }
 
-/** It is enough for a ticket that names its taker, since the two may have matched as orphans. */
-boolean fitButForIds(Listing taker, Listing ticket) { return fit.matches(ticket.terms().withoutCommonId(), taker.terms(), context.nowMillis()); }
+  /** It is enough for a ticket that names its taker, since the two may have matched as orphans. */
+  boolean fitButForIds(Listing taker, Listing ticket) {
+    return fit.matches(ticket.terms().withoutCommonId(), taker.terms(), context.nowMillis());
+  }
 
-private boolean isOrphan(Listing listing) { return listing.isOrphan() && crossings.isOrphan(listing); }
+  private boolean isOrphan(Listing listing) {
+    return listing.isOrphan() && crossings.isOrphan(listing);
+  }
 
   /** An open taker's best ticket, or an alleged ticket's best taker. */
   @Nullable Listing bestFor(Listing seeker) {

@@ -99,11 +99,16 @@ final class Crossings {
   }
 
   /** Its match has been cancelled or has expired, and so leaves no orphan. */
-void undo(Listing taker) {
-Crossing ticket = asked.get(taker.number());
-if (ticket != null && taker.state() == Listing.State.MATCHED) { for (Crossing side : List.of(ticket, new Crossing(taker.pair(), taker.terms()))) { made.remove(side.key(), side); } } }
+  void undo(Listing taker) {
+    Crossing ticket = asked.get(taker.number());
+    if (ticket != null && taker.state() == Listing.State.MATCHED) {
+      for (Crossing side : List.of(ticket, new Crossing(taker.pair(), taker.terms()))) {
+        made.remove(side.key(), side);
+      }
+    }
+  }
 
-private void forgetOldest() {
+  private void forgetOldest() {
     long most =
         Math.min(
             Matching.MOST_ALLEGEMENTS,

@@ -126,7 +126,8 @@ final class Incoming implements Counterparties.Listener {
     int pair = from.number();
     Listing theirs = listings.blank(pair, offer.hash());
     theirs.setTerms(matching.asListed(offer.terms()));
-    matching.heirs.giveAgeTo(theirs); theirs.setOrphan(matching.crossings.isOrphan(theirs));
+    matching.heirs.giveAgeTo(theirs);
+    theirs.setOrphan(matching.crossings.isOrphan(theirs));
     listings.add(theirs, State.ALLEGED);
     Listing meant = listings.findOpenTaker(pair, offer.answers());
     if (meant != null && matching.choices.fitButForIds(meant, theirs)) {
@@ -151,7 +152,12 @@ final class Incoming implements Counterparties.Listener {
 
   /** Only an issuer that thinks itself matched cancels, and this ledger has no such trade now. */
   private void whileAlleged(Listing theirs, Note note) {
-    if (note instanceof Note.Withdraw) { listings.remove(theirs); } else if (note instanceof Note.Replace replace) { matching.heirs.expect(theirs, replace.heir()); listings.remove(theirs); } else if (note instanceof Note.Cancel) {
+    if (note instanceof Note.Withdraw) {
+      listings.remove(theirs);
+    } else if (note instanceof Note.Replace replace) {
+      matching.heirs.expect(theirs, replace.heir());
+      listings.remove(theirs);
+    } else if (note instanceof Note.Cancel) {
       listings.change(theirs, State.CLOSED, theirs.hash());
       outgoing.owe(theirs, Owed.CANCEL);
     }
@@ -227,7 +233,9 @@ final class Incoming implements Counterparties.Listener {
       int pair = issuer.pair();
       MatchTerms terms = issuer.terms();
       boolean isAcceptance = issuer.isAcceptance();
-      long age = issuer.age(); matching.close(party); matching.enter(party, pair, terms, false, isAcceptance, age);
+      long age = issuer.age();
+      matching.close(party);
+      matching.enter(party, pair, terms, false, isAcceptance, age);
       principals.unpaired(party);
     }
   }
@@ -271,6 +279,9 @@ final class Incoming implements Counterparties.Listener {
 
   @Override
   public void restarted(Counterparty with) {
+    if (context.isInQuarantine()) {
+      listings.skipLostNumbers();
+    }
     matching.epochs.begin(with.number());
   }
 

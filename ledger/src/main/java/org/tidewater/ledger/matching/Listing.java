@@ -54,7 +54,8 @@ final class Listing extends Row {
     CANCEL,
     WITHDRAW,
     RETURN,
-    INVITE, REPLACE;
+    INVITE,
+    REPLACE;
 
     @SuppressWarnings("EnumOrdinal")
     private long bit() {
@@ -74,7 +75,7 @@ final class Listing extends Row {
   private static final Field MARK_REFERENCE = LAYOUT.word();
   private static final Field NUMBER = LAYOUT.word();
   private static final Field AGE = LAYOUT.word();
-private static final Field PARTY = LAYOUT.word();
+  private static final Field PARTY = LAYOUT.word();
   private static final Field ISIN = LAYOUT.word();
   private static final Field QUANTITY = LAYOUT.word();
   private static final Field AMOUNT = LAYOUT.word();
@@ -112,7 +113,7 @@ private static final Field PARTY = LAYOUT.word();
   private static final int ORPHAN_BIT = 17;
   private static final int ACCEPTANCE_BIT = 18;
   private static final int MET_BIT = 19;
-private static final int AGE_BIT = 20;
+  private static final int AGE_BIT = 20;
 
   static final int WIDTH = LAYOUT.words();
 
@@ -121,7 +122,8 @@ private static final int AGE_BIT = 20;
   }
 
   void fill(long number, int pair, HashLock offer, long nowMillis) {
-    set(NUMBER, number); set(AGE, number);
+    set(NUMBER, number);
+    set(AGE, number);
     set(PAIR, pair);
     set(OFFER, offer);
     set(HASH, offer);
@@ -166,12 +168,16 @@ private static final int AGE_BIT = 20;
   }
 
   /** Its first version's number, by which the oldest matches first. */
-long age() { return get(AGE); }
+  long age() {
+    return get(AGE);
+  }
 
-/** It must be in no index. */
-void setAge(long age) { set(AGE, age); }
+  /** It must be in no index. */
+  void setAge(long age) {
+    set(AGE, age);
+  }
 
-/** Its {@link Counterparty#number}. */
+  /** Its {@link Counterparty#number}. */
   int pair() {
     return (int) get(PAIR);
   }
@@ -241,9 +247,11 @@ void setAge(long age) { set(AGE, age); }
     set(COMMON_ID, terms.commonId());
   }
 
-  boolean hasEndedUnmatched() { return state() == State.CLOSED && is(PARTY) && !is(AGREED_DEADLINE); }
+  boolean hasEndedUnmatched() {
+    return state() == State.CLOSED && is(PARTY) && !is(AGREED_DEADLINE);
+  }
 
-boolean hasSecurities() {
+  boolean hasSecurities() {
     return is(QUANTITY);
   }
 
@@ -431,7 +439,7 @@ boolean hasSecurities() {
       case CANCEL -> new Note.Cancel(hash());
       case WITHDRAW -> new Note.Withdraw(offer());
       case REPLACE -> new Note.Replace(offer(), taker());
-case RETURN -> new Note.Return(hash());
+      case RETURN -> new Note.Return(hash());
       case INVITE -> new Note.Invite(hash(), taker());
     };
   }
@@ -450,10 +458,14 @@ case RETURN -> new Note.Return(hash());
                 | (get(RETURNED) << RETURNED_BIT)
                 | (get(ORPHAN) << ORPHAN_BIT)
                 | (get(ACCEPTANCE) << ACCEPTANCE_BIT)
-                | (is(MET) ? 1L << MET_BIT : 0) | (age() != number() ? 1L << AGE_BIT : 0))
+                | (is(MET) ? 1L << MET_BIT : 0)
+                | (age() != number() ? 1L << AGE_BIT : 0))
         .writeVarint(secondLookMillis());
     out.writeVarint(taker()).writeBoolean(hasPassedOver()).writeBoolean(wasRecalled());
-    out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels()); if (age() != number()) { out.writeVarint(age()); }
+    out.writeBoolean(isOffered()).writeBoolean(cancels()).writeBoolean(counterpartyCancels());
+    if (age() != number()) {
+      out.writeVarint(age());
+    }
   }
 
   void read(ByteReader in) {
@@ -480,8 +492,11 @@ case RETURN -> new Note.Return(hash());
     set(RECALLED, in.readBoolean());
     set(OFFERED, in.readBoolean());
     set(CANCELS, in.readBoolean());
-    set(COUNTERPARTY_CANCELS, in.readBoolean()); setAge(isSet(owed, AGE_BIT) ? in.readVarint() : number());
+    set(COUNTERPARTY_CANCELS, in.readBoolean());
+    setAge(isSet(owed, AGE_BIT) ? in.readVarint() : number());
   }
 
-private static boolean isSet(long bits, int bit) { return ((bits >> bit) & 1) == 1; }
+  private static boolean isSet(long bits, int bit) {
+    return ((bits >> bit) & 1) == 1;
+  }
 }

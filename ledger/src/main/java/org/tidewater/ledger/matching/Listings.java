@@ -26,6 +26,8 @@ final class Listings {
   /** A row, and its place in each index. */
   static final int LISTING_BYTES = 820;
 
+  private static final long MOST_A_MILLISECOND = 1_000;
+
   private final Context context;
   private final Fit fit;
   private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
@@ -69,6 +71,11 @@ final class Listings {
     Listing listing = at(rows.add());
     listing.fill(++lastNumber, pair, offer, context.nowMillis());
     return listing;
+  }
+
+  /** An acceptance that is sent again must not find another allegement under its id. */
+  void skipLostNumbers() {
+    lastNumber = Math.max(lastNumber, MOST_A_MILLISECOND * context.nowMillis());
   }
 
   void add(Listing listing, State state) {

@@ -1,10 +1,8 @@
 package org.tidewater.ledger.matching;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Allegement;
-import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.TidyingPace;
@@ -14,10 +12,8 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
-import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.SettlementDate;
 
 /**
  * Matching, as this ledger's own instructions use it. Each side offers its terms. Only the taker's
@@ -32,11 +28,9 @@ public final class Matching {
   public static final int MOST_ALLEGEMENTS = 20_000;
 
   /** The age of one that replaces no other. */
-public static final long NEW = 0;
+  public static final long NEW = 0;
 
-private static final long MARGINS_TO_A_SECOND_LOOK = 4;
-
-  
+  private static final long MARGINS_TO_A_SECOND_LOOK = 4;
 
   final Listings listings;
   final Outgoing outgoing;
@@ -44,7 +38,8 @@ private static final long MARGINS_TO_A_SECOND_LOOK = 4;
   final Choices choices;
   final Room room;
   final Epochs epochs;
-  final Crossings crossings; final Heirs heirs = new Heirs();
+  final Crossings crossings;
+  final Heirs heirs = new Heirs();
 
   private final Context context;
   private final Counterparties counterparties;
@@ -60,11 +55,13 @@ private static final long MARGINS_TO_A_SECOND_LOOK = 4;
     listings = new Listings(context, fit);
     outgoing = new Outgoing(context, counterparties, listings, this::isChangingEpoch);
     room = new Room(context, counterparties, listings, outgoing);
-    crossings = new Crossings(context, listings, fit); choices = new Choices(context, listings, fit, crossings);
+    crossings = new Crossings(context, listings, fit);
+    choices = new Choices(context, listings, fit, crossings);
     Incoming incoming = new Incoming(context, this, principals);
     epochs =
         new Epochs(context, this, (note, pair) -> incoming.hear(counterparties.get(pair), note));
-    allegements = new Allegements(counterparties, listings, fit, epochs); counterparties.listen(incoming);
+    allegements = new Allegements(counterparties, listings, fit, epochs);
+    counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
     context.whenTheCalendarChanges(this::lookAgainSoon);
   }
@@ -77,7 +74,8 @@ private static final long MARGINS_TO_A_SECOND_LOOK = 4;
     Listing own = listings.blank(pair, Note.NO_HASH);
     own.setParty(party);
     own.setTerms(asListed(terms));
-    own.setAcceptance(isAcceptance); own.setAge(age == NEW ? own.number() : age);
+    own.setAcceptance(isAcceptance);
+    own.setAge(age == NEW ? own.number() : age);
     own.setOrphan(crossings.isOrphan(own));
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
   }
@@ -130,7 +128,8 @@ private static final long MARGINS_TO_A_SECOND_LOOK = 4;
     own.setOffer(hash);
     listings.change(own, State.OPEN, hash);
     // After a loss its number may mean another, but its own ticket has been kept for it.
-    Listing accepted = listings.reservedFor(own) == null ? allegements.allegement(pair, allegement) : null;
+    Listing accepted =
+        listings.reservedFor(own) == null ? allegements.allegement(pair, allegement) : null;
     if (accepted != null && !own.isIssuer() && choices.mayTake(own, accepted)) {
       take(own, accepted);
     } else {
@@ -331,18 +330,22 @@ private static final long MARGINS_TO_A_SECOND_LOOK = 4;
   }
 
   /**
- * Just before an amendment closes it. Returns its age, which the next version is to {@link #enter} with.
- *
- * @param heir the hash of that version's offer
- */
-public long bequeath(long party, HashLock heir) {
-Listing own = listings.ofParty(party);
-own.setTaker(own.state() == State.OPEN ? heir.word0() : own.taker());
-return own.age(); }
+   * Just before an amendment closes it. Returns its age, which the next version is to {@link
+   * #enter} with.
+   *
+   * @param heir the hash of that version's offer
+   */
+  public long bequeath(long party, HashLock heir) {
+    Listing own = listings.ofParty(party);
+    own.setTaker(own.state() == State.OPEN ? heir.word0() : own.taker());
+    return own.age();
+  }
 
-public void endsUnsettled(long party) { crossings.undo(listings.ofParty(party)); }
+  public void endsUnsettled(long party) {
+    crossings.undo(listings.ofParty(party));
+  }
 
-/** A listed instruction has its outcome, or has been amended. */
+  /** A listed instruction has its outcome, or has been amended. */
   public void close(long party) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
@@ -354,8 +357,12 @@ public void endsUnsettled(long party) { crossings.undo(listings.ofParty(party));
         (own.wasRecalled() && own.isIssuer())
             ? !hasLapsed(own.agreed().deadline())
             : own.state() == State.OPEN && own.isOffered();
-    boolean hasHeir = own.state() == State.OPEN && own.taker() != 0 && Note.areAllKnownTo(counterparties.get(pair));
-outgoing.drop(own, Owed.OFFER); if (withdraws || own.firstOwed() != null) {
+    boolean hasHeir =
+        own.state() == State.OPEN
+            && own.taker() != 0
+            && Note.areAllKnownTo(counterparties.get(pair));
+    outgoing.drop(own, Owed.OFFER);
+    if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());
     } else {
       listings.remove(own);
@@ -371,27 +378,13 @@ outgoing.drop(own, Owed.OFFER); if (withdraws || own.firstOwed() != null) {
     return context.nowMillis() >= context.ladder().expiryMillis(deadline);
   }
 
-
-
-
-
-
-
-
-
-  public Allegements allegements() { return allegements; }
-
-private boolean isChangingEpoch(int pair) {
-    return epochs.isChanging(pair);
+  public Allegements allegements() {
+    return allegements;
   }
 
-
-
-
-
-
-
-
+  private boolean isChangingEpoch(int pair) {
+    return epochs.isChanging(pair);
+  }
 
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
@@ -427,11 +420,15 @@ private boolean isChangingEpoch(int pair) {
 
   /** {@code restored} runs once the stored listings are back. */
   public List<Section> sections(Runnable restored) {
+    if (context.config().role() != Role.INSTITUTION) {
+      return List.of(section(restored));
+    }
     return List.of(
         section(restored),
         outgoing.section(),
         room.section(),
-        crossings.section(), heirs.section(),
+        crossings.section(),
+        heirs.section(),
         epochs.section(),
         Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }

@@ -59,9 +59,9 @@ sealed interface Note {
   record Hint(HashLock hash, MatchTerms terms) implements Note {}
 
   /** As {@link Withdraw}, for an amended offer. {@code heir} starts its next hash. From level 2. */
-record Replace(HashLock hash, long heir) implements Note {}
+  record Replace(HashLock hash, long heir) implements Note {}
 
-static boolean areAllKnownTo(Counterparty counterparty) {
+  static boolean areAllKnownTo(Counterparty counterparty) {
     return counterparty.level() >= 2;
   }
 
@@ -81,7 +81,7 @@ static boolean areAllKnownTo(Counterparty counterparty) {
       case Cancel _ -> out.writeByte(5);
       case Hint hint -> hint.terms().write(out.writeByte(9));
       case Replace replace -> out.writeByte(10).writeLong(replace.heir());
-case Return _ -> out.writeByte(7);
+      case Return _ -> out.writeByte(7);
       case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
       case Answer answer ->
           out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees());
@@ -115,7 +115,7 @@ case Return _ -> out.writeByte(7);
       case 8 -> new Invite(hash, in.readVarint());
       case 9 -> new Hint(hash, MatchTerms.read(in));
       case 10 -> new Replace(hash, in.readLong());
-default -> throw new MalformedException("no such note");
+      default -> throw new MalformedException("no such note");
     };
   }
 }

@@ -16,13 +16,15 @@ final class NoteQueue {
     TICKETS,
     /** Takers' offers, which match nothing. */
     ADVICE,
-/** Of offers that ended unmatched. A worksheet can bring tens of thousands at once. */
-WITHDRAWALS,
-/** Offers that the counterparty has no room for. */
+    /** Of offers that ended unmatched. A worksheet can bring tens of thousands at once. */
+    WITHDRAWALS,
+    /** Offers that the counterparty has no room for. */
     RETURNED;
 
     static Lane ofOffer(Listing own) {
-      if (own.hasEndedUnmatched()) { return WITHDRAWALS; } else if (own.isReturned()) {
+      if (own.hasEndedUnmatched()) {
+        return WITHDRAWALS;
+      } else if (own.isReturned()) {
         return RETURNED;
       }
       return own.isIssuer() ? TICKETS : ADVICE;
@@ -42,7 +44,8 @@ WITHDRAWALS,
             .thenComparingLong(Place::number);
 
     static Place of(Listing listing) {
-      return listing.state() == State.OPEN || listing.hasEndedUnmatched() ? new Place(
+      return listing.state() == State.OPEN || listing.hasEndedUnmatched()
+          ? new Place(
               listing.pair(),
               Lane.ofOffer(listing),
               listing.deadline().epochMillis(),

@@ -26,9 +26,10 @@ final class Outgoing {
   private static final long ADVICE_LEAD_MILLIS = 60_000;
 
   /** Longer than any backlog of withdrawals takes. */
-private static final long PRESSING_MILLIS = 600_000;
+  private static final long PRESSING_MILLIS = 600_000;
 
-private final Context context; private final Counterparties counterparties;
+  private final Context context;
+  private final Counterparties counterparties;
   private final Listings listings;
   private final Counts offered = new Counts();
   private final NoteQueue owing;
@@ -38,7 +39,8 @@ private final Context context; private final Counterparties counterparties;
 
   Outgoing(
       Context context, Counterparties counterparties, Listings listings, IntPredicate mustWait) {
-    this.context = context; this.mustWait = mustWait;
+    this.context = context;
+    this.mustWait = mustWait;
     this.owing = new NoteQueue(listings);
     this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
@@ -76,9 +78,15 @@ private final Context context; private final Counterparties counterparties;
     listing.setOffered(isOffered);
   }
 
-/** A note about something that this ledger has no listing for. */
-void answerStray(int pair, HashLock hash, Owed note, long taker) { if (Room.isWithinReason(listings, pair)) {
-Listing answer = listings.blank(pair, hash); answer.setTaker(taker); listings.add(answer, State.CLOSED); owe(answer, note); } }
+  /** A note about something that this ledger has no listing for. */
+  void answerStray(int pair, HashLock hash, Owed note, long taker) {
+    if (Room.isWithinReason(listings, pair)) {
+      Listing answer = listings.blank(pair, hash);
+      answer.setTaker(taker);
+      listings.add(answer, State.CLOSED);
+      owe(answer, note);
+    }
+  }
 
   /** An open listing owes its offer: at once, or when the counterparty has room. */
   void offer(Listing own, boolean isReturned) {
@@ -118,17 +126,25 @@ Listing answer = listings.blank(pair, hash); answer.setTaker(taker); listings.ad
 
   private @Nullable Listing next(int pair) {
     Listing answer = owing.first(pair, Lane.ANSWERS);
-    if (answer != null) { return answer; }
-Listing offer = offered.of(pair) < MOST_OFFERS ? nextOffer(pair) : null;
-Listing withdrawn = owing.first(pair, Lane.WITHDRAWALS);
-if (withdrawn == null || (offer != null && passes(offer, withdrawn))) { return offer; }
-// Like advice, they leave room in the channel for answers.
-return counterparties.get(pair).queued() < Counterparty.BODIES_A_ROUND_TRIP ? withdrawn : null; }
+    if (answer != null) {
+      return answer;
+    }
+    Listing offer = offered.of(pair) < MOST_OFFERS ? nextOffer(pair) : null;
+    Listing withdrawn = owing.first(pair, Lane.WITHDRAWALS);
+    if (withdrawn == null || (offer != null && passes(offer, withdrawn))) {
+      return offer;
+    }
+    // Like advice, they leave room in the channel for answers.
+    return counterparties.get(pair).queued() < Counterparty.BODIES_A_ROUND_TRIP ? withdrawn : null;
+  }
 
-/** An offer that has the hash of a withdrawn one has its deadline too, and so never passes it. */
-private boolean passes(Listing offer, Listing withdrawn) { return offer.deadline().epochMillis() < Math.min(withdrawn.deadline().epochMillis(), context.nowMillis() + PRESSING_MILLIS); }
+  /** An offer that has the hash of a withdrawn one has its deadline too, and so never passes it. */
+  private boolean passes(Listing offer, Listing withdrawn) {
+    return offer.deadline().epochMillis()
+        < Math.min(withdrawn.deadline().epochMillis(), context.nowMillis() + PRESSING_MILLIS);
+  }
 
-private @Nullable Listing nextOffer(int pair) {
+  private @Nullable Listing nextOffer(int pair) {
     Listing ticket = owing.first(pair, Lane.TICKETS);
     Listing advice = mayAdvise(counterparties.get(pair)) ? owing.first(pair, Lane.ADVICE) : null;
     if (ticket == null || advice == null) {

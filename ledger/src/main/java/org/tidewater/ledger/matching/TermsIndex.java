@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.MatchTerms;
@@ -192,8 +192,7 @@ final class TermsIndex {
 
   private static List<Key> keysOf(Listing listing) {
     MatchTerms terms = listing.terms();
-    LongFunction<Key> under =
-        id -> Key.of(listing.pair(), id, terms, terms.side(), listing.age());
+    LongFunction<Key> under = id -> Key.of(listing.pair(), id, terms, terms.side(), listing.age());
     Key own = under.apply(terms.commonId());
     if (listing.isOrphan()) {
       return List.of(own, under.apply(ANY_ID), under.apply(ORPHANS));
@@ -251,7 +250,8 @@ final class TermsIndex {
   private void collect(
       Key wanted, LongPredicate tolerates, Predicate<Listing> fits, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
-    int vainLeft = MOST_VAIN_AMOUNTS; for (Key first : firstOfEachDates(wanted).toList()) {
+    int vainLeft = MOST_VAIN_AMOUNTS;
+    for (Key first : firstOfEachDates(wanted).toList()) {
       Key last = first.lastOfItsDates();
       if (first.mayHaveDatesOf(wanted)) {
         Key middle = first.firstWith(wanted.amount);
@@ -308,16 +308,24 @@ final class TermsIndex {
   List<Listing> neighbours(int pair, MatchTerms terms, int reach, Sieve sieve) {
     List<Listing> found = new ArrayList<>();
     for (long id : new long[] {CommonId.NONE, ANY_ID}) {
-Key wanted = mirror(pair, id, terms);
-around(wanted, reach, sieve, found);
-// Dates sort before amounts, so one with a wrong date may lie anywhere among that date's.
-firstOfEachDates(wanted).forEach(first -> around(first.firstWith(wanted.amount), 1, sieve, found)); }
-return found; }
+      Key wanted = mirror(pair, id, terms);
+      around(wanted, reach, sieve, found);
+      // Dates sort before amounts, so one with a wrong date may lie anywhere among that date's.
+      firstOfEachDates(wanted)
+          .forEach(first -> around(first.firstWith(wanted.amount), 1, sieve, found));
+    }
+    return found;
+  }
 
-/** Of those with these goods, the first with each pair of dates. */
-private Stream<Key> firstOfEachDates(Key wanted) {
-NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
-return Stream.iterate(slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0)), first -> first != null && first.compareGoods(wanted) == 0, first -> slots.higherKey(first.lastOfItsDates())).limit(MOST_DATES); }
+  /** Of those with these goods, the first with each pair of dates. */
+  private Stream<Key> firstOfEachDates(Key wanted) {
+    NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
+    return Stream.iterate(
+            slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0)),
+            first -> first != null && first.compareGoods(wanted) == 0,
+            first -> slots.higherKey(first.lastOfItsDates()))
+        .limit(MOST_DATES);
+  }
 
   private void around(Key middle, int reach, Sieve sieve, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(middle.pair);

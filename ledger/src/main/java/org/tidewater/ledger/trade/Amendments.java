@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.matching.Matching;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.matching.Matching;
 
 /**
  * An amendment is a whole instruction under the reference of an unmatched one. Its number orders it
@@ -72,14 +72,16 @@ record Amendments(Parties parties, PastRefusals refusals) {
 
     refusals.noteAmendment(request, before);
     long age = old.hasListing() ? parties.naming().bequeath(old, request) : Matching.NEW;
-parties.departures().retire(old, false);
+    parties.departures().retire(old, false);
     parties.party(old).advance();
     return parties
         .arrivals()
         .startByName(
             request,
             needsApproval ? hold.awaitingApproval(sender) : hold,
-            original, age, inheritance::giveTo);
+            original,
+            age,
+            inheritance::giveTo);
   }
 
   private record Inheritance(

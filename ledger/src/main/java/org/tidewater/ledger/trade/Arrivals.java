@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.matching.Matching;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
@@ -63,7 +63,11 @@ final class Arrivals {
   }
 
   PartyRow startByName(
-      Command.Instruct request, HoldState hold, int original, long age, Consumer<PartyRow> inherit) {
+      Command.Instruct request,
+      HoldState hold,
+      int original,
+      long age,
+      Consumer<PartyRow> inherit) {
     PartyRow row = make(++lastNumber, request);
     row.noteInstructed(context.nowMillis());
     inherit.accept(row);

@@ -35,7 +35,10 @@ record Departures(
     table.finish(row);
     parties.gate().ended(row, settled);
     if (row.hasListing()) {
-      if (!settled) { parties.naming().matching().endsUnsettled(row.number()); } parties.naming().matching().close(row.number());
+      if (!settled) {
+        parties.naming().matching().endsUnsettled(row.number());
+      }
+      parties.naming().matching().close(row.number());
     }
     if (settled && row.isGuessing()) {
       parties.naming().guesses().settled(row);

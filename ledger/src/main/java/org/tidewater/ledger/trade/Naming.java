@@ -126,9 +126,12 @@ public final class Naming implements Principals {
   }
 
   /** As {@link Matching#bequeath}. */
-long bequeath(PartyRow amended, Command.Instruct next) { return matching.bequeath(amended.number(), context.hasher().hash(Mark.stem(requireNonNull(next.secret())))); }
+  long bequeath(PartyRow amended, Command.Instruct next) {
+    return matching.bequeath(
+        amended.number(), context.hasher().hash(Mark.stem(requireNonNull(next.secret()))));
+  }
 
-/** Before it is hidden. */
+  /** Before it is hidden. */
   Mark markOf(ClientId client, Reference reference, Secret own) {
     Seals seals = context.seals();
     return Mark.of(
@@ -158,12 +161,14 @@ long bequeath(PartyRow amended, Command.Instruct next) { return matching.bequeat
     enter(row, row.order(), MatchTerms.of(row.order()), Matching.NEW);
   }
 
-  private void enter(PartyRow row, Order.Settle order, MatchTerms terms, long age) { matching.enter(
+  private void enter(PartyRow row, Order.Settle order, MatchTerms terms, long age) {
+    matching.enter(
         table.enrol(row),
         row.pair(),
         terms,
         row.isGuessing(),
-        requireNonNull(order.byName()).allegement() != 0, age);
+        requireNonNull(order.byName()).allegement() != 0,
+        age);
   }
 
   /** It settled under this hash, and for this much, in books that were lost. */

@@ -1,11 +1,11 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.liquidity.Patience;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.liquidity.Claim;
+import org.tidewater.ledger.liquidity.Patience;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.trade.PartyRow.Getting;
 
@@ -245,8 +245,13 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
         Math.min(row.guessEndMillis(), expiryMillis()), parties.days().closesMillis(row));
   }
 
-/** Its counterparty may be matched already, so it gives the last answer time to say so. */
-private long expiryMillis() {
-boolean awaitsAnswer = !row.isFinished() && row.pairing() == NamedRow.Pairing.LISTED && parties.naming().matching().isBound(row.number());
-return context.headroom().expiryMillis(row.scope(), row.deadline()) + (awaitsAnswer ? Patience.millis(context.ladder()) : 0); }
+  /** Its counterparty may be matched already, so it gives the last answer time to say so. */
+  private long expiryMillis() {
+    boolean awaitsAnswer =
+        !row.isFinished()
+            && row.pairing() == NamedRow.Pairing.LISTED
+            && parties.naming().matching().isBound(row.number());
+    return context.headroom().expiryMillis(row.scope(), row.deadline())
+        + (awaitsAnswer ? Patience.millis(context.ladder()) : 0);
+  }
 }

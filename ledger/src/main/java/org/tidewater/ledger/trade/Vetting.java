@@ -291,7 +291,11 @@ final class Vetting {
       return PASSED;
     }
     List<Field> differences =
-        parties.naming().matching().allegements().differences(other.number(), allegement, MatchTerms.of(order));
+        parties
+            .naming()
+            .matching()
+            .allegements()
+            .differences(other.number(), allegement, MatchTerms.of(order));
     if (differences == null
         || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);

@@ -1,9 +1,10 @@
 package org.tidewater.server.translate;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.command.Order;
+
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.text.Times;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.Deadline;
@@ -35,20 +36,35 @@ final class Deadlines {
     }
     Deadline written = Fields.required("deadline", stated, Times::parse);
     SettlementDate day = ticket == null ? date : ticket.date();
-boolean spellsTheCutOff = day.isDayThatEndsAt(written.epochMillis()) && (ticket == null ? isWrittenWithZ(requireNonNull(stated)) : ticket.deadline().equals(written));
-return spellsTheCutOff ? new Until.CutOff(day) : new Until.Stated(day.asStated(written)); }
+    boolean spellsTheCutOff =
+        day.isDayThatEndsAt(written.epochMillis())
+            && (ticket == null
+                ? isWrittenWithZ(requireNonNull(stated))
+                : ticket.deadline().equals(written));
+    return spellsTheCutOff ? new Until.CutOff(day) : new Until.Stated(day.asStated(written));
+  }
 
-/** So a client that must give a deadline, as the Java builder must, can ask for the cut-off. */
-private static boolean isWrittenWithZ(String time) { return time.endsWith("Z") || time.endsWith("z"); }
+  /** So a client that must give a deadline, as the Java builder must, can ask for the cut-off. */
+  private static boolean isWrittenWithZ(String time) {
+    return time.endsWith("Z") || time.endsWith("z");
+  }
 
-/** A stated deadline, spelt so that it is still one if it is sent back beside that date. */
-static String format(Deadline stated, SettlementDate date) {
-String text = Times.format(stated);
-return date.isDayThatEndsAt(stated.epochMillis()) ? text.replace("Z", "+00:00") : text; }
+  /** A stated deadline, spelt so that it is still one if it is sent back beside that date. */
+  static String format(Deadline stated, SettlementDate date) {
+    String text = Times.format(stated);
+    return date.isDayThatEndsAt(stated.epochMillis()) ? text.replace("Z", "+00:00") : text;
+  }
 
-/** Null if it has none. One by name may be amended to its deadline's own day. */
-static @Nullable String format(Order.Settle order) {
-Deadline stated = order.statedDeadline();
-if (stated == null) { return null; }
-return format(stated, order.byName() != null ? SettlementDate.ofDay(stated.epochMillis() / SettlementDate.DAY_MILLIS) : order.level() > 0 ? order.date() : SettlementDate.NONE); }
+  /** Null if it has none. One by name may be amended to its deadline's own day. */
+  static @Nullable String format(Order.Settle order) {
+    Deadline stated = order.statedDeadline();
+    if (stated == null) {
+      return null;
+    }
+    return format(
+        stated,
+        order.byName() != null
+            ? SettlementDate.ofDay(stated.epochMillis() / SettlementDate.DAY_MILLIS)
+            : order.level() > 0 ? order.date() : SettlementDate.NONE);
+  }
 }

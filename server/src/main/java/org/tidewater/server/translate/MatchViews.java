@@ -10,7 +10,6 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.NearMiss;
 import org.tidewater.api.text.Decimals;
-import org.tidewater.api.text.Times;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;

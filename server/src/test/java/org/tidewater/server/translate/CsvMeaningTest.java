@@ -51,9 +51,7 @@ class CsvMeaningTest {
                 "Client Ref,Buy/Sell,ISIN Code,Ccy,Value Date,Safekeeping Account,Qty,Net Amount",
                 "A,sell,US0378331005,USD,2031-03-20,a,100,2500.00"))
         .isEqualTo(
-            only(
-                HEADER + ",settlement_date",
-                A.replace("17:00:00", "23:59:59") + ",2031-03-20"));
+            only(HEADER + ",settlement_date", A.replace("17:00:00", "23:59:59") + ",2031-03-20"));
     refused("lacks deadline, or settlement_date", HEADER.replace("deadline", "Trade Date"), A);
   }
 

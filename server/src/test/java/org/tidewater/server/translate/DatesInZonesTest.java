@@ -85,7 +85,7 @@ class DatesInZonesTest {
       String stated = at(hour).minusSeconds(1).toString().replace("Z", "+00:00");
       Order.Settle order = order(receipt(DAY.toString(), stated));
       assertThat(order.statedDeadline().epochMillis()).isEqualTo(millis(hour) - 1_000);
-      
+
       assertThat(order(InstructionViews.request("r", order))).isEqualTo(order);
 
       InstructionRequest taker =

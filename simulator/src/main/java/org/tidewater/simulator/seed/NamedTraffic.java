@@ -1,6 +1,7 @@
 package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -58,10 +59,11 @@ final class NamedTraffic {
   private final Topology topology;
   private final FundedAccounts holders;
   private final Dice dice;
-  /** For amendments that change nothing, and so excuse nothing. */
-private final Dice idle;
 
-private final RandomCards cards;
+  /** For amendments that change nothing, and so excuse nothing. */
+  private final Dice idle;
+
+  private final RandomCards cards;
   private final RandomControls controls;
   private final int deals;
   private final long scale;
@@ -73,7 +75,8 @@ private final RandomCards cards;
     this.clients = simulation.clients();
     this.topology = simulation.cluster().topology();
     this.holders = holders;
-    this.dice = dice; this.idle = dice.fork("idle amendments");
+    this.dice = dice;
+    this.idle = dice.fork("idle amendments");
     this.cards = new RandomCards(simulation, dice.fork("cards"));
     this.controls = new RandomControls(simulation, dice.fork("meddling"));
     boolean tradesByName = dice.percent(60) || !simulation.oracle().trust().isMailSafe();
@@ -157,13 +160,22 @@ private final RandomCards cards;
       Runnable amend = () -> clients.amend(other, next.deferred(before.date(), before.held()));
       simulation.after(amendMillis, amend);
       freeMillis = before.held() ? Integer.MAX_VALUE : Math.max(freeMillis, amendMillis);
+    } else if (idle.percent(25)) {
+      Order.Settle before = (Order.Settle) other.order();
+      PartyNames names = before.names();
+      Order.Settle same =
+          before
+              .deferred(before.date(), false)
+              .named(
+                  new PartyNames(
+                      null,
+                      names.counterparty(),
+                      new ByName(requireNonNull(names.byName()).commonId(), 0, 1, 0)));
+      simulation.after(
+          idle.between(startMillis, Math.max(bothMillis, spareMillis)),
+          () -> clients.amend(other, same));
     }
-    else if (idle.percent(25)) {
-Order.Settle before = (Order.Settle) other.order();
-PartyNames names = before.names();
-Order.Settle same = before.deferred(before.date(), false).named(new PartyNames(null, names.counterparty(), new ByName(requireNonNull(names.byName()).commonId(), 0, 1, 0)));
-simulation.after(idle.between(startMillis, Math.max(bothMillis, spareMillis)), () -> clients.amend(other, same)); }
-List<SimulatedParty> regretful =
+    List<SimulatedParty> regretful =
         dice.shuffled(List.of(one, other)).subList(0, dice.percent(20) ? dice.between(1, 2) : 0);
     regretful.forEach(party -> simulation.after(around(bothMillis), () -> clients.cancel(party)));
     LedgerName third = dice.pick(outsiders(deal.maker().ledger()));
