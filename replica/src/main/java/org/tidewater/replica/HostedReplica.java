@@ -274,7 +274,7 @@ final class HostedReplica {
       case PeerMessage.Forward batch -> {
         Leadership leading = leadership();
         if (leading != null) {
-          leading.receive(peer, batch, loop.nowMillis());
+          leading.work().receive(peer, batch, loop.nowMillis());
         }
       }
       case PeerMessage.BarrierRequest request -> {
@@ -323,7 +323,7 @@ final class HostedReplica {
     due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
-    return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
+    return leading != null && due > nowMillis ? leading.work().onBeat(due, nowMillis) : due;
   }
 
   private void countOwnDiskAfterSync() {
@@ -356,7 +356,7 @@ final class HostedReplica {
     Leadership leading = leadership();
     if (leading != null) {
       wake();
-      leading.stop(next);
+      leading.entries().stop(next);
     }
     return leading != null;
   }
@@ -398,7 +398,7 @@ final class HostedReplica {
   }
 
   private void wakeForWork(int messages) {
-    long beatMillis = leadership == null ? 0 : leadership.queue(messages, loop.nowMillis());
+    long beatMillis = leadership == null ? 0 : leadership.work().queue(messages, loop.nowMillis());
     if (beatMillis == 0) {
       wake();
     } else {
@@ -411,7 +411,7 @@ final class HostedReplica {
   }
 
   LeaderFigures vitals() {
-    long delay = leadership == null ? 0 : leadership.queueDelayMillis(loop.nowMillis());
+    long delay = leadership == null ? 0 : leadership.work().queueDelayMillis(loop.nowMillis());
     return new LeaderFigures(config.members().size(), delay, member.raft().followerVitals());
   }
 

@@ -57,10 +57,7 @@ import org.tidewater.replica.write.WorkBudget;
 
 /** All that a replica does as leader of one term. None of it is needed by the next leader. */
 final class Leadership {
-  /** A timer this near would be missed if the leader of a resting group fell silent. */
-  private static final int NEAR_TIMER_MILLIS = 2 * RaftGroup.REST_MILLIS;
 
-  private static final int OVERDUE_MILLIS = 100;
   private static final int SETTLED_MILLIS = 10_000;
   private static final int ROLL_CALL_MILLIS = 500;
 
@@ -71,7 +68,6 @@ final class Leadership {
   private final int term;
   private final long electedMillis;
   private final PeerSender peers;
-  private final EntryBody body;
   private final Gate gate;
   private final LinkEnds links;
   private final Coverage cover;
@@ -80,23 +76,15 @@ final class Leadership {
   private final ChildBookmarks childBookmarks;
   private final Hearing hearing;
   private final WitnessStand stand;
-  private final WorkBudget.Share share;
-  private final Intake intake;
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
-  private final DescentGauge descent;
-  private final SyncGauge syncs;
   private final Handover handover;
   private final RollbackGuard guard;
   private final Uplink uplink;
-  private final RandomGenerator keys;
+ private final LeadersEntries entries;
+ private final LeadersWork work;
 
-  private final RecentPeak queueDelay = new RecentPeak();
-  private final Pace pace;
-  private long proposedTimeMillis;
 
-  /** Those that have come since the last step. */
-  private long unseenMessages;
 
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
@@ -105,21 +93,13 @@ final class Leadership {
   private long haltIndex;
 
   private boolean opened;
-  private boolean stopProposed;
 
   private final Set<LedgerName> forgotten = new HashSet<>();
   private long rollCallMillis;
 
-  /** The last entry that instructs a block. */
-  private long blocksIndex;
 
-  /** The last entry of work, and the last whose results have been let go. */
-  private long workIndex;
 
-  private long releasedIndex;
 
-  /** Since when there has been work that no entry has taken. */
-  private long queuedMillis = Long.MAX_VALUE;
 
   Leadership(
       GroupMember member,
@@ -136,29 +116,18 @@ final class Leadership {
     this.electedMillis = loop.nowMillis();
     this.peers = peers;
     this.uplink = uplink;
-    this.keys = loop.ports().randomness().stream("seals/" + ledger.config().name());
-    this.body = loop.entryBody();
+    this.entries = new LeadersEntries(member, loop);
     this.gate = member.gate();
-    this.links = new LinkEnds(ledger, uplink.carriers(), isCleared());
+    this.links = new LinkEnds(ledger, uplink.carriers(), gate.isCleared());
     this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
     this.cover =
         new Coverage(
-            member, links, uplink, this::log, guard.mayBeOld(), tags, loop.ports().observer());
+            member, links, uplink, entries::log, guard.mayBeOld(), tags, loop.ports().observer());
     this.turns = cover.turns();
-    this.share = loop.budget().newShare(wake);
-    this.intake = new Intake(term, loop.config().tuning().backlogRequests(), share);
     this.barriers =
         new Barriers(ledger, raft, confirmation, gate, cover::confirm, links, uplink::noncesFor);
-    this.pace =
-        new Pace(
-            place(ledger, loop),
-            depth(ledger.config()),
-            raft::distanceMillis,
-            loop.clock()::busyPercent,
-            loop.beat());
-    this.descent =
+    DescentGauge descent =
         new DescentGauge(ledger, loop.store().health()::ceaselessSyncMillis, loop.nowMillis());
-    this.syncs = new SyncGauge(loop.store().health()::usualSyncMillis, ledger.syncMillis());
     this.neighbourClocks =
         new NeighbourClocks(
             ledger,
@@ -170,10 +139,11 @@ final class Leadership {
             loop.ports().observer(),
             loop.nowMillis());
     this.handover = new Handover(raft);
-    this.referee = new Referee(member, barriers, this::log);
-    this.childBookmarks = new ChildBookmarks(ledger.recovery(), this::log);
-    this.hearing = new Hearing(member, links, uplink, this::log, loop.ports().observer());
-    this.stand = new WitnessStand(member, links, uplink, this::log, loop.ports(), wake);
+ this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
+    this.referee = new Referee(member, barriers, entries::log);
+    this.childBookmarks = new ChildBookmarks(ledger.recovery(), entries::log);
+    this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports().observer());
+    this.stand = new WitnessStand(member, links, uplink, entries::log, loop.ports(), wake);
     uplink.carriers().keySet().forEach(this::watch);
     open();
   }
@@ -185,46 +155,18 @@ final class Leadership {
     }
     opened = true;
     for (Protecting finding : Opening.of(member, guard.mayBeOld())) {
-      haltIndex = log(finding);
+      haltIndex = entries.log(finding);
       if (finding instanceof Protecting.Halted(Protecting.Cause cause)) {
         turns.warnOnceHalted(cause);
       }
     }
   }
 
-  private static Pace.Place place(LedgerReader ledger, HostContext loop) {
-    LedgerConfig config = ledger.config();
-    boolean root = config.otherRoot() != null;
-    boolean leaf = !root && config.neighbours().stream().allMatch(config::trusts);
-    if (loop.config().replicas().size() > 1) {
-      return leaf ? Pace.Place.SHARED_LEAF : Pace.Place.SHARED_HUB;
-    }
-    if (root) {
-      return Pace.Place.ROOT;
-    }
-    if (leaf) {
-      return Pace.Place.LEAF;
-    }
-    return config.role() == Role.INSTITUTION ? Pace.Place.FUND_PARENT : Pace.Place.HUB;
-  }
 
-  /** The mean over its trees, rounded up. */
-  private static int depth(LedgerConfig config) {
-    IntSummaryStatistics depths =
-        Stream.of(Tree.values())
-            .map(config::branch)
-            .filter(Objects::nonNull)
-            .mapToInt(Branch::depth)
-            .summaryStatistics();
-    return (int) Math.ceilDiv(depths.getSum(), depths.getCount());
-  }
 
-  private boolean isCleared() {
-    return gate.clearedIndex() >= member.appliedIndex();
-  }
 
   void addLink(LedgerName child, LinkCarrier carrier) {
-    links.add(child, carrier, isCleared());
+    links.add(child, carrier, gate.isCleared());
     watch(child);
   }
 
@@ -269,12 +211,20 @@ final class Leadership {
   /** Books that were not restored went back unnoticed by their marks, which so prove nothing. */
   void rebuild() {
     if (!ledger.recovery().protection().isAdrift() && !ledger.closures().isDraining()) {
-      log(new Protecting.ControlsLost());
+      entries.log(new Protecting.ControlsLost());
     }
     hearing.begin();
   }
 
-  Hearing hearing() {
+  LeadersWork work() {
+ return work;
+ }
+
+ LeadersEntries entries() {
+ return entries;
+ }
+
+ Hearing hearing() {
     return hearing;
   }
 
@@ -305,7 +255,7 @@ final class Leadership {
   /** Lets go of what it holds, once it is over. */
   void end() {
     turns.endFeed();
-    share.end();
+    work.end();
   }
 
   boolean isOver() {
@@ -343,7 +293,7 @@ final class Leadership {
     switch (frame) {
       case LinkFrame.Messages messages ->
           end.receive(
-              replica, messages, pace.unreadSinceMillis(queuedMillis, nowMillis), nowMillis);
+              replica, messages, work.unreadSinceMillis(nowMillis), nowMillis);
       case LinkFrame.Resume resume -> end.receive(replica, resume, nowMillis);
       case LinkFrame.Probe probe -> end.receive(path, replica, probe, nowMillis);
       case LinkFrame.Sync sync -> barriers.receive(end, replica, sync);
@@ -370,13 +320,6 @@ final class Leadership {
     };
   }
 
-  void receive(int peer, PeerMessage.Forward batch, long nowMillis) {
-    raft.attend(peer);
-    PeerMessage objection = intake.offer(peer, batch, member.appliedIndex(), nowMillis);
-    if (objection != null) {
-      peers.send(peer, objection);
-    }
-  }
 
   void receive(int peer, PeerMessage.BarrierRequest request) {
     if (neighbourClocks.differ() && raft.agreedMillis().isEmpty()) {
@@ -424,7 +367,7 @@ final class Leadership {
             .toList();
     if (forgotten.addAll(found.stream().map(Newcomer::name).toList())) {
       haltIndex =
-          log(
+          entries.log(
               stage == Recovery.Stage.SERVING
                   ? new Protecting.Halted(Protecting.Cause.GIVEN_UP)
                   : new Command.Restored(found));
@@ -436,8 +379,8 @@ final class Leadership {
       guard.prove();
     }
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
-    if (guard.needsEntry() && !isStopping() && isIdle() && confirmation.isWhole()) {
-      logFindings();
+    if (guard.needsEntry() && !entries.isStopping() && isIdle() && confirmation.isWhole()) {
+      findingsIndex = entries.logAll(body -> guard.contribute(body, uplink::admitted, this::hasItsControls));
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
     if (ledger.recovery().isServing() || hearing.needsTime()) {
@@ -459,43 +402,25 @@ final class Leadership {
     if (cover.answersForItself()) {
       referee.step(nowMillis);
     }
-    unseenMessages = 0;
-    releasedIndex = gate.index();
-    due =
-        Math.min(
-            due, links.step(member.appliedIndex(), gate.clearedIndex(), releasedIndex, nowMillis));
-    share.confirmed(confirmation.index(), nowMillis);
-    share.noteWaiting(links.messagesWaiting());
-    if (takesRequests()) {
-      due = Math.min(due, intake.admit(peers, nowMillis));
-    }
-    queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
+    due = Math.min(due, work.gather(nowMillis));
     if (turns.isStarted()
-        && !isStopping()
+        && !entries.isStopping()
         && !handover.isUnderWay()
         && !guard.needsEntry()
         && member.appliedIndex() >= findingsIndex) {
-      due = Math.min(due, hasWork() ? proposeWork(nowMillis) : proposeTick(nowMillis));
+      due = Math.min(due, work.propose(nowMillis));
     }
-    watchOrRest();
+    work.watchOrRest();
     return Math.min(due, barriers.step(nowMillis));
   }
 
-  /** Hears that work has come. Returns until when it would only wait for the beat, or 0. */
-  long queue(int messages, long nowMillis) {
-    unseenMessages += messages;
-    long beatMillis = pace.sharedBeatMillis(links.messagesWaiting() + unseenMessages, nowMillis);
-    queuedMillis = beatMillis == 0 ? queuedMillis : Math.min(queuedMillis, nowMillis);
-    return beatMillis;
-  }
 
   /**
    * Hears one of the five answers that an entry's results wait for. Only the last is worth a turn,
    * so this returns when one is next needed, or 0.
    */
   long advanceCommit(long nowMillis) {
-    if (raft.last().index() != workIndex
-        || releasedIndex != workIndex - 1
+    if (!work.isLastInFlight()
         || isOver()
         || member.crossCheck().isDisputed()
         || raft.owesFollowers(nowMillis)
@@ -504,58 +429,28 @@ final class Leadership {
       return 0;
     }
     long due = confirmation.lead(nowMillis);
+ long workIndex = raft.last().index();
     if (confirmation.index() == workIndex && !cover.awaitsKeeper(workIndex)) {
       return 0;
     }
-    return queuedMillis == Long.MAX_VALUE
-        ? due
-        : Math.min(due, pace.dueMillis(entriesInFlight(), unseenMessages, queuedMillis));
+    return Math.min(due, work.dueMillis());
   }
 
-  /** Timers that can wait for a busy host's next beat do, and so cost no turn of their own. */
-  long onBeat(long dueMillis, long nowMillis) {
-    return pace.onBeat(dueMillis, nowMillis);
-  }
 
   /** Until when this leader could do nothing with more messages or batches. */
   long napUntilMillis() {
-    return isIdle() && gate.isOpen() && !barriers.isBusy() ? pace.napUntilMillis(queuedMillis) : 0;
+    return isIdle() && gate.isOpen() && !barriers.isBusy() ? work.napUntilMillis() : 0;
   }
 
-  long queueDelayMillis(long nowMillis) {
-    return queueDelay.atLeast(queuedMillis < nowMillis ? nowMillis - queuedMillis : 0, nowMillis);
-  }
 
-  private boolean hasWork() {
-    return links.needsEntry() || descent.needsEntry() || (!intake.isEmpty() && takesRequests());
-  }
 
-  private boolean hasRoomForWork() {
-    return (links.needsEntry() && share.roomForMessages() > 0)
-        || descent.needsEntry()
-        || (intake.hasAdmitted() && takesRequests());
-  }
 
-  private boolean takesRequests() {
-    return !ledger.recovery().awaitsParent() && cover.isLeased();
-  }
 
   private boolean isIdle() {
-    return entriesInFlight() == 0 && !handover.isUnderWay();
+    return entries.inFlight() == 0 && !handover.isUnderWay();
   }
 
-  private long entriesInFlight() {
-    return raft.last().index() - member.appliedIndex();
-  }
 
-  /** In an entry of their own, which lets no time pass. */
-  private void logFindings() {
-    body.begin(ledger.config().rules(), ledger.nowMillis());
-    guard.contribute(body, uplink::admitted, this::hasItsControls);
-    drawSealKey();
-    raft.propose(body.finish());
-    findingsIndex = raft.last().index();
-  }
 
   /** Books halt when something shows a loss that the marks did not, so those may be old too. */
   private boolean hasItsControls() {
@@ -564,115 +459,12 @@ final class Leadership {
         && member.admission().remembersControls();
   }
 
-  /** Ends these rules, for those with that stamp. */
-  void stop(long next) {
-    if (isStopping() || next == ledger.config().rules().stamp()) {
-      return;
-    }
-    log(member.departure().nextEntryFor(next));
-    stopProposed = true;
-    raft.followerVitals().forEach(follower -> raft.attend(follower.replica()));
-  }
 
-  private boolean isStopping() {
-    return stopProposed || member.departure().isUnderWay();
-  }
 
-  /** Returns its index, or after a Stop one that is never reached. */
-  private long log(Command command) {
-    if (isStopping()) {
-      return Long.MAX_VALUE;
-    }
-    body.begin(ledger.config().rules(), ledger.nowMillis());
-    body.add(command);
-    raft.propose(body.finish());
-    return raft.last().index();
-  }
 
-  private long proposeWork(long nowMillis) {
-    if (!hasRoomForWork()) {
-      return proposeTick(nowMillis);
-    }
-    long messages = links.messagesWaiting();
-    long dueMillis = pace.dueMillis(entriesInFlight(), messages, queuedMillis);
-    if (nowMillis < dueMillis) {
-      return dueMillis;
-    }
-    OptionalLong agreed = raft.agreedMillis();
-    if (agreed.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    begin(agreed.getAsLong());
-    if (descent.needsEntry()) {
-      body.add(descent.takeEntry());
-    }
-    syncs.contribute(body);
-    boolean blocksInFlight = member.appliedIndex() < blocksIndex;
-    EntryWeight delivered = new EntryWeight(ledger.scales(), blocksInFlight);
-    EntryWeight requested = new EntryWeight(ledger.scales(), blocksInFlight);
-    long taken = links.contribute(body, delivered, share.roomForMessages(), nowMillis);
-    long requests = takesRequests() ? intake.contribute(body, requested) : 0;
-    boolean full = taken < messages || body.isFull() || delivered.isFull() || requested.isFull();
-    queueDelay.note(nowMillis - queuedMillis, nowMillis);
-    queuedMillis = full ? queuedMillis : Long.MAX_VALUE;
-    pace.proposed(messages, full, nowMillis);
-    raft.propose(body.finish());
-    workIndex = raft.last().index();
-    share.proposed(workIndex, taken, requests, nowMillis);
-    blocksIndex = requested.addsBlock() ? workIndex : blocksIndex;
-    return full ? nowMillis : Long.MAX_VALUE;
-  }
 
-  /**
-   * Any entry lets time pass, so a tick is needed only while none is in flight. But where timers
-   * are overdue, one tick commits while the one before it is applied.
-   */
-  private long proposeTick(long nowMillis) {
-    boolean catchesUp =
-        entriesInFlight() == 1 && member.nextTimerMillis() < ledger.nowMillis() - OVERDUE_MILLIS;
-    long timerMillis = isIdle() || catchesUp ? member.nextTimerMillis() : Long.MAX_VALUE;
-    OptionalLong agreed =
-        timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
-    if (agreed.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    long dueMillis = pace.onBeat(nowMillis + (timerMillis - agreed.getAsLong()), nowMillis);
-    if (ledger.nowMillis() < timerMillis && nowMillis < dueMillis) {
-      return dueMillis;
-    }
-    begin(agreed.getAsLong());
-    body.add(new Command.Tick());
-    raft.propose(body.finish());
-    workIndex = raft.last().index();
-    return Long.MAX_VALUE;
-  }
 
-  private void begin(long agreedMillis) {
-    proposedTimeMillis = Math.max(agreedMillis, Math.max(proposedTimeMillis, ledger.nowMillis()));
-    body.begin(ledger.config().rules(), proposedTimeMillis);
-    drawSealKey();
-  }
 
-  /** Before any work, so that every backup has the key of every seal. */
-  private void drawSealKey() {
-    if (!ledger.recovery().hasSealKey() && ledger.recovery().isServing()) {
-      body.add(
-          new Command.SealKey(
-              new Secret(keys.nextLong(), keys.nextLong(), keys.nextLong(), keys.nextLong())));
-    }
-  }
 
-  /**
-   * Keeps the followers watching while there is work that only this leader knows of. A resting
-   * group is visited on its beat, which is often enough to see a timer come near.
-   */
-  private void watchOrRest() {
-    raft.setWatchful(hasWork() || !isCleared() || links.awaitsAcknowledgement() || isTimerNear());
-  }
 
-  private boolean isTimerNear() {
-    long timerMillis = member.nextTimerMillis();
-    return timerMillis != Long.MAX_VALUE
-        && timerMillis - NEAR_TIMER_MILLIS < raft.agreedMillis().orElse(timerMillis);
-  }
 }

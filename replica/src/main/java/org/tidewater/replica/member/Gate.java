@@ -67,8 +67,12 @@ public final class Gate {
 
   /** Whether the books may be shown to a neighbour as they stand. */
   public boolean isOpen() {
-    return confirmation.isWhole() && clearedIndex() >= log.applied().index();
-  }
+    return confirmation.isWhole() && isCleared();
+ }
+
+ public boolean isCleared() {
+ return clearedIndex() >= log.applied().index();
+ }
 
   public boolean isOpenToClients() {
     return isOpen() && unlodged.lastIndex() == NONE && isLodged(log.lodged().workIndex());
