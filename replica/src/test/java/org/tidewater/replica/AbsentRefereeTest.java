@@ -89,4 +89,38 @@ class AbsentRefereeTest extends KeptNetwork {
 
     await(SELLER, State.HALTED);
   }
+
+  @Test
+  void twoOnAnOldDiskAskTheRefereeAndSoWaitForTheSoundThird() {
+    rig.run(2_000);
+    Machine lagging = rig.followers(SELLER).getFirst();
+    Machine restarted = rig.followers(SELLER).getLast();
+    Machine sound = rig.leader(SELLER);
+    MemoryDisk old = restarted.disk.backup();
+    lagging.paused = true;
+    keeper.cutOff.add(SELLER);
+    open(SELLER, "uncovered");
+    sound.kill();
+    keeper.cutOff.clear();
+    restarted.restartWith(old);
+    lagging.paused = false;
+    rig.run(10_000);
+
+    sound.start();
+
+    assertHas(SELLER, "uncovered");
+  }
+
+  @Test
+  void theKeepersClockChoosesBetweenTwoThatDifferWhileNoParentAnswers() {
+    Orders.expectInVain(rig, SELLER, "due", 20_000);
+    ALL.forEach(ledger -> rig.group(ledger).forEach(Machine::cutPower));
+    List<Machine> two = rig.group(SELLER).subList(0, 2);
+    two.getFirst().clockErrorMillis = -30_000;
+    long sinceMillis = rig.wallMillis();
+    two.forEach(Machine::start);
+    rig.run(25_000);
+
+    assertThat(rig.leader(SELLER).replica().inspect().nowMillis()).isGreaterThan(sinceMillis);
+  }
 }

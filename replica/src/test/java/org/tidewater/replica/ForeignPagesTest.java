@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import java.util.stream.Stream;
+import org.tidewater.replica.wire.PeerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,6 +81,22 @@ class ForeignPagesTest {
 
     assertThatThrownBy(() -> books.export().forEach(_ -> {})).isInstanceOf(PageLostException.class);
     assertThatThrownBy(() -> backUp(books)).isInstanceOf(PageLostException.class);
+  }
+
+  @Test
+  void noPeerIsSentThePagesBeforeABreak() {
+    DiskShelf leaders = leaveForeignPostings(leader.disk);
+    Machine follower = rig.followers(Rig.CSD).getFirst();
+    long last = postingsOf(foreign).end() - 1;
+    long sinceMillis = rig.nowMillis;
+
+    rig.forge(follower, leader, new PeerMessage.PageRequest(new Extent(Series.POSTINGS, last - 1, last + 1)));
+    rig.forge(follower, leader, new PeerMessage.PageRequest(new Extent(Series.POSTINGS, last, last + 2)));
+    rig.run(2);
+
+    assertThat(rig.sentSince(sinceMillis).stream()
+            .flatMap(frame -> frame.peerMessage() instanceof PeerMessage.PageRun run ? run.pages().stream() : Stream.empty()))
+        .containsExactly(new byte[0], new byte[0], new byte[0], leaders.find(Series.POSTINGS, last + 1));
   }
 
   private DiskShelf leaveForeignPostings(MemoryDisk disk) {

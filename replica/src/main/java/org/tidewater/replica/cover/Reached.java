@@ -1,5 +1,7 @@
 package org.tidewater.replica.cover;
 
+import org.tidewater.replica.start.Word;
+import org.tidewater.replica.start.StartRule;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
@@ -51,8 +53,7 @@ record Reached(int era, Position position, long millis, long controls, int joine
   /** Whether those books lack this, and no operator has given it up. */
   boolean isLostTo(GroupMember member) {
     int own = member.ledger().recovery().protection().era();
-    return era > own
-        || (era == own
-            && (millis > member.ledger().nowMillis() || !member.mayHaveApplied(position)));
+    boolean reached = millis <= member.ledger().nowMillis() && member.mayHaveApplied(position);
+ return StartRule.weigh(new Word.Bookmark(era - own, reached)) == Word.Weight.DISPROVES;
   }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.replica.cover;
 
+import org.tidewater.replica.start.Word;
+import org.tidewater.replica.start.StartRule;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.replica.wire.LinkFrame;
 
@@ -30,10 +32,10 @@ final class RootTag {
   }
 
   Verdict judge(LinkFrame.Swapped answer, long nowMillis) {
-    Protection.Finding finding = protection.judge(answer.held());
-    if (finding == Protection.Finding.CURRENT) {
+    Word.Weight weight = StartRule.weigh(new Word.Tag(protection.judge(answer.held()), protection.mayReplaceAnyTag(), false));
+    if (weight == Word.Weight.CONFIRMS) {
       return protection.isLodged() ? Verdict.NOTHING : Verdict.LODGED;
-    } else if (finding == Protection.Finding.UNKNOWN && !protection.mayReplaceAnyTag()) {
+    } else if (weight == Word.Weight.DISPROVES) {
       return Verdict.OUTDATED;
     }
     depository.ask(answer.held(), protection.tag(), nowMillis);

@@ -1,5 +1,7 @@
 package org.tidewater.replica.cover;
 
+import org.tidewater.replica.start.Word;
+import org.tidewater.replica.start.StartRule;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -553,11 +555,10 @@ public final class Turns {
 
   private void judge(RefereeLine referee, LinkFrame.Swapped answer, long nowMillis) {
     Protection.Finding finding = protection.judge(answer.held());
-    if (finding == Protection.Finding.CURRENT) {
+    Word.Weight weight = StartRule.weigh(new Word.Tag(finding, protection.isAdrift(), protection.isReloaded()));
+ if (weight == Word.Weight.CONFIRMS) {
       isCurrent();
-    } else if (!protection.isAdrift()
-        && (finding == Protection.Finding.UNKNOWN
-            || (finding == Protection.Finding.FORGOTTEN && protection.isReloaded()))) {
+    } else if (weight == Word.Weight.DISPROVES) {
       halt(Protecting.Cause.OUTDATED);
     } else if (!protection.isGranted()) {
       proved &= finding == Protection.Finding.EARLIER;

@@ -1,5 +1,7 @@
 package org.tidewater.replica.rejoin;
 
+import org.tidewater.replica.start.Word;
+import org.tidewater.replica.start.StartRule;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -283,8 +285,9 @@ public final class RollbackGuard {
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
     var comparison =
         new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
-    watch.contradicts =
-        comparison.isGap() && !positions.witness() && watch.trusted && recovery.isServing();
+    boolean wentBack = positions.held() < watch.acknowledgedAtEnquiry;
+ Word.Weight weight = StartRule.weigh(new Word.Link(comparison.isGap(), positions.witness(), wentBack, watch.trusted, recovery.isServing()));
+ watch.contradicts = weight == Word.Weight.DOUBTS;
     if (watch.contradicts) {
       // One that is still awaited will be unheard, unless a majority turns out to have stayed up.
       if (watch.unheard || watch.unproved) {
@@ -292,8 +295,7 @@ public final class RollbackGuard {
       }
       return;
     }
-    boolean witness = positions.witness() && positions.held() >= watch.acknowledgedAtEnquiry;
-    if (!witness && !comparison.isGap()) {
+    if (weight == Word.Weight.PROVES_NOTHING) {
       // It is asked again, since it may yet become a witness.
       if (recovery.stage() == Recovery.Stage.CONFIRMING
           && recovery.awaits(watch.neighbour)
@@ -305,8 +307,8 @@ public final class RollbackGuard {
     watch.answered = true;
     watch.suspect = false;
     watch.awaited = false;
-    watch.disputed = comparison.isGap() && !watch.trusted;
-    stopping |= comparison.isGap() && watch.trusted;
+    watch.disputed = weight == Word.Weight.DISPUTES;
+    stopping |= weight == Word.Weight.DISPROVES;
     if (comparison.isGap()
         || !recovery.isServing()
         || stopping

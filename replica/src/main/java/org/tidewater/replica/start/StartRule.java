@@ -1,5 +1,7 @@
 package org.tidewater.replica.start;
 
+import org.tidewater.ledger.operate.Protection.Finding;
+import org.tidewater.replica.start.Word.Weight;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -190,5 +192,23 @@ public final class StartRule {
       return Cause.NO_REFEREE;
     }
     return losses.contains(Loss.UNWITNESSED) && reliedOnKeeper ? Cause.MAJORITY_LOST : null;
+  }
+
+  /** What a leader makes of a neighbour's word, at a start or at any later time. */
+  public static Weight weigh(Word word) {
+    return switch (word) {
+      case Word.Tag(Finding finding, boolean givenUp, boolean reloaded) ->
+          switch (finding) {
+            case CURRENT -> Weight.CONFIRMS;
+            case EARLIER -> Weight.PROVES_NOTHING;
+            case FORGOTTEN -> reloaded && !givenUp ? Weight.DISPROVES : Weight.PROVES_NOTHING;
+            case UNKNOWN -> givenUp ? Weight.PROVES_NOTHING : Weight.DISPROVES;
+          };
+      case Word.Bookmark mark when mark.erasAhead() < 0 -> Weight.PROVES_NOTHING;
+      case Word.Bookmark mark -> mark.erasAhead() == 0 && mark.reached() ? Weight.CONFIRMS : Weight.DISPROVES;
+      case Word.Link link when !link.gap() -> link.witness() && !link.wentBack() ? Weight.CONFIRMS : Weight.PROVES_NOTHING;
+      case Word.Link link when !link.parent() -> Weight.DISPUTES;
+      case Word.Link link -> link.witness() || !link.serving() ? Weight.DISPROVES : Weight.DOUBTS;
+    };
   }
 }
