@@ -41,6 +41,11 @@ class SeedsTest {
         .containsAll(EnumSet.complementOf(EnumSet.of(FaultKind.LEG_HANDED_DOWN)));
   }
 
+  @Test
+  void anUnmatchedInstructionStandsBehindEveryAllegement() {
+    assertThat(new SeedRun(70288).run().settlements()).isPositive();
+  }
+
   /** Too rare to count on in a hundred seeds. */
   @Test
   void someSeedHasAnOperatorHandALegDown() {

@@ -1,5 +1,6 @@
 package org.tidewater.cli.operate;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -57,6 +58,22 @@ class NewLedgerTest {
           replica.start();
         }
         assertRefusedWith("waits for its parents");
+      } finally {
+        network.stop();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "new-ledger-serves-nobody", withExceptions = AssertionError.class)
+  void oneThatHasAKeeperServesWithNoParentToo() throws Exception {
+    try (LocalNetwork network =
+        LocalNetwork.create(folder, Networks.tiny(), Packing.unpacked(Networks.tiny(), 3), Settings.DEFAULT)) {
+      try {
+        for (NodeProcess replica : network.processesOf(new LedgerName("alder"))) {
+          replica.start();
+        }
+        assertThat(open("20").exitCode()).isZero();
       } finally {
         network.stop();
       }

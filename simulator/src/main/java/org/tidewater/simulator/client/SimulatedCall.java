@@ -40,7 +40,8 @@ final class SimulatedCall {
   private final Faults faults;
   private final LedgerName ledger;
   private final Caller caller;
-  private long patienceMillis;
+  private final boolean staysWhenPutOff;
+private long patienceMillis;
   private int nextReplica;
   private int tries;
   private boolean answered;
@@ -60,7 +61,8 @@ final class SimulatedCall {
     this.faults = faults;
     this.ledger = ledger;
     this.nextReplica = 1 + dice.nextInt(cluster.group(ledger).size());
-    this.patienceMillis = patienceMillis;
+    this.staysWhenPutOff = nextReplica % 2 == 0;
+this.patienceMillis = patienceMillis;
     this.caller = caller;
   }
 
@@ -96,8 +98,7 @@ final class SimulatedCall {
     switch (answer) {
       case Answer.Ok<List<Result>>(List<Result> results) when caller.isPutOff(results) -> {
         cluster.world().trace().note(() -> ledger + " puts a call off: " + results);
-        // That replica is alive and prompt, and the next may be neither.
-        nextReplica = asked;
+        nextReplica = staysWhenPutOff ? asked : nextReplica;
         patienceMillis = Math.min(patienceMillis, SimulatedClients.PATIENCE_MILLIS);
         caller.changedNothing();
         retry(thisTry, RETRY_MILLIS);

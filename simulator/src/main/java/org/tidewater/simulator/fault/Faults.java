@@ -21,12 +21,15 @@ import org.tidewater.simulator.world.World;
 
 /** Every fault, as a verb. Each takes effect at once, and may overlap any other. */
 public final class Faults {
-  private final Cluster cluster;
+  private static final long MOST_RECOVERY_MILLIS = 5_000;
+
+private final Cluster cluster;
   private final World world;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<FaultKind, Long> counts = new EnumMap<>(FaultKind.class);
   private final Map<SimulatedMachine, BooleanSupplier> recovering = new HashMap<>();
-  private long clockMendedMillis;
+  private final Map<SimulatedMachine, Long> excusedUntilMillis = new HashMap<>();
+private long clockMendedMillis;
 
   public Faults(Cluster cluster) {
     this.cluster = cluster;
@@ -249,11 +252,11 @@ public final class Faults {
   }
 
   /**
-   * Whether a machine has a fault, or has not caught up since its own. Only that may excuse the
+   * Whether a machine has a fault, or is catching up just after its own. Only that may excuse the
    * product, since a bug can leave unharmed machines behind too.
    */
   public boolean isHarmed(SimulatedMachine machine) {
-    return isAfflicted(machine) || (recovering.containsKey(machine) && !machine.isServing());
+    return isAfflicted(machine) || (recovering.containsKey(machine) && !machine.isServing() && world.timeline().wallMillis() < excusedUntilMillis.getOrDefault(machine, 0L));
   }
 
   private boolean isAfflicted(SimulatedMachine machine) {
@@ -306,7 +309,9 @@ public final class Faults {
             () -> {
               world.trace().note(() -> "HEALED " + what);
               victims.forEach(victim -> recovering.put(victim, cluster.catchingUp(victim)));
-              cure.run();
+              long untilMillis = world.timeline().wallMillis() + MOST_RECOVERY_MILLIS;
+ victims.forEach(victim -> excusedUntilMillis.put(victim, untilMillis));
+cure.run();
             }));
     return faults.getLast();
   }
