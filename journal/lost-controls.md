@@ -29,6 +29,7 @@ The first draft renewed the fingerprint at every entry that let time pass. Repli
 
 A cash root that is recovered stops all trades until its operator runs `resume`. So does any ledger's branch after a loss on new machines.
 
-## What is left
+## Marks that went back too
 
-If `known/` is put back to an older copy on every machine, and a backup with the same restrictions is then restored, the fingerprints agree wrongly. The runbook says to delete such marks.
+If `known/` was put back to an older copy on every machine, and a backup with the same restrictions was then restored, the fingerprints agreed wrongly.
+The ledger's [bookmark](bookmarks.md) at its parent now bears the fingerprint too, and restored books that differ from it are drained (`BookmarksTest.aRestoreComesBackDrainedThoughEveryMarkHasGoneBackToo`). If that parent has lost its books as well, only the marks are left.

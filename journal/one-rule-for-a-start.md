@@ -12,7 +12,7 @@ The hard part is that a start destroys its own evidence. Once a replica has load
 `StartRule.decide` is a pure function from disks, marks, the keeper's answer and a vouch to one verdict: wait, close, save, load, halt, join or refuse. A replica asks it afresh until it votes.
 Before anything is loaded or copied, every replica saves the **losses** that any has found. The next leader passes them to `StartRule.whyToHalt`, and logs the result with its term.
 
-Two checks stay outside it, since they need a leader and go on after the start: the referee's tag, in `Turns`, and the links' positions, in `RollbackGuard`. Each can only stop a ledger.
+A neighbour's word needs a leader, and may come at any later time. `StartRule.weigh` judges all three kinds: the referee's tag, a parent's [bookmark](bookmarks.md) and a link's positions. `EveryWordTest` enumerates them. Its callers only ask, and log what it finds.
 
 ## Where a loss is kept
 

@@ -16,7 +16,7 @@ Only one path adopted pages unseen: a copy leaves older postings for later, and 
 
 **Cost.** An empty disk rejoins as fast as before. A replica with a damaged snapshot, or one that died just after sealing a page, fetches its postings before it serves and not after. Where its peer lacks a page, it blanks its own, and asks the other peers and the keeper.
 
-The check of neighbours was kept as a second guard, for disks that 0.4.0 has already spoilt. `Chain` fails a statement, an export, a testimony, a backup or a shipment that crosses a break, at one SHA-256 for each page. Nothing mends such a disk: empty it. Pages that go to a peer are not checked in this way.
+The check of neighbours was kept as a second guard, for disks that 0.4.0 has already spoilt. `Chain` fails a statement, an export, a testimony, a backup or a shipment that crosses a break, at one SHA-256 for each page. Nothing mends such a disk: empty it. [Pages that go to a peer](bugs/unchained-pages-go-to-peers.md) are checked too.
 
 ## How a long reader keeps its pages
 

@@ -39,7 +39,8 @@ Restored books ask the referee for that tag, and take no confirmation or testimo
 
 A process must be able to write in `known/`. The referee sees one more turn, like that of a restart. A new fund cannot begin to trade while the referee is down.
 
-The count is itself a record, at another operator. If that ledger has lost its books too, or an operator's word stood in for it, only the pass is left. `RestoredTogetherTest.norIfTheRefereeHasLostItsCountToo` shows that, and is expected to fail.
-It has no fix but to ask an operator each time: while the fund is silent, all that survives is the same as if it had never joined.
+The count is itself a record, at another operator, which may be restored too. So the other parent holds it as well, in the institution's [bookmark](../bookmarks.md) (`RestoredTogetherTest.norIfTheRefereeHasLostItsCountToo`).
+If both parents have lost their books, and every `known/` and the operator's folder are lost, only the pass is left. `RestoredTogetherTest.norIfBothParentsHave` shows that, and is expected to fail.
+While the fund is silent, all that survives is the same as if it had never joined. Only asking the operator could help, after every such joint loss, and we have not built that.
 
-A ledger with no keeper takes no tags, so it could leave no count. Such an institution now refuses `admit` (`KeeperlessAdmissionTest`). Tags for it would have made every start wait for its referee, for a set-up that no command makes by default.
+A ledger with no keeper takes no tags, so nothing makes a new fund wait for its count. Such an institution refuses `admit` (`KeeperlessAdmissionTest`).

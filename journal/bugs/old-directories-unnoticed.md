@@ -36,8 +36,8 @@ The machines are the same and so is all that others hold, so the replicas must a
 
 Reads and events had to wait too. A client whose write timed out looks it up, and takes that for its answer.
 
-The same argument shows what has no fix: the referee's machines go back together with the ledger's, or an operator has vouched in the referee's place. A referee that waited for its own referee would only move that up one level, for 200 ms more.
-A ledger that is set up without a keeper is also still exposed. It could take tags too, but would then be slow for good and answer nobody while its referee is down. Its remedy is a keeper, which is the default.
+Two cases were left: the referee's machines went back with the ledger's, or the ledger had no keeper. A [bookmark](../bookmarks.md) at a parent now shows both, the first if the ledger has a second parent.
+The same argument shows what has no fix: every party that knew of the work goes back too.
 
 A vouch used to give up marked work with no precautions, so a cancelled sale could settle and a revoked token come back. It is now refused. `vouch --accept-local-loss` gives the work up, and the first leader then treats its books as restored.
 A crash just after that election [once skipped the precautions](skipped-precautions.md).
@@ -46,7 +46,7 @@ A mark is written before its request is answered, and synced beside the loop, at
 
 ## Test
 
-`UncoveredTest`, `ComebackTest`, `OldDirectoriesTest` and `MarksTest`, and the model's searches with `CLIENTS=1`. `KnownIssuesTest.wholeMachinesThatLackOnlyLocalWorkAreNotServedFrom`, in `replica`, shows a ledger with no keeper, and is expected to fail.
+`UncoveredTest`, `BookmarksTest`, `ComebackTest`, `OldDirectoriesTest` and `MarksTest`, and the model's searches with `CLIENTS=1`. `KeptKnownIssuesTest.aRollbackOfEveryMachineInTheNetworkIsNoticed` is expected to fail.
 
 ## Cost
 

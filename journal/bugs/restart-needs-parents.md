@@ -21,9 +21,12 @@ A covered ledger proves its start with [its keeper](../keeper.md) and its refere
 
 The machines are the same in both, and the parent is silent. The transfer moved no other link, so every other neighbour answers alike. A fresh read that is served in the first therefore lacks an acknowledged settlement in the second.
 
-Serving only the other parent's tree fails in the same way for a write, whose reference the lost entries may have used. Claims, outcomes and timers do go on meanwhile, unless the silent parent is the referee of a ledger that has been covered.
+Serving only the other parent's tree fails in the same way for a write, whose reference the lost entries may have used. Claims, outcomes and timers do go on meanwhile.
+
+They once stopped if the silent parent was the referee, since nothing left before a grant. A start whose disks show no loss now takes a [provisional turn](../bookmarks.md#with-the-referee-away) with its keeper.
+An uncovered ledger whose keeper returns does so too, and serves clients if it has a second parent.
 
 ## Test
 
 `ComebackTest.aLedgerThatRestartsWholeServesWhileItsOtherParentIsAway`. `KnownIssuesTest.aGroupThatRestartsWholeServesWhileAParentIsDown`, in `replica`, has no keeper, and is expected to fail.
-So are three cases of `KeptKnownIssuesTest`, each with the referee away: timers after a restart, a keeper that has returned, and a new ledger.
+`AbsentRefereeTest` has the claim and the timers, and `CoverTest.aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown` the keeper's return.

@@ -16,9 +16,8 @@ A covered ledger never changed its tag, so the referee could not tell an old sna
 
 A covered ledger logs a fresh tag every 5 s, whatever its work, and gives it to the referee once the keeper has it. Nothing waits for that. An idle ledger and its referee each log one more entry every 5 s.
 
-This bounds the hidden loss, and cannot exclude it. Work since the last tag has left no trace outside the machines that went back, so they look just as after a power cut, which must need no operator.
-Only a round trip to the referee before each answer would close the gap, at 200 ms for each write.
+That left the last 5 s hidden. Every answer now waits until a parent holds a [bookmark](../bookmarks.md) past it, and books that lack a bookmark's entry halt. That page has the cost, and what no rule can notice.
 
 ## Test
 
-`LostDisksTest.machinesThatGoBackWithTheirKeeperHalt`. `KeptKnownIssuesTest` shows the last 5 s, and is expected to fail.
+`LostDisksTest.machinesThatGoBackWithTheirKeeperHalt` and `BookmarksTest.aRollbackWithTheKeeperIsNoticedThoughNoTagFollowedTheWork`.

@@ -14,12 +14,12 @@ With no time carried forward, a leader took the earlier of two clocks, and then 
 
 ## Fix
 
-A parent's time stands in for the clocks that are not heard, and can only choose between those that are. With no parent either, clocks over 2 s apart date nothing, and the leader raises `clock_wrong`.
+A parent's time stands in for the clocks that are not heard, and can only choose between those that are. After 1 s with no parent, the keeper's clock does so. With neither, clocks over 2 s apart date nothing, and the leader raises `clock_wrong`.
 
 ## Test
 
-`LogTimeTest.oneSlowClockSetsNoTimeAfterAStartOfTheWholeGroup`.
+`LogTimeTest.oneSlowClockSetsNoTimeAfterAStartOfTheWholeGroup` and `AbsentRefereeTest.theKeepersClockChoosesBetweenTwoThatDifferWhileNoParentAnswers`.
 
 ## Cost
 
-A group that has just started stands still while a replica is down, a clock is wrong and no parent answers, all at once.
+A group that has just started stands still while a replica is down, a clock is wrong and neither a parent nor its keeper answers, all at once.

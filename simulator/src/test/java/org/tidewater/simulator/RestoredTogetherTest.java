@@ -1,5 +1,8 @@
 package org.tidewater.simulator;
 
+import java.util.stream.Stream;
+import org.opentest4j.AssertionFailedError;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
@@ -187,9 +190,20 @@ class RestoredTogetherTest {
 
   @Test
   void norIfTheRefereeHasLostItsCountToo() throws IOException {
+    assertWaitsForItsFund(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "forgotten-fund", withExceptions = AssertionFailedError.class)
+  void norIfBothParentsHave() throws IOException {
+    assertWaitsForItsFund(true);
+  }
+
+  private void assertWaitsForItsFund(boolean bothParentsAreLost) throws IOException {
     start(withFund().joiningLate(List.of(FUND)).kept(false), 1);
     LedgerName referee = requireNonNull(recovery("alice").protection().referee());
-    Map<String, byte[]> backups = backUp("alice", referee.value());
+    Stream<LedgerName> parents = bothParentsAreLost ? sim.cluster().books(sim.ledger("alice")).config().neighbours().stream() : Stream.of(referee);
+    Map<String, byte[]> backups = backUp(Stream.concat(Stream.of("alice"), parents.map(LedgerName::value)).toArray(String[]::new));
     sim.runUntil("it is admitted", sim.admit(FUND));
     subscribe();
 

@@ -1,0 +1,63 @@
+# Bookmarks, and a referee that is away
+
+## The problem
+
+Two faults pulled in opposite directions.
+
+- Machines that went back together with their keeper [lost up to 5 s of confirmed work](bugs/rollback-with-keeper-unnoticed.md), with no alarm. To close that, every answer must wait for somebody outside the operator.
+- A ledger that restarted while its referee was away [passed on no claim](bugs/restart-needs-parents.md). One whose keeper had returned confirmed no write. To close those, it must wait for less.
+
+Privacy adds a third demand. A parent must not see when its child does local work, so whatever goes there must go on a fixed beat.
+
+## The rule
+
+**A neighbour may hear whatever the keeper holds. A client may hear only what a parent's bookmark reaches.**
+
+A neighbour remembers what it was sent, and the link's positions later show a loss. A client shows nothing, so a parent remembers for it.
+A bookmark is the log's position, sealed with the ledger's key. It also bears the fingerprint of the restrictions and the number of funds, which a restore needs.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Halt whenever a start finds its run broken | Every power cut would need an operator |
+| Have the keeper notice that its files are copies | A snapshot of a volume keeps every inode and time |
+| Wait for a logged tag, as an uncovered ledger does | Each write waits up to 200 ms. An idle network of 667 ledgers would log 10,000 entries a second |
+| Send a mark only after a write | The parent sees each local write |
+| Have the parent log all its children's marks on each beat | It survives the parent's crash at the same instant. But no hub is ever idle, and each answer waits for a second commit |
+| **A sealed mark every 50 ms, held in memory, and logged when the child falls silent** | Chosen. A child that runs replaces a lost one within a beat |
+
+The bookmark goes to the parent that is not the referee, where there is one, and to the referee while that one is silent. So an uncovered institution also has two witnesses.
+
+## With the referee away
+
+| Case | What it may do | Why that is safe |
+|---|---|---|
+| It restarts whole, no disk shows a loss, and the keeper takes a run | Pass on claims and outcomes, and run timers | The run holds all that leaves. No client, new work or child's proof is taken, and the referee's answer still halts old books |
+| It was uncovered, its keeper returns, and it has a second parent | Cover itself, and serve clients | Uncovered disks can start without the keeper, but not without that parent, whose bookmark shows what they lack |
+| The same, with one parent | Nothing new for clients | See below |
+
+With one parent, a write would be known to the disks and the keeper, and a start would ask the disks and the referee. Once the disks go back, the two share no witness. The model finds this (`WITHOUT=NO_GRANT_WAITS`).
+Every start could ask the keeper instead. But a ledger that had lost its keeper would then sit on its claims after a power cut, which is worse than refusing clients.
+
+## What went wrong on the way
+
+- The first draft counted a provisional turn as granted, so the start passed for proved and clients were served. `ComebackTest` caught it.
+- We meant to send bookmarks at level 2. No ledger announces that level outside its institution, so that it can still go back to 0.4.0. A leader now asks with a frame that 0.4.0 takes for a glance at its tag.
+- Restored books were to overwrite the bookmark at once. The right disks, tried later, would then have halted. Only proved books place one, and an accepted loss begins a new **era**, which voids the older ones.
+- A position alone can match by chance, since old disks use their terms again. A bookmark therefore has the log's time too.
+- The first model let every party come and go and the ledger restart for ever, and passed 25 million states. One restart shows all four faults, and the whole search has 2.3 million.
+
+## What no rule can notice
+
+If every party that knew of a write goes back or forgets, all that is left is the same as if it had never been made. That now takes the machines and the keeper, and one of these:
+
+- The parent that held the bookmark goes back too, or its leader dies within 250 ms of the ledger. The tags still bound the loss to 5 s if the referee has not gone back.
+- No parent had answered for 500 ms when the write was confirmed, or they all run 0.4.0. A covered ledger goes on with its keeper alone, since one parent's outage would otherwise stop every client below it.
+
+## What it costs
+
+A write waits for the next beat and a round trip to a parent, so a client that sends one at a time gets 20 answers a second at most. So do a busy ledger's reads and events.
+When a ledger's only parent fails, its clients wait up to 500 ms, once. Each ledger sends and gets 20 small frames a second, even when idle. The cost to a large network under load has not been measured.

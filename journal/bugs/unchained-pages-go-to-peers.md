@@ -1,0 +1,22 @@
+# A replica gave its peers pages from across a break in its history
+
+## Found by
+
+Our own reading, of the fix for [false postings](failed-restore-leaves-false-postings.md).
+
+## How it showed
+
+Only in a test. A disk with pages of an abandoned course refused to read them itself, and sent them to a peer that asked.
+
+## Cause
+
+A page for a peer was checked only by its checksum.
+
+## Fix
+
+The giver checks each page of postings against the next, and withholds all in that reply that come before a break. The taker asks another peer or the keeper. It costs one SHA-256 for each page.
+False pages that lie more than one reply before the break still pass. Only a disk that 0.4.0 spoilt can have any.
+
+## Test
+
+`ForeignPagesTest.noPeerIsSentThePagesBeforeABreak`.
