@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.BUYER;
 import static org.tidewater.replica.Rig.CSD;

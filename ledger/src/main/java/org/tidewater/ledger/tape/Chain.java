@@ -27,13 +27,17 @@ public final class Chain implements LongFunction<byte[]> {
     return series.level() == 0 ? new Chain(series, pages) : pages;
   }
 
+  public static boolean follows(byte[] before, byte[] page) {
+    return Arrays.equals(Page.link(page), Page.digest(before));
+  }
+
   @Override
   public byte[] apply(long number) {
     byte[] page = pages.apply(number);
     Read before = last;
     if (before != null
         && before.number == number - 1
-        && !Arrays.equals(Page.link(page), Page.digest(before.page))) {
+        && !follows(before.page, page)) {
       throw new PageLostException(series, before.number);
     }
     last = new Read(number, page);

@@ -37,6 +37,9 @@ public final class Comeback {
     /** Whether its own log is the best, and no turn has followed it. The tag is the referee's. */
     boolean hasLastTurn(@Nullable CoverTag held);
 
+    /** Whether its own log is the best, and yet lacks the referee's tag. */
+    boolean lacks(CoverTag held);
+
     /** The lost history may have used any term, so the next is far beyond this one. */
     void willLoad(int term);
 
@@ -64,7 +67,9 @@ public final class Comeback {
   private long owedSinceMillis = NEVER;
   private long dueMillis;
 
-  private Evidence.Keeper.@Nullable Heard heard;
+  private long neededSinceMillis;
+ private KeeperFrame.@Nullable Holdings heard;
+ private @Nullable Obstacle unreadable;
   private Position committed = Position.START;
   private @Nullable CoverTag refereeHolds;
 
@@ -89,9 +94,8 @@ public final class Comeback {
     } else if (!needed || heard == null) {
       return new Evidence.Keeper.Awaited(committed);
     }
-    return nowMillis < damagedUntilMillis
-        ? new Evidence.Keeper.Heard(committed, heard.holdings(), Obstacle.DAMAGED_RUN)
-        : heard;
+    return new Evidence.Keeper.Heard(committed, heard, nowMillis < damagedUntilMillis ? Obstacle.DAMAGED_RUN : unreadable,
+  refereeHolds == null ? neededSinceMillis <= nowMillis - PATIENCE_MILLIS : !replica.lacks(refereeHolds));
   }
 
   private boolean isSilent(long nowMillis) {
@@ -101,7 +105,7 @@ public final class Comeback {
   /** An answer counts only if it was asked for after the peers had shown the need for it. */
   public void setNeeded(boolean now) {
     if (needed != now) {
-      needed = now;
+      needed = now; neededSinceMillis = NEVER;
       owedSinceMillis = NEVER;
       askAfresh();
     }
@@ -123,7 +127,8 @@ public final class Comeback {
       return load(download, nowMillis);
     }
     if (nowMillis >= dueMillis) {
-      if (needed && owedSinceMillis < nowMillis) {
+      if (needed) {
+ neededSinceMillis = Math.min(neededSinceMillis, nowMillis);
         replica.askReferee(glance);
       }
       owedSinceMillis = Math.min(owedSinceMillis, nowMillis);
@@ -142,10 +147,10 @@ public final class Comeback {
       download.receive(found);
     } else if (reply instanceof KeeperFrame.Holdings holdings && holdings.nonce() == nonce) {
       KeptRun run = holdings.named();
-      Obstacle unreadable = run == null ? null : line.obstacleTo(run);
+      unreadable = run == null ? null : line.obstacleTo(run);
       committed =
           run == null || unreadable == Obstacle.WRONG_KEY ? Position.START : run.committed();
-      heard = new Evidence.Keeper.Heard(committed, holdings, unreadable);
+      heard = holdings;
       close = null;
       nonce = line.nonce();
       owedSinceMillis = NEVER;

@@ -143,8 +143,9 @@ public final class NeighbourClocks {
       clock.accept(leap.getAsLong());
     } else if (leap.isPresent() || clock.isSplit()) {
       vetoedByKeeper = leap.isPresent() && keeperLeadMillis(leap.getAsLong(), nowMillis) > 0;
-      if (vetoedByKeeper && keeper != null) {
-        // Clocks that are put right are then believed at once.
+      boolean isUndecided = clock.isSplit() && unsureSinceMillis <= nowMillis - SILENCE_MILLIS;
+      if ((vetoedByKeeper || isUndecided) && keeper != null) {
+        // It chooses between clocks, and those that are put right are believed at once.
         keeper.timeMillis(nowMillis).ifPresent(clock::hearNeighbour);
       }
       leap.ifPresent(leapMillis -> warnOfVeto(leapMillis, nowMillis));

@@ -72,6 +72,11 @@ final class FromKeeper implements Comeback.Replica {
   }
 
   @Override
+  public boolean lacks(CoverTag held) {
+    return !rejoin.bestOfPeers().isAfter(log.raft().last()) && !log.knows(held);
+  }
+
+  @Override
   public void willLoad(int term) {
     rejoin.skipTermsAfter(term);
     log.raft().start(rejoin.highestTerm());

@@ -1,5 +1,8 @@
 package org.tidewater.replica.rejoin;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import org.tidewater.ledger.tape.Chain;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -103,8 +106,23 @@ public final class PageExchange {
       }
     }
     if (!pages.isEmpty()) {
-      peers.send(peer, new PeerMessage.PageRun(wanted.series(), wanted.first(), pages));
+      List<byte[]> sent = wanted.series() == Series.POSTINGS ? chained(wanted.first(), pages) : pages;
+      peers.send(peer, new PeerMessage.PageRun(wanted.series(), wanted.first(), sent)); } }
+
+  /** Withholds all before a break, since false pages chain to each other and to the last true one. */
+  private List<byte[]> chained(long first, List<byte[]> postings) {
+    List<byte[]> pages = new ArrayList<>(postings);
+    long end = first + pages.size();
+    byte[] next = own(Series.POSTINGS).contains(end) ? shelf.find(Series.POSTINGS, end) : null;
+    for (int i = pages.size() - 1; i >= 0; i--) {
+      byte[] page = pages.get(i).length == 0 ? null : pages.get(i);
+      if (page != null && next != null && !Chain.follows(page, next)) {
+        Collections.fill(pages.subList(0, i + 1), new byte[0]);
+        break;
+      }
+      next = page;
     }
+    return pages;
   }
 
   private boolean store(int peer, PeerMessage.PageRun run) {

@@ -48,8 +48,13 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
     /** {@code hasLastTurn}: this log is the best, and the referee knows of no turn beyond it. */
     record Silent(Position committed, boolean hasLastTurn) implements Keeper {}
 
-    /** {@code unreadable} is why its named run cannot be loaded, if it cannot. */
-    record Heard(Position committed, KeeperFrame.Holdings holdings, @Nullable Obstacle unreadable)
+    /**
+     * It has answered.
+     *
+     * @param unreadable why its named run cannot be loaded, if it cannot
+     * @param mayHaveLastTurn the referee has had time to show a turn beyond this log, and has not
+     */
+    record Heard(Position committed, KeeperFrame.Holdings holdings, @Nullable Obstacle unreadable, boolean mayHaveLastTurn)
         implements Keeper {}
   }
 

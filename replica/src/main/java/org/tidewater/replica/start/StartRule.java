@@ -96,7 +96,11 @@ public final class StartRule {
         } else if (keeper.holdings().hasOpenRun()) {
           yield new Verdict.Close(run.tag(), false);
         }
-        yield isLonger(run, evidence) ? new Verdict.Load(run) : Join.BY_RUN;
+        else if (isLonger(run, evidence)) {
+ yield new Verdict.Load(run);
+ }
+ // A later term on a log that lacks a turn would outrank the silent peer that has it.
+ yield keeper.mayHaveLastTurn() ? Join.BY_RUN : new Verdict.AwaitKeeper(null);
       }
     };
   }
