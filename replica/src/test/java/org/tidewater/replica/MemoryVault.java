@@ -16,6 +16,9 @@ final class MemoryVault implements Vault {
   final Map<String, List<byte[]>> files = new TreeMap<>();
   boolean full;
 
+  /** What waits for a sync, while a test holds those back. */
+  List<Runnable> heldBack;
+
   /** Records that fail their checksums. */
   final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -52,6 +55,26 @@ final class MemoryVault implements Vault {
 
   @Override
   public void fence(LedgerName ledger) {}
+
+  @Override
+  public void note(LedgerName ledger, byte[] record, int needed) {
+    List<byte[]> notes = files.computeIfAbsent("notes of " + ledger, _ -> new ArrayList<>());
+    notes.add(record);
+  }
+
+  @Override
+  public List<byte[]> notes(LedgerName ledger) {
+    return files.getOrDefault("notes of " + ledger, List.of());
+  }
+
+  @Override
+  public void whenDurable(List<LedgerName> ledgers, Runnable done) {
+    if (heldBack == null) {
+      done.run();
+    } else {
+      heldBack.add(done);
+    }
+  }
 
   @Override
   public void delete(LedgerName ledger, String file) {

@@ -1,5 +1,7 @@
 package org.tidewater.replica.keeper;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +22,18 @@ import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.PacketCodec;
 
 /**
- * A keeper of any number of ledgers. It has no thread or timer, and answers each packet at once,
- * from memory. Its driver calls it on one thread.
+ * A keeper of any number of ledgers. It has no thread or timer, and acknowledges an entry only
+ * once it is durable. Its driver calls it on one thread.
  */
 public final class Keeper {
   /** One ledger's files are checked so often, since every answer waits meanwhile. */
   private static final int PATROL_MILLIS = 250;
+
+  /** While a sync has taken this long, a leader that asks again is told that its run is open. */
+  private static final int SLOW_MILLIS = 30;
+
+  /** A disk that takes longer than this makes the keeper silent, so that its ledgers go on. */
+  private static final int SYNC_MILLIS = 500;
 
   private final Clock clock;
   private final Network network;
@@ -33,6 +41,10 @@ public final class Keeper {
   private final Observer observer;
   private final BiPredicate<HostId, LedgerName> isMember;
   private final NavigableMap<LedgerName, Runs> ledgers = new TreeMap<>();
+  
+  /** For each ledger, since when each answer has been waiting for the disk. */
+  private final Map<LedgerName, Queue<Long>> waiting = new TreeMap<>();
+
   private boolean stopped;
   private long refused;
   private @Nullable LedgerName patrolled;
@@ -73,11 +85,40 @@ public final class Keeper {
           refuse(from, "it has no replica of " + ledger + " that is kept here");
         }
       }
-      send(from, replies);
-      patrolIfDue();
+      answer(from, replies); patrolIfDue();
     } catch (IOException | RuntimeException e) {
       halt(e);
     }
+  }
+
+  private void answer(HostId to, List<Envelope> replies) {
+    long nowMillis = clock.monotonicMillis();
+    List<Envelope> atOnce = new ArrayList<>();
+    List<Envelope> later = new ArrayList<>();
+    for (Envelope reply : replies) {
+      if (reply.frame() instanceof KeeperFrame.Kept kept && kept.verdict() == KeeperFrame.Verdict.HELD) {
+        Queue<Long> earlier = waitingOf(reply);
+        long lateMillis = earlier.isEmpty() ? 0 : nowMillis - earlier.element();
+        if (lateMillis >= SLOW_MILLIS && lateMillis < SYNC_MILLIS) {
+          atOnce.add(new Envelope(reply.to(), reply.to(), 0, kept.promisingNothing()));
+        }
+        earlier.add(nowMillis);
+        later.add(reply);
+      } else {
+        atOnce.add(reply);
+      }
+    }
+    send(to, atOnce);
+    if (!later.isEmpty()) {
+      vault.whenDurable(later.stream().map(Envelope::to).toList(), () -> {
+        later.forEach(reply -> waitingOf(reply).remove());
+        send(to, later);
+      });
+    }
+  }
+
+  private Queue<Long> waitingOf(Envelope reply) {
+    return waiting.computeIfAbsent(reply.to(), _ -> new ArrayDeque<>());
   }
 
   private void patrolIfDue() throws IOException {

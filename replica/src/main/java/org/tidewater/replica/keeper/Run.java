@@ -1,5 +1,7 @@
 package org.tidewater.replica.keeper;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +17,7 @@ import org.tidewater.replica.wire.KeptRun.Status;
 
 /**
  * One run. It takes appends as a Raft follower would. Entries that a later leader may replace stay
- * in memory until they are committed or the run is closed.
+ * in memory until they are committed or the run is closed, and in the vault's notes.
  */
 final class Run {
   /** A leader has far fewer in flight. */
@@ -29,7 +31,11 @@ final class Run {
   private final byte[] label;
   private final Chain chain;
   private final List<Entry> tail = new ArrayList<>();
-  private Status status = Status.OPEN;
+  
+/** The index in each note since the first that is not in the chain. */
+ private final Queue<Long> noted = new ArrayDeque<>();
+
+private Status status = Status.OPEN;
   private boolean taken;
   private int term;
   private Position committed;
@@ -47,13 +53,24 @@ final class Run {
   }
 
   /** One that was not closed has whatever reached the disk. */
-  static Run broken(Locker locker, KeptRun saved, Chain chain) {
+  static Run broken(Locker locker, KeptRun saved, Chain chain) throws IOException {
     Run run =
         new Run(
             locker, saved.tag(), saved.label(), Math.max(saved.term(), chain.end().term()), chain);
     run.taken = saved.taken();
     run.status = Status.BROKEN;
+    run.replayNotes();
     return run;
+  }
+
+  private void replayNotes() throws IOException {
+    for (byte[] bytes : locker.vault().notes(locker.ledger())) {
+      TailNote note = TailNote.of(bytes);
+      if (note.run().equals(tag) && note.entry().index() > committed.index() && joinsAt(note.previous())) {
+        var _ = hold(note.entry());
+        commitThrough(Math.min(note.committed(), note.entry().index()));
+      }
+    }
   }
 
   /** It was whole on disk before it was called closed, so anything that it lacks is damage. */
@@ -118,32 +135,49 @@ final class Run {
 
   /** Returns whether the entries joined on. */
   boolean append(EntryRun entries, long leaderCommitted) throws IOException {
-    if (entries.previous().index() > last().index()
-        || contradicts(entries.previous())
+    if (!joinsAt(entries.previous())
         || entries.last().index() - leaderCommitted > MOST_UNCOMMITTED) {
       return false;
     }
+    Position previous = entries.previous();
     for (Entry entry : entries.entries()) {
-      if (contradicts(entry.position())) {
-        if (entry.index() == committed.index()) {
-          return false;
-        }
-        tail.subList(place(entry.index()), tail.size()).clear();
+      if (entry.index() == committed.index() && contradicts(entry.position())) {
+        return false;
       }
-      if (entry.index() > last().index()) {
-        tail.add(entry);
+      if (hold(entry)) {
+        noted.add(entry.index());
+        byte[] note = new TailNote(tag, previous, leaderCommitted, entry).toBytes();
+        locker.vault().note(locker.ledger(), note, noted.size());
       }
+      previous = entry.position();
     }
-    long through = Math.min(leaderCommitted, entries.last().index());
+    commitThrough(Math.min(leaderCommitted, entries.last().index()));
+    return true;
+  }
+
+  private boolean joinsAt(Position previous) {
+    return previous.index() <= last().index() && !contradicts(previous);
+  }
+
+  /** Returns whether it is new here. */
+  private boolean hold(Entry entry) {
+    if (contradicts(entry.position())) {
+      tail.subList(place(entry.index()), tail.size()).clear();
+    }
+    return entry.index() > last().index() && tail.add(entry);
+  }
+
+  private void commitThrough(long through) throws IOException {
     if (through > committed.index()) {
       List<Entry> done = tail.subList(0, place(through) + 1);
       for (Entry entry : done) {
         chain.add(entry);
       }
       done.clear();
-      committed = chain.end();
+      committed = chain.end(); }
+    while (!noted.isEmpty() && noted.element() <= through) {
+      noted.remove();
     }
-    return true;
   }
 
   private boolean contradicts(Position other) {

@@ -31,6 +31,22 @@ public interface Vault {
   /** No crash keeps a later record of this ledger, unless all its earlier ones are durable. */
   void fence(LedgerName ledger);
 
+  /**
+   * Adds a record to a log that all ledgers share, so that one sync serves them all.
+   *
+   * @param needed how many of the ledger's last notes, this one included, are in no file yet
+   */
+  void note(LedgerName ledger, byte[] record, int needed);
+
+  /** Oldest first: every durable note that a crash has left in no file, and perhaps others. */
+  List<byte[]> notes(LedgerName ledger);
+
+  /**
+   * Runs {@code done} on the keeper's loop, or inside this call, once these ledgers' notes are
+   * durable, and all that came before their fences.
+   */
+  void whenDurable(List<LedgerName> ledgers, Runnable done);
+
   /** No crash finds the file gone, unless all that was appended before this call is durable. */
   void delete(LedgerName ledger, String file) throws IOException;
 

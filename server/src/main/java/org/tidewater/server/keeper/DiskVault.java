@@ -1,5 +1,7 @@
 package org.tidewater.server.keeper;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -29,14 +31,17 @@ final class DiskVault implements Vault, Closeable {
   private final Path folder;
   private final Map<LedgerName, Map<String, RecordFile>> ledgers = new HashMap<>();
   private final Scribe scribe;
+ private final AheadLog ahead;
+ private final Executor loop;
+ private final Map<LedgerName, CompletableFuture<Void>> fences = new HashMap<>();
 
   /**
    * @param mostUnwrittenBytes past this it is full
    * @param onHalt told if the disk fails, or a file goes
    */
-  DiskVault(Path folder, Set<LedgerName> kept, long mostUnwrittenBytes, Consumer<Throwable> onHalt)
+  DiskVault(Path folder, Set<LedgerName> kept, long mostUnwrittenBytes, Executor loop, Consumer<Throwable> onHalt)
       throws IOException {
-    this.folder = folder;
+    this.folder = folder; this.loop = loop;
     HeldFiles held = new HeldFiles();
     for (LedgerName ledger : kept) {
       Map<String, RecordFile> files = new HashMap<>();
@@ -52,6 +57,7 @@ final class DiskVault implements Vault, Closeable {
     // A process that was killed left its last writes in the cache, and deletions will rely on them.
     Sync.tree(folder);
     scribe = new Scribe(folder, held, mostUnwrittenBytes, onHalt);
+ ahead = new AheadLog(folder, scribe, held, onHalt);
   }
 
   @Override
@@ -90,7 +96,26 @@ final class DiskVault implements Vault, Closeable {
 
   @Override
   public void fence(LedgerName ledger) {
-    scribe.fence(folderOf(ledger));
+    fences.put(ledger, scribe.fence(folderOf(ledger)));
+  }
+
+  @Override
+  public void note(LedgerName ledger, byte[] record, int needed) {
+    ahead.add(ledger, record, needed);
+  }
+
+  @Override
+  public List<byte[]> notes(LedgerName ledger) {
+    return List.copyOf(ahead.neededBy(ledger));
+  }
+
+  @Override
+  public void whenDurable(List<LedgerName> asking, Runnable done) {
+    CompletableFuture<Void> all = ahead.synced();
+    for (LedgerName ledger : asking) {
+      all = CompletableFuture.allOf(all, fences.getOrDefault(ledger, all));
+    }
+    var _ = all.thenRunAsync(done, loop);
   }
 
   @Override
@@ -109,7 +134,7 @@ final class DiskVault implements Vault, Closeable {
   /** Returns once everything is durable. Nothing may be appended meanwhile. */
   @Override
   public void close() throws IOException {
-    scribe.close();
+    try (ahead) { scribe.close(); }
   }
 
   private Map<String, RecordFile> filesOf(LedgerName ledger) {

@@ -118,7 +118,11 @@ final class RecordFile {
     return written + unwritten.size();
   }
 
-  synchronized void add(byte[] record) {
+  synchronized int unwritten() {
+ return unwritten.size();
+ }
+
+ synchronized void add(byte[] record) {
     unwritten.add(record);
   }
 

@@ -85,9 +85,10 @@ public final class RunningKeeper implements AutoCloseable {
 
     data = DataDirectory.lock(folder);
     long mostUnwrittenBytes = Runtime.getRuntime().maxMemory() / UNWRITTEN_SHARE;
-    vault = new DiskVault(folder, settings.ledgers().keySet(), mostUnwrittenBytes, onHalt);
+    
     Clock clock = new SystemClock();
     loop = new EventLoop("keeper", clock, onHalt);
+ vault = new DiskVault(folder, settings.ledgers().keySet(), mostUnwrittenBytes, loop::post, onHalt);
     network =
         new PeerNetwork(
             KeptBy.HOST,

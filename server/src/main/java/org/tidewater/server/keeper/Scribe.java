@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.server.disk.HeldFiles;
 
-/** The thread that writes, syncs and deletes a keeper's files, so that no reply waits for them. */
+/** The thread that writes, syncs and deletes a keeper's files, behind its {@link AheadLog}. */
 final class Scribe implements Closeable {
   private static final long ROUND_MILLIS = 200;
 
@@ -50,7 +50,7 @@ final class Scribe implements Closeable {
 
     record Delete(RecordFile file) implements Task {}
 
-    record Fence(Path ledger) implements Task {}
+    record Fence(Path ledger, CompletableFuture<Void> passed) implements Task {}
   }
 
   private final Path folder;
@@ -92,8 +92,12 @@ final class Scribe implements Closeable {
     tasks.add(new Task.Delete(file));
   }
 
-  void fence(Path ledger) {
-    tasks.add(new Task.Fence(ledger));
+  /** It completes once all is durable that has been appended in that folder. */
+  CompletableFuture<Void> fence(Path ledger) {
+    var fence = new Task.Fence(ledger, new CompletableFuture<>());
+    tasks.add(fence);
+    wake.release();
+    return fence.passed();
   }
 
   boolean isFull() {
@@ -138,9 +142,7 @@ final class Scribe implements Closeable {
           counts.merge(write.file(), 1, Integer::sum);
           heapBytes += write.heapBytes();
         }
-        case Task.Fence(Path ledger) -> {
-          writeAll(counts);
-          syncAllIn(ledger);
+        case Task.Fence fence -> { writeAll(counts); syncAllIn(fence.ledger()); fence.passed().complete(null);
         }
         case Task.Delete(RecordFile file) -> {
           writeAll(counts);

@@ -1,5 +1,6 @@
 package org.tidewater.server.keeper;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,7 +37,7 @@ class DiskVaultTest {
   }
 
   private DiskVault open(long mostUnwrittenBytes) throws IOException {
-    return new DiskVault(home.resolve("data"), Set.of(ALDER), mostUnwrittenBytes, halt::complete);
+    return new DiskVault(home.resolve("data"), Set.of(ALDER), mostUnwrittenBytes, Runnable::run, halt::complete);
   }
 
   private static byte[] record(int number) {
@@ -107,6 +108,33 @@ class DiskVaultTest {
       }
     }
     assertThat(file).hasBinaryContent(bytes);
+  }
+
+  @Test
+  void aCrashKeepsEveryNoteThatWasCalledDurableAndIsInNoFile(@TempDir Path crashed) throws IOException {
+    LedgerName idle = new LedgerName("idle");
+    try (DiskVault vault = open()) {
+      vault.note(idle, record(0), 1);
+      while (!Files.exists(home.resolve("data/ahead-0000000000000002"))) {
+        vault.note(ALDER, new byte[1 << 20], 1);
+        awaitDurable(vault);
+      }
+      vault.note(ALDER, record(1), 1);
+      awaitDurable(vault);
+      Files.copy(home.resolve("data/ahead-0000000000000002"), crashed.resolve("ahead-0000000000000002"));
+    }
+
+    assertThat(home.resolve("data/ahead-0000000000000000")).doesNotExist();
+    try (var vault = new DiskVault(crashed, Set.of(ALDER), 1 << 20, Runnable::run, halt::complete)) {
+      assertThat(vault.notes(idle)).containsExactly(record(0));
+      assertThat(vault.notes(ALDER).getLast()).isEqualTo(record(1));
+    }
+  }
+
+  private static void awaitDurable(DiskVault vault) {
+    CompletableFuture<Boolean> durable = new CompletableFuture<>();
+    vault.whenDurable(List.of(ALDER), () -> durable.complete(true));
+    durable.join();
   }
 
   @Test

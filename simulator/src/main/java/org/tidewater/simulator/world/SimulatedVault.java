@@ -12,6 +12,7 @@ import org.tidewater.replica.port.Vault;
 
 /**
  * A keeper's storage. It writes a second behind, and a crash takes any part of that from each file.
+ * Its notes take no time to sync.
  */
 public final class SimulatedVault implements Vault {
   private static final long SYNC_MICROS = 1_000_000;
@@ -24,6 +25,8 @@ public final class SimulatedVault implements Vault {
   private final Scheduler timeline;
   private final Dice dice;
   private final Map<LedgerName, Map<String, Records>> ledgers = new TreeMap<>();
+  private final Map<LedgerName, List<byte[]>> notes = new TreeMap<>();
+  private final Map<LedgerName, Integer> neededNotes = new TreeMap<>();
   private long syncedMicros;
   private int fillings;
 
@@ -69,6 +72,26 @@ public final class SimulatedVault implements Vault {
   }
 
   @Override
+  public void note(LedgerName ledger, byte[] record, int needed) {
+    notesOf(ledger).add(record);
+    neededNotes.put(ledger, needed);
+  }
+
+  @Override
+  public List<byte[]> notes(LedgerName ledger) {
+    return List.copyOf(notesOf(ledger));
+ }
+
+ private List<byte[]> notesOf(LedgerName ledger) {
+ return notes.computeIfAbsent(ledger, _ -> new ArrayList<>());
+  }
+
+  @Override
+  public void whenDurable(List<LedgerName> asking, Runnable done) {
+    done.run();
+  }
+
+  @Override
   public void delete(LedgerName ledger, String file) {
     sync();
     of(ledger).remove(file);
@@ -87,6 +110,7 @@ public final class SimulatedVault implements Vault {
 
   void sync() {
     syncedMicros = timeline.micros();
+ neededNotes.forEach((ledger, needed) -> notesOf(ledger).subList(0, notesOf(ledger).size() - needed).clear());
     allFiles().forEach(file -> file.durable = file.all.size());
   }
 

@@ -1,0 +1,56 @@
+package org.tidewater.replica;
+
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.answer.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import static org.tidewater.replica.Rig.SELLER;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A keeper acknowledges only what is on its disk. */
+class KeepersDiskTest extends KeptNetwork {
+  @Test
+  void aWriteWaitsForASlowSyncAndTheLedgerStaysCovered() {
+    keeper.vault.heldBack = new ArrayList<>();
+    List<Answer<?>> answers = new ArrayList<>();
+    rig.leader(SELLER).replica().submit(List.of(Orders.open("slow")), answers::add);
+    rig.run(450);
+    assertThat(answers).isEmpty();
+
+    keeper.vault.heldBack.forEach(Runnable::run);
+    keeper.vault.heldBack = null;
+    rig.run(100);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Ok.class);
+    assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
+  }
+
+  @Test
+  void aKeeperWhoseDiskHangsIsGivenUp() {
+    keeper.vault.heldBack = new ArrayList<>();
+    long sinceMillis = rig.nowMillis;
+
+    open(SELLER, "meanwhile");
+
+    // Its referee has the same keeper, and must give it up in turn.
+ assertThat(rig.nowMillis - sinceMillis).isLessThan(2 * 750);
+    assertThat(status(SELLER).state()).isEqualTo(State.UNCOVERED);
+  }
+
+  @Test
+  void oneThatCrashesAsEveryDiskIsLostStillHasAllThatWasConfirmed() {
+    open(SELLER, "first");
+    open(SELLER, "last");
+    keeper.kill();
+    keeper.vault.of(SELLER, "log").forEach(List::clear);
+    keeper.start();
+    wipe(SELLER);
+
+    await(SELLER, State.HALTED);
+
+    assertThat(rig.leader(SELLER).replica().inspect().accounts(null, null, 9))
+        .map(AccountPath::value).contains("first", "last");
+  }
+}
