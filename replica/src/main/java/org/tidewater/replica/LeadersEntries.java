@@ -1,60 +1,13 @@
 package org.tidewater.replica;
 
 import java.util.function.Consumer;
-import org.tidewater.replica.write.WorkBudget;
-import org.tidewater.replica.write.SyncGauge;
-import org.tidewater.replica.write.Pace;
-import org.tidewater.replica.write.Intake;
-import org.tidewater.replica.wire.PeerSender;
-import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.LinkFrame;
-import org.tidewater.replica.wire.KeeperFrame;
-import org.tidewater.replica.rejoin.RollbackGuard;
-import org.tidewater.replica.rebuild.WitnessStand;
-import org.tidewater.replica.rebuild.Hearing;
-import org.tidewater.replica.read.Barriers;
-import org.tidewater.replica.member.GroupMember;
-import org.tidewater.replica.member.Gate;
-import org.tidewater.replica.member.Confirmation;
-import org.tidewater.replica.log.EntryWeight;
-import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.link.Uplink;
-import org.tidewater.replica.link.Path;
-import org.tidewater.replica.link.NeighbourClocks;
-import org.tidewater.replica.link.LinkEnds;
-import org.tidewater.replica.link.LinkEnd;
-import org.tidewater.replica.link.LinkCarrier;
-import org.tidewater.replica.link.DescentGauge;
-import org.tidewater.replica.cover.Turns;
-import org.tidewater.replica.cover.Referee;
-import org.tidewater.replica.cover.Opening;
-import org.tidewater.replica.cover.Coverage;
-import org.tidewater.replica.cover.ChildBookmarks;
-import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.consensus.Handover;
-import org.tidewater.replica.answer.KeeperStatus;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.view.RecentPeak;
-import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.ledger.config.Newcomer;
-import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.ledger.command.Protecting;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Bookmark;
-import org.tidewater.ledger.LedgerReader;
-import java.util.stream.Stream;
 import java.util.random.RandomGenerator;
-import java.util.Set;
-import java.util.OptionalLong;
-import java.util.Objects;
-import java.util.List;
-import java.util.IntSummaryStatistics;
-import java.util.HashSet;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.member.GroupMember;
 
 /** Writes a leader's entries, and none after it has ended its rules. */
 final class LeadersEntries {
@@ -113,11 +66,11 @@ final class LeadersEntries {
   }
 
   /** An entry that lets time pass. */
- EntryBody begin(long agreedMillis) {
+  EntryBody begin(long agreedMillis) {
     proposedTimeMillis = Math.max(agreedMillis, Math.max(proposedTimeMillis, ledger.nowMillis()));
     body.begin(ledger.config().rules(), proposedTimeMillis);
     drawSealKey();
- return body;
+    return body;
   }
 
   /** Before any work, so that every backup has the key of every seal. */
@@ -128,5 +81,4 @@ final class LeadersEntries {
               new Secret(keys.nextLong(), keys.nextLong(), keys.nextLong(), keys.nextLong())));
     }
   }
-
 }

@@ -1,64 +1,36 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.write.WorkBudget;
-import org.tidewater.replica.write.SyncGauge;
-import org.tidewater.replica.write.Pace;
-import org.tidewater.replica.write.Intake;
-import org.tidewater.replica.wire.PeerSender;
-import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.LinkFrame;
-import org.tidewater.replica.wire.KeeperFrame;
-import org.tidewater.replica.rejoin.RollbackGuard;
-import org.tidewater.replica.rebuild.WitnessStand;
-import org.tidewater.replica.rebuild.Hearing;
-import org.tidewater.replica.read.Barriers;
-import org.tidewater.replica.member.GroupMember;
-import org.tidewater.replica.member.Gate;
-import org.tidewater.replica.member.Confirmation;
-import org.tidewater.replica.log.EntryWeight;
-import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.link.Uplink;
-import org.tidewater.replica.link.Path;
-import org.tidewater.replica.link.NeighbourClocks;
-import org.tidewater.replica.link.LinkEnds;
-import org.tidewater.replica.link.LinkEnd;
-import org.tidewater.replica.link.LinkCarrier;
-import org.tidewater.replica.link.DescentGauge;
-import org.tidewater.replica.cover.Turns;
-import org.tidewater.replica.cover.Referee;
-import org.tidewater.replica.cover.Opening;
-import org.tidewater.replica.cover.Coverage;
-import org.tidewater.replica.cover.ChildBookmarks;
-import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.consensus.Handover;
-import org.tidewater.replica.answer.KeeperStatus;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.view.RecentPeak;
-import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.ledger.config.Newcomer;
-import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.ledger.command.Protecting;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Bookmark;
-import org.tidewater.ledger.LedgerReader;
-import java.util.stream.Stream;
-import java.util.random.RandomGenerator;
-import java.util.Set;
-import java.util.OptionalLong;
-import java.util.Objects;
-import java.util.List;
 import java.util.IntSummaryStatistics;
-import java.util.HashSet;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.view.RecentPeak;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.cover.Coverage;
+import org.tidewater.replica.link.DescentGauge;
+import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryWeight;
+import org.tidewater.replica.member.Gate;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.PeerSender;
+import org.tidewater.replica.write.Intake;
+import org.tidewater.replica.write.Pace;
+import org.tidewater.replica.write.SyncGauge;
+import org.tidewater.replica.write.WorkBudget;
 
 /** A leader's queue of requests, messages and timers, and when each goes into an entry. */
 final class LeadersWork {
   /** A timer this near would be missed if the leader of a resting group fell silent. */
   private static final int NEAR_TIMER_MILLIS = 2 * RaftGroup.REST_MILLIS;
+
   private static final int OVERDUE_MILLIS = 100;
 
   private final GroupMember member;
@@ -75,17 +47,30 @@ final class LeadersWork {
   private final SyncGauge syncs;
   private final RecentPeak queueDelay = new RecentPeak();
   private final Pace pace;
+
   /** Those that have come since the last step. */
   private long unseenMessages;
+
   /** The last entry that instructs a block. */
   private long blocksIndex;
+
   /** The last entry of work, and the last whose results have been let go. */
   private long workIndex;
+
   private long releasedIndex;
+
   /** Since when there has been work that no entry has taken. */
   private long queuedMillis = Long.MAX_VALUE;
 
-  LeadersWork(GroupMember member, HostContext loop, PeerSender peers, LeadersEntries entries, LinkEnds links, Coverage cover, DescentGauge descent, Runnable wake) {
+  LeadersWork(
+      GroupMember member,
+      HostContext loop,
+      PeerSender peers,
+      LeadersEntries entries,
+      LinkEnds links,
+      Coverage cover,
+      DescentGauge descent,
+      Runnable wake) {
     this.member = member;
     this.raft = member.raft();
     this.ledger = member.ledger();
@@ -133,7 +118,9 @@ final class LeadersWork {
 
   /** When the work that is waiting may be proposed. */
   long dueMillis() {
-    return queuedMillis == Long.MAX_VALUE ? Long.MAX_VALUE : pace.dueMillis(entries.inFlight(), unseenMessages, queuedMillis);
+    return queuedMillis == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : pace.dueMillis(entries.inFlight(), unseenMessages, queuedMillis);
   }
 
   long unreadSinceMillis(long nowMillis) {
@@ -255,7 +242,8 @@ final class LeadersWork {
   private long proposeTick(long nowMillis) {
     boolean catchesUp =
         entries.inFlight() == 1 && member.nextTimerMillis() < ledger.nowMillis() - OVERDUE_MILLIS;
-    long timerMillis = entries.inFlight() == 0 || catchesUp ? member.nextTimerMillis() : Long.MAX_VALUE;
+    long timerMillis =
+        entries.inFlight() == 0 || catchesUp ? member.nextTimerMillis() : Long.MAX_VALUE;
     OptionalLong agreed =
         timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
     if (agreed.isEmpty()) {
@@ -277,7 +265,8 @@ final class LeadersWork {
    * group is visited on its beat, which is often enough to see a timer come near.
    */
   void watchOrRest() {
-    raft.setWatchful(hasWork() || !gate.isCleared() || links.awaitsAcknowledgement() || isTimerNear());
+    raft.setWatchful(
+        hasWork() || !gate.isCleared() || links.awaitsAcknowledgement() || isTimerNear());
   }
 
   private boolean isTimerNear() {
@@ -285,5 +274,4 @@ final class LeadersWork {
     return timerMillis != Long.MAX_VALUE
         && timerMillis - NEAR_TIMER_MILLIS < raft.agreedMillis().orElse(timerMillis);
   }
-
 }

@@ -1,27 +1,17 @@
 package org.tidewater.replica;
 
 import java.util.HashSet;
-import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Protecting;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
-import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -37,8 +27,6 @@ import org.tidewater.replica.link.LinkEnds;
 import org.tidewater.replica.link.NeighbourClocks;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
-import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.log.EntryWeight;
 import org.tidewater.replica.member.Confirmation;
 import org.tidewater.replica.member.Gate;
 import org.tidewater.replica.member.GroupMember;
@@ -50,10 +38,6 @@ import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
-import org.tidewater.replica.write.Intake;
-import org.tidewater.replica.write.Pace;
-import org.tidewater.replica.write.SyncGauge;
-import org.tidewater.replica.write.WorkBudget;
 
 /** All that a replica does as leader of one term. None of it is needed by the next leader. */
 final class Leadership {
@@ -81,10 +65,8 @@ final class Leadership {
   private final Handover handover;
   private final RollbackGuard guard;
   private final Uplink uplink;
- private final LeadersEntries entries;
- private final LeadersWork work;
-
-
+  private final LeadersEntries entries;
+  private final LeadersWork work;
 
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
@@ -96,10 +78,6 @@ final class Leadership {
 
   private final Set<LedgerName> forgotten = new HashSet<>();
   private long rollCallMillis;
-
-
-
-
 
   Leadership(
       GroupMember member,
@@ -139,7 +117,7 @@ final class Leadership {
             loop.ports().observer(),
             loop.nowMillis());
     this.handover = new Handover(raft);
- this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
+    this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
     this.referee = new Referee(member, barriers, entries::log);
     this.childBookmarks = new ChildBookmarks(ledger.recovery(), entries::log);
     this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports().observer());
@@ -161,9 +139,6 @@ final class Leadership {
       }
     }
   }
-
-
-
 
   void addLink(LedgerName child, LinkCarrier carrier) {
     links.add(child, carrier, gate.isCleared());
@@ -217,14 +192,14 @@ final class Leadership {
   }
 
   LeadersWork work() {
- return work;
- }
+    return work;
+  }
 
- LeadersEntries entries() {
- return entries;
- }
+  LeadersEntries entries() {
+    return entries;
+  }
 
- Hearing hearing() {
+  Hearing hearing() {
     return hearing;
   }
 
@@ -292,8 +267,7 @@ final class Leadership {
     LinkEnd end = links.to(neighbour);
     switch (frame) {
       case LinkFrame.Messages messages ->
-          end.receive(
-              replica, messages, work.unreadSinceMillis(nowMillis), nowMillis);
+          end.receive(replica, messages, work.unreadSinceMillis(nowMillis), nowMillis);
       case LinkFrame.Resume resume -> end.receive(replica, resume, nowMillis);
       case LinkFrame.Probe probe -> end.receive(path, replica, probe, nowMillis);
       case LinkFrame.Sync sync -> barriers.receive(end, replica, sync);
@@ -319,7 +293,6 @@ final class Leadership {
       default -> false;
     };
   }
-
 
   void receive(int peer, PeerMessage.BarrierRequest request) {
     if (neighbourClocks.differ() && raft.agreedMillis().isEmpty()) {
@@ -380,7 +353,8 @@ final class Leadership {
     }
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
     if (guard.needsEntry() && !entries.isStopping() && isIdle() && confirmation.isWhole()) {
-      findingsIndex = entries.logAll(body -> guard.contribute(body, uplink::admitted, this::hasItsControls));
+      findingsIndex =
+          entries.logAll(body -> guard.contribute(body, uplink::admitted, this::hasItsControls));
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
     if (ledger.recovery().isServing() || hearing.needsTime()) {
@@ -414,7 +388,6 @@ final class Leadership {
     return Math.min(due, barriers.step(nowMillis));
   }
 
-
   /**
    * Hears one of the five answers that an entry's results wait for. Only the last is worth a turn,
    * so this returns when one is next needed, or 0.
@@ -429,28 +402,21 @@ final class Leadership {
       return 0;
     }
     long due = confirmation.lead(nowMillis);
- long workIndex = raft.last().index();
+    long workIndex = raft.last().index();
     if (confirmation.index() == workIndex && !cover.awaitsKeeper(workIndex)) {
       return 0;
     }
     return Math.min(due, work.dueMillis());
   }
 
-
   /** Until when this leader could do nothing with more messages or batches. */
   long napUntilMillis() {
     return isIdle() && gate.isOpen() && !barriers.isBusy() ? work.napUntilMillis() : 0;
   }
 
-
-
-
-
   private boolean isIdle() {
     return entries.inFlight() == 0 && !handover.isUnderWay();
   }
-
-
 
   /** Books halt when something shows a loss that the marks did not, so those may be old too. */
   private boolean hasItsControls() {
@@ -458,13 +424,4 @@ final class Leadership {
     return (halt == null || halt == Protecting.Cause.GIVEN_UP)
         && member.admission().remembersControls();
   }
-
-
-
-
-
-
-
-
-
 }

@@ -1,12 +1,12 @@
 package org.tidewater.replica;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.BUYER;
 import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;

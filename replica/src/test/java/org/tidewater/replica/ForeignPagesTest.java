@@ -1,7 +1,5 @@
 package org.tidewater.replica;
 
-import java.util.stream.Stream;
-import org.tidewater.replica.wire.PeerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +22,7 @@ import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** Pages of a course that the books never took have the right numbers and checksums. */
 class ForeignPagesTest {
@@ -90,13 +90,22 @@ class ForeignPagesTest {
     long last = postingsOf(foreign).end() - 1;
     long sinceMillis = rig.nowMillis;
 
-    rig.forge(follower, leader, new PeerMessage.PageRequest(new Extent(Series.POSTINGS, last - 1, last + 1)));
-    rig.forge(follower, leader, new PeerMessage.PageRequest(new Extent(Series.POSTINGS, last, last + 2)));
+    rig.forge(
+        follower,
+        leader,
+        new PeerMessage.PageRequest(new Extent(Series.POSTINGS, last - 1, last + 1)));
+    rig.forge(
+        follower, leader, new PeerMessage.PageRequest(new Extent(Series.POSTINGS, last, last + 2)));
     rig.run(2);
 
-    assertThat(rig.sentSince(sinceMillis).stream()
-            .flatMap(frame -> frame.peerMessage() instanceof PeerMessage.PageRun run ? run.pages().stream() : Stream.empty()))
-        .containsExactly(new byte[0], new byte[0], new byte[0], leaders.find(Series.POSTINGS, last + 1));
+    assertThat(
+            rig.sentSince(sinceMillis).stream()
+                .flatMap(frame ->
+                    frame.peerMessage() instanceof PeerMessage.PageRun run
+                        ? run.pages().stream()
+                        : Stream.empty()))
+        .containsExactly(
+            new byte[0], new byte[0], new byte[0], leaders.find(Series.POSTINGS, last + 1));
   }
 
   private DiskShelf leaveForeignPostings(MemoryDisk disk) {

@@ -1,13 +1,14 @@
 package org.tidewater.replica;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.replica.answer.KeeperStatus.State;
-import org.tidewater.replica.answer.Answer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.replica.Rig.SELLER;
+
 import java.util.ArrayList;
 import java.util.List;
-import static org.tidewater.replica.Rig.SELLER;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus.State;
 
 /** A keeper acknowledges only what is on its disk. */
 class KeepersDiskTest extends KeptNetwork {
@@ -35,7 +36,7 @@ class KeepersDiskTest extends KeptNetwork {
     open(SELLER, "meanwhile");
 
     // Its referee has the same keeper, and must give it up in turn.
- assertThat(rig.nowMillis - sinceMillis).isLessThan(2 * 750);
+    assertThat(rig.nowMillis - sinceMillis).isLessThan(2 * 750);
     assertThat(status(SELLER).state()).isEqualTo(State.UNCOVERED);
   }
 
@@ -51,6 +52,7 @@ class KeepersDiskTest extends KeptNetwork {
     await(SELLER, State.HALTED);
 
     assertThat(rig.leader(SELLER).replica().inspect().accounts(null, null, 9))
-        .map(AccountPath::value).contains("first", "last");
+        .map(AccountPath::value)
+        .contains("first", "last");
   }
 }

@@ -1,8 +1,5 @@
 package org.tidewater.simulator;
 
-import java.util.stream.Stream;
-import org.opentest4j.AssertionFailedError;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
@@ -16,9 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.Newcomer;
@@ -202,8 +202,14 @@ class RestoredTogetherTest {
   private void assertWaitsForItsFund(boolean bothParentsAreLost) throws IOException {
     start(withFund().joiningLate(List.of(FUND)).kept(false), 1);
     LedgerName referee = requireNonNull(recovery("alice").protection().referee());
-    Stream<LedgerName> parents = bothParentsAreLost ? sim.cluster().books(sim.ledger("alice")).config().neighbours().stream() : Stream.of(referee);
-    Map<String, byte[]> backups = backUp(Stream.concat(Stream.of("alice"), parents.map(LedgerName::value)).toArray(String[]::new));
+    Stream<LedgerName> parents =
+        bothParentsAreLost
+            ? sim.cluster().books(sim.ledger("alice")).config().neighbours().stream()
+            : Stream.of(referee);
+    Map<String, byte[]> backups =
+        backUp(
+            Stream.concat(Stream.of("alice"), parents.map(LedgerName::value))
+                .toArray(String[]::new));
     sim.runUntil("it is admitted", sim.admit(FUND));
     subscribe();
 

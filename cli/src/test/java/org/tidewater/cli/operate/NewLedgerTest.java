@@ -1,6 +1,5 @@
 package org.tidewater.cli.operate;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
@@ -68,7 +68,8 @@ class NewLedgerTest {
   @ExpectedToFail(value = "new-ledger-serves-nobody", withExceptions = AssertionError.class)
   void oneThatHasAKeeperServesWithNoParentToo() throws Exception {
     try (LocalNetwork network =
-        LocalNetwork.create(folder, Networks.tiny(), Packing.unpacked(Networks.tiny(), 3), Settings.DEFAULT)) {
+        LocalNetwork.create(
+            folder, Networks.tiny(), Packing.unpacked(Networks.tiny(), 3), Settings.DEFAULT)) {
       try {
         for (NodeProcess replica : network.processesOf(new LedgerName("alder"))) {
           replica.start();

@@ -35,9 +35,7 @@ public final class Chain implements LongFunction<byte[]> {
   public byte[] apply(long number) {
     byte[] page = pages.apply(number);
     Read before = last;
-    if (before != null
-        && before.number == number - 1
-        && !follows(before.page, page)) {
+    if (before != null && before.number == number - 1 && !follows(before.page, page)) {
       throw new PageLostException(series, before.number);
     }
     last = new Read(number, page);

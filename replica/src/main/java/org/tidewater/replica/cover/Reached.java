@@ -1,7 +1,5 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.replica.start.Word;
-import org.tidewater.replica.start.StartRule;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
@@ -10,6 +8,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.Sealer;
+import org.tidewater.replica.start.StartRule;
+import org.tidewater.replica.start.Word;
 
 /**
  * What a {@link Bookmark} says.
@@ -54,6 +54,6 @@ record Reached(int era, Position position, long millis, long controls, int joine
   boolean isLostTo(GroupMember member) {
     int own = member.ledger().recovery().protection().era();
     boolean reached = millis <= member.ledger().nowMillis() && member.mayHaveApplied(position);
- return StartRule.weigh(new Word.Bookmark(era - own, reached)) == Word.Weight.DISPROVES;
+    return StartRule.weigh(new Word.Bookmark(era - own, reached)) == Word.Weight.DISPROVES;
   }
 }

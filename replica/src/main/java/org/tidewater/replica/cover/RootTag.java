@@ -1,8 +1,8 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.replica.start.Word;
-import org.tidewater.replica.start.StartRule;
 import org.tidewater.ledger.operate.Protection;
+import org.tidewater.replica.start.StartRule;
+import org.tidewater.replica.start.Word;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
@@ -32,7 +32,9 @@ final class RootTag {
   }
 
   Verdict judge(LinkFrame.Swapped answer, long nowMillis) {
-    Word.Weight weight = StartRule.weigh(new Word.Tag(protection.judge(answer.held()), protection.mayReplaceAnyTag(), false));
+    Word.Weight weight =
+        StartRule.weigh(
+            new Word.Tag(protection.judge(answer.held()), protection.mayReplaceAnyTag(), false));
     if (weight == Word.Weight.CONFIRMS) {
       return protection.isLodged() ? Verdict.NOTHING : Verdict.LODGED;
     } else if (weight == Word.Weight.DISPROVES) {

@@ -1,7 +1,5 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.replica.start.Word;
-import org.tidewater.replica.start.StartRule;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +15,8 @@ import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.start.StartRule;
+import org.tidewater.replica.start.Word;
 import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.LinkFrame;
 
@@ -555,8 +555,9 @@ public final class Turns {
 
   private void judge(RefereeLine referee, LinkFrame.Swapped answer, long nowMillis) {
     Protection.Finding finding = protection.judge(answer.held());
-    Word.Weight weight = StartRule.weigh(new Word.Tag(finding, protection.isAdrift(), protection.isReloaded()));
- if (weight == Word.Weight.CONFIRMS) {
+    Word.Weight weight =
+        StartRule.weigh(new Word.Tag(finding, protection.isAdrift(), protection.isReloaded()));
+    if (weight == Word.Weight.CONFIRMS) {
       isCurrent();
     } else if (weight == Word.Weight.DISPROVES) {
       halt(Protecting.Cause.OUTDATED);

@@ -1,12 +1,12 @@
 package org.tidewater.replica.keeper;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +22,8 @@ import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.PacketCodec;
 
 /**
- * A keeper of any number of ledgers. It has no thread or timer, and acknowledges an entry only
- * once it is durable. Its driver calls it on one thread.
+ * A keeper of any number of ledgers. It has no thread or timer, and acknowledges an entry only once
+ * it is durable. Its driver calls it on one thread.
  */
 public final class Keeper {
   /** One ledger's files are checked so often, since every answer waits meanwhile. */
@@ -41,7 +41,7 @@ public final class Keeper {
   private final Observer observer;
   private final BiPredicate<HostId, LedgerName> isMember;
   private final NavigableMap<LedgerName, Runs> ledgers = new TreeMap<>();
-  
+
   /** For each ledger, since when each answer has been waiting for the disk. */
   private final Map<LedgerName, Queue<Long>> waiting = new TreeMap<>();
 
@@ -85,7 +85,8 @@ public final class Keeper {
           refuse(from, "it has no replica of " + ledger + " that is kept here");
         }
       }
-      answer(from, replies); patrolIfDue();
+      answer(from, replies);
+      patrolIfDue();
     } catch (IOException | RuntimeException e) {
       halt(e);
     }
@@ -96,7 +97,8 @@ public final class Keeper {
     List<Envelope> atOnce = new ArrayList<>();
     List<Envelope> later = new ArrayList<>();
     for (Envelope reply : replies) {
-      if (reply.frame() instanceof KeeperFrame.Kept kept && kept.verdict() == KeeperFrame.Verdict.HELD) {
+      if (reply.frame() instanceof KeeperFrame.Kept kept
+          && kept.verdict() == KeeperFrame.Verdict.HELD) {
         Queue<Long> earlier = waitingOf(reply);
         long lateMillis = earlier.isEmpty() ? 0 : nowMillis - earlier.element();
         if (lateMillis >= SLOW_MILLIS && lateMillis < SYNC_MILLIS) {
@@ -110,10 +112,12 @@ public final class Keeper {
     }
     send(to, atOnce);
     if (!later.isEmpty()) {
-      vault.whenDurable(later.stream().map(Envelope::to).toList(), () -> {
-        later.forEach(reply -> waitingOf(reply).remove());
-        send(to, later);
-      });
+      vault.whenDurable(
+          later.stream().map(Envelope::to).toList(),
+          () -> {
+            later.forEach(reply -> waitingOf(reply).remove());
+            send(to, later);
+          });
     }
   }
 

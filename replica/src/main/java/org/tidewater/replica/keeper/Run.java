@@ -1,10 +1,10 @@
 package org.tidewater.replica.keeper;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -31,11 +31,11 @@ final class Run {
   private final byte[] label;
   private final Chain chain;
   private final List<Entry> tail = new ArrayList<>();
-  
-/** The index in each note since the first that is not in the chain. */
- private final Queue<Long> noted = new ArrayDeque<>();
 
-private Status status = Status.OPEN;
+  /** The index in each note since the first that is not in the chain. */
+  private final Queue<Long> noted = new ArrayDeque<>();
+
+  private Status status = Status.OPEN;
   private boolean taken;
   private int term;
   private Position committed;
@@ -66,7 +66,9 @@ private Status status = Status.OPEN;
   private void replayNotes() throws IOException {
     for (byte[] bytes : locker.vault().notes(locker.ledger())) {
       TailNote note = TailNote.of(bytes);
-      if (note.run().equals(tag) && note.entry().index() > committed.index() && joinsAt(note.previous())) {
+      if (note.run().equals(tag)
+          && note.entry().index() > committed.index()
+          && joinsAt(note.previous())) {
         var _ = hold(note.entry());
         commitThrough(Math.min(note.committed(), note.entry().index()));
       }
@@ -174,7 +176,8 @@ private Status status = Status.OPEN;
         chain.add(entry);
       }
       done.clear();
-      committed = chain.end(); }
+      committed = chain.end();
+    }
     while (!noted.isEmpty() && noted.element() <= through) {
       noted.remove();
     }

@@ -187,7 +187,7 @@ final class Runs {
       opened = null;
       damaged = false;
       saveAndSweep();
- locker.fence();
+      locker.fence();
       observer.notice(locker.ledger() + ": covered, from entry " + run.committedIndex());
     }
   }

@@ -1,10 +1,10 @@
 package org.tidewater.replica.keeper;
 
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.Position;
-import org.tidewater.ledger.command.CoverTag;
 
 /** An entry as it joined a run's tail, which is saved before the entry is acknowledged. */
 record TailNote(CoverTag run, Position previous, long committed, Entry entry) {
@@ -20,6 +20,10 @@ record TailNote(CoverTag run, Position previous, long committed, Entry entry) {
     ByteReader in = new ByteReader(bytes);
     CoverTag run = CoverTag.read(in);
     Position previous = Position.read(in);
-    return new TailNote(run, previous, in.readLong(), new Entry(in.readInt(), previous.index() + 1, in.readRaw(in.remaining())));
+    return new TailNote(
+        run,
+        previous,
+        in.readLong(),
+        new Entry(in.readInt(), previous.index() + 1, in.readRaw(in.remaining())));
   }
 }

@@ -68,8 +68,8 @@ public final class Comeback {
   private long dueMillis;
 
   private long neededSinceMillis;
- private KeeperFrame.@Nullable Holdings heard;
- private @Nullable Obstacle unreadable;
+  private KeeperFrame.@Nullable Holdings heard;
+  private @Nullable Obstacle unreadable;
   private Position committed = Position.START;
   private @Nullable CoverTag refereeHolds;
 
@@ -94,8 +94,13 @@ public final class Comeback {
     } else if (!needed || heard == null) {
       return new Evidence.Keeper.Awaited(committed);
     }
-    return new Evidence.Keeper.Heard(committed, heard, nowMillis < damagedUntilMillis ? Obstacle.DAMAGED_RUN : unreadable,
-  refereeHolds == null ? neededSinceMillis <= nowMillis - PATIENCE_MILLIS : !replica.lacks(refereeHolds));
+    return new Evidence.Keeper.Heard(
+        committed,
+        heard,
+        nowMillis < damagedUntilMillis ? Obstacle.DAMAGED_RUN : unreadable,
+        refereeHolds == null
+            ? neededSinceMillis <= nowMillis - PATIENCE_MILLIS
+            : !replica.lacks(refereeHolds));
   }
 
   private boolean isSilent(long nowMillis) {
@@ -105,7 +110,8 @@ public final class Comeback {
   /** An answer counts only if it was asked for after the peers had shown the need for it. */
   public void setNeeded(boolean now) {
     if (needed != now) {
-      needed = now; neededSinceMillis = NEVER;
+      needed = now;
+      neededSinceMillis = NEVER;
       owedSinceMillis = NEVER;
       askAfresh();
     }
@@ -128,7 +134,7 @@ public final class Comeback {
     }
     if (nowMillis >= dueMillis) {
       if (needed) {
- neededSinceMillis = Math.min(neededSinceMillis, nowMillis);
+        neededSinceMillis = Math.min(neededSinceMillis, nowMillis);
         replica.askReferee(glance);
       }
       owedSinceMillis = Math.min(owedSinceMillis, nowMillis);

@@ -68,11 +68,11 @@ public final class Gate {
   /** Whether the books may be shown to a neighbour as they stand. */
   public boolean isOpen() {
     return confirmation.isWhole() && isCleared();
- }
+  }
 
- public boolean isCleared() {
- return clearedIndex() >= log.applied().index();
- }
+  public boolean isCleared() {
+    return clearedIndex() >= log.applied().index();
+  }
 
   public boolean isOpenToClients() {
     return isOpen() && unlodged.lastIndex() == NONE && isLodged(log.lodged().workIndex());

@@ -1,8 +1,7 @@
 package org.tidewater.replica.rejoin;
 
-import java.util.Collections;
 import java.util.ArrayList;
-import org.tidewater.ledger.tape.Chain;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.tape.Chain;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.consensus.RaftContext;
@@ -106,10 +106,15 @@ public final class PageExchange {
       }
     }
     if (!pages.isEmpty()) {
-      List<byte[]> sent = wanted.series() == Series.POSTINGS ? chained(wanted.first(), pages) : pages;
-      peers.send(peer, new PeerMessage.PageRun(wanted.series(), wanted.first(), sent)); } }
+      List<byte[]> sent =
+          wanted.series() == Series.POSTINGS ? chained(wanted.first(), pages) : pages;
+      peers.send(peer, new PeerMessage.PageRun(wanted.series(), wanted.first(), sent));
+    }
+  }
 
-  /** Withholds all before a break, since false pages chain to each other and to the last true one. */
+  /**
+   * Withholds all before a break, since false pages chain to each other and to the last true one.
+   */
   private List<byte[]> chained(long first, List<byte[]> postings) {
     List<byte[]> pages = new ArrayList<>(postings);
     long end = first + pages.size();

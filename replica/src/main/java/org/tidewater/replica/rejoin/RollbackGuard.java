@@ -1,7 +1,5 @@
 package org.tidewater.replica.rejoin;
 
-import org.tidewater.replica.start.Word;
-import org.tidewater.replica.start.StartRule;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -23,6 +21,8 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.start.StartRule;
+import org.tidewater.replica.start.Word;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
@@ -286,8 +286,15 @@ public final class RollbackGuard {
     var comparison =
         new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
     boolean wentBack = positions.held() < watch.acknowledgedAtEnquiry;
- Word.Weight weight = StartRule.weigh(new Word.Link(comparison.isGap(), positions.witness(), wentBack, watch.trusted, recovery.isServing()));
- watch.contradicts = weight == Word.Weight.DOUBTS;
+    Word.Weight weight =
+        StartRule.weigh(
+            new Word.Link(
+                comparison.isGap(),
+                positions.witness(),
+                wentBack,
+                watch.trusted,
+                recovery.isServing()));
+    watch.contradicts = weight == Word.Weight.DOUBTS;
     if (watch.contradicts) {
       // One that is still awaited will be unheard, unless a majority turns out to have stayed up.
       if (watch.unheard || watch.unproved) {

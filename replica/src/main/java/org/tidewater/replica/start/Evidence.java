@@ -54,7 +54,11 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
      * @param unreadable why its named run cannot be loaded, if it cannot
      * @param mayHaveLastTurn the referee has had time to show a turn beyond this log, and has not
      */
-    record Heard(Position committed, KeeperFrame.Holdings holdings, @Nullable Obstacle unreadable, boolean mayHaveLastTurn)
+    record Heard(
+        Position committed,
+        KeeperFrame.Holdings holdings,
+        @Nullable Obstacle unreadable,
+        boolean mayHaveLastTurn)
         implements Keeper {}
   }
 

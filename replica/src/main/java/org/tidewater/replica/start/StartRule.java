@@ -1,17 +1,17 @@
 package org.tidewater.replica.start;
 
-import org.tidewater.ledger.operate.Protection.Finding;
-import org.tidewater.replica.start.Word.Weight;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Protecting.Cause;
+import org.tidewater.ledger.operate.Protection.Finding;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.log.Loss;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.start.Evidence.Keeper;
 import org.tidewater.replica.start.Verdict.Join;
+import org.tidewater.replica.start.Word.Weight;
 import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.KeptRun.Status;
 import org.tidewater.replica.wire.ReplicaStanding;
@@ -95,12 +95,11 @@ public final class StartRule {
           yield new Verdict.AwaitKeeper(keeper.unreadable());
         } else if (keeper.holdings().hasOpenRun()) {
           yield new Verdict.Close(run.tag(), false);
+        } else if (isLonger(run, evidence)) {
+          yield new Verdict.Load(run);
         }
-        else if (isLonger(run, evidence)) {
- yield new Verdict.Load(run);
- }
- // A later term on a log that lacks a turn would outrank the silent peer that has it.
- yield keeper.mayHaveLastTurn() ? Join.BY_RUN : new Verdict.AwaitKeeper(null);
+        // A later term on a log that lacks a turn would outrank the silent peer that has it.
+        yield keeper.mayHaveLastTurn() ? Join.BY_RUN : new Verdict.AwaitKeeper(null);
       }
     };
   }
@@ -132,7 +131,9 @@ public final class StartRule {
       return new Verdict.AwaitKeeper(unreadable);
     } else if (unreadable != null && unreadable != Obstacle.DAMAGED_RUN) {
       // A damaged run still says truly where it ends, and a peer may have loaded it since.
-      return byDisks(evidence, Loss.UNWITNESSED);
+      boolean isReached =
+          unreadable == Obstacle.OTHER_RULES && run != null && !isLonger(run, evidence);
+      return byDisks(evidence, isReached ? ofMajority(keeper, evidence) : Loss.UNWITNESSED);
     } else if (run != null && behind && !run.taken() && !hasSurvivor(evidence)) {
       return new Verdict.Close(run.tag(), true);
     } else if (newest != null && newest.status() == Status.OPEN) {
@@ -144,14 +145,20 @@ public final class StartRule {
           ? new Verdict.Save(loss, run.last())
           : new Verdict.Load(run);
     }
-    KeptRun cover = keeper.holdings().find(evidence.best().run());
-    boolean witnessed = cover != null && cover.status() == Status.CLOSED;
-    return byDisks(evidence, witnessed ? Loss.MAJORITY : Loss.UNWITNESSED);
+    return byDisks(evidence, ofMajority(keeper, evidence));
   }
 
-  /** An upgrade keeps all that was committed, and drops the rest. */
+  private static Loss ofMajority(Keeper.Heard keeper, Evidence evidence) {
+    KeptRun cover = keeper.holdings().find(evidence.best().run());
+    return cover != null && cover.status() == Status.CLOSED ? Loss.MAJORITY : Loss.UNWITNESSED;
+  }
+
+  /** An upgrade keeps all that was committed, and drops the rest, unless a peer is loading it. */
   private static boolean mayLackSomeOf(KeptRun run, Obstacle unreadable, Evidence evidence) {
-    return unreadable == Obstacle.OTHER_RULES ? evidence.isBehindKeeper() : isLonger(run, evidence);
+    boolean isBeingLoaded = evidence.best().losses().has(Loss.RELOADED, run.last().term());
+    return (unreadable == Obstacle.OTHER_RULES && !isBeingLoaded)
+        ? evidence.isBehindKeeper()
+        : isLonger(run, evidence);
   }
 
   private static boolean isLonger(KeptRun run, Evidence evidence) {
@@ -209,8 +216,10 @@ public final class StartRule {
             case UNKNOWN -> givenUp ? Weight.PROVES_NOTHING : Weight.DISPROVES;
           };
       case Word.Bookmark mark when mark.erasAhead() < 0 -> Weight.PROVES_NOTHING;
-      case Word.Bookmark mark -> mark.erasAhead() == 0 && mark.reached() ? Weight.CONFIRMS : Weight.DISPROVES;
-      case Word.Link link when !link.gap() -> link.witness() && !link.wentBack() ? Weight.CONFIRMS : Weight.PROVES_NOTHING;
+      case Word.Bookmark mark ->
+          mark.erasAhead() == 0 && mark.reached() ? Weight.CONFIRMS : Weight.DISPROVES;
+      case Word.Link link when !link.gap() ->
+          link.witness() && !link.wentBack() ? Weight.CONFIRMS : Weight.PROVES_NOTHING;
       case Word.Link link when !link.parent() -> Weight.DISPUTES;
       case Word.Link link -> link.witness() || !link.serving() ? Weight.DISPROVES : Weight.DOUBTS;
     };

@@ -28,7 +28,8 @@ public sealed interface Word {
    * @param wentBack it lacks messages that it had acknowledged
    * @param serving these books are not yet known to have gone back
    */
-  record Link(boolean gap, boolean witness, boolean wentBack, boolean parent, boolean serving) implements Word {}
+  record Link(boolean gap, boolean witness, boolean wentBack, boolean parent, boolean serving)
+      implements Word {}
 
   /** What a word shows of the books. */
   enum Weight {

@@ -104,7 +104,8 @@ public sealed interface KeeperFrame extends Frame {
       long held,
       long committed,
       boolean named,
-      long sinceBaseBytes) implements Reply {
+      long sinceBaseBytes)
+      implements Reply {
     /** Says no more than that the run is open. */
     public Kept promisingNothing() {
       return new Kept(run, term, round, verdict, 0, 0, false, sinceBaseBytes);

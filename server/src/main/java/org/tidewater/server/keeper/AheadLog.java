@@ -1,35 +1,30 @@
 package org.tidewater.server.keeper;
 
-import org.tidewater.server.disk.DiskFailedException.Action;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.HexFormat;
-import java.util.TreeSet;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.io.Closeable;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.tidewater.api.disk.Sync;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.server.disk.PrivateFiles;
-import org.tidewater.server.disk.HeldFiles;
+import org.tidewater.server.disk.DiskFailedException.Action;
 import org.tidewater.server.disk.Folders;
-import org.tidewater.replica.port.Vault;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.api.disk.Sync;
-import java.util.regex.Pattern;
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.io.Closeable;
-import static java.util.Objects.requireNonNull;
+import org.tidewater.server.disk.HeldFiles;
 
 /**
  * The one log in which a keeper syncs every ledger's notes, on a thread of its own. Each new file
@@ -52,7 +47,8 @@ final class AheadLog implements Closeable {
   private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> swept = synced;
 
-  AheadLog(Path folder, Scribe scribe, HeldFiles held, Consumer<Throwable> onHalt) throws IOException {
+  AheadLog(Path folder, Scribe scribe, HeldFiles held, Consumer<Throwable> onHalt)
+      throws IOException {
     this.folder = folder;
     this.scribe = scribe;
     this.held = held;
@@ -134,22 +130,27 @@ final class AheadLog implements Closeable {
     files.add(file.path());
     roomBytes = FILE_BYTES;
     needed.forEach((ledger, notes) -> notes.forEach(note -> write(ledger, note)));
-    swept = after(CompletableFuture.allOf(synced, scribe.fence(folder)), () -> {
-      for (Path path : older) {
-        held.release(path, () -> Files.delete(path));
-      }
-    });
+    swept =
+        after(
+            CompletableFuture.allOf(synced, scribe.fence(folder)),
+            () -> {
+              for (Path path : older) {
+                held.release(path, () -> Files.delete(path));
+              }
+            });
   }
 
   private CompletableFuture<Void> after(CompletableFuture<Void> earlier, Action action) {
-    return earlier.thenRunAsync(() -> {
-      try {
-        action.run();
-      } catch (IOException e) {
-        onHalt.accept(e);
-        throw new UncheckedIOException(e);
-      }
-    }, writer);
+    return earlier.thenRunAsync(
+        () -> {
+          try {
+            action.run();
+          } catch (IOException e) {
+            onHalt.accept(e);
+            throw new UncheckedIOException(e);
+          }
+        },
+        writer);
   }
 
   /** It completes once every note so far is durable. */

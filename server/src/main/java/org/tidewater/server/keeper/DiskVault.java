@@ -1,7 +1,5 @@
 package org.tidewater.server.keeper;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -11,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.tidewater.api.disk.Sync;
@@ -31,17 +31,23 @@ final class DiskVault implements Vault, Closeable {
   private final Path folder;
   private final Map<LedgerName, Map<String, RecordFile>> ledgers = new HashMap<>();
   private final Scribe scribe;
- private final AheadLog ahead;
- private final Executor loop;
- private final Map<LedgerName, CompletableFuture<Void>> fences = new HashMap<>();
+  private final AheadLog ahead;
+  private final Executor loop;
+  private final Map<LedgerName, CompletableFuture<Void>> fences = new HashMap<>();
 
   /**
    * @param mostUnwrittenBytes past this it is full
    * @param onHalt told if the disk fails, or a file goes
    */
-  DiskVault(Path folder, Set<LedgerName> kept, long mostUnwrittenBytes, Executor loop, Consumer<Throwable> onHalt)
+  DiskVault(
+      Path folder,
+      Set<LedgerName> kept,
+      long mostUnwrittenBytes,
+      Executor loop,
+      Consumer<Throwable> onHalt)
       throws IOException {
-    this.folder = folder; this.loop = loop;
+    this.folder = folder;
+    this.loop = loop;
     HeldFiles held = new HeldFiles();
     for (LedgerName ledger : kept) {
       Map<String, RecordFile> files = new HashMap<>();
@@ -57,7 +63,7 @@ final class DiskVault implements Vault, Closeable {
     // A process that was killed left its last writes in the cache, and deletions will rely on them.
     Sync.tree(folder);
     scribe = new Scribe(folder, held, mostUnwrittenBytes, onHalt);
- ahead = new AheadLog(folder, scribe, held, onHalt);
+    ahead = new AheadLog(folder, scribe, held, onHalt);
   }
 
   @Override
@@ -134,7 +140,9 @@ final class DiskVault implements Vault, Closeable {
   /** Returns once everything is durable. Nothing may be appended meanwhile. */
   @Override
   public void close() throws IOException {
-    try (ahead) { scribe.close(); }
+    try (ahead) {
+      scribe.close();
+    }
   }
 
   private Map<String, RecordFile> filesOf(LedgerName ledger) {

@@ -119,10 +119,10 @@ final class RecordFile {
   }
 
   synchronized int unwritten() {
- return unwritten.size();
- }
+    return unwritten.size();
+  }
 
- synchronized void add(byte[] record) {
+  synchronized void add(byte[] record) {
     unwritten.add(record);
   }
 

@@ -85,10 +85,11 @@ public final class RunningKeeper implements AutoCloseable {
 
     data = DataDirectory.lock(folder);
     long mostUnwrittenBytes = Runtime.getRuntime().maxMemory() / UNWRITTEN_SHARE;
-    
+
     Clock clock = new SystemClock();
     loop = new EventLoop("keeper", clock, onHalt);
- vault = new DiskVault(folder, settings.ledgers().keySet(), mostUnwrittenBytes, loop::post, onHalt);
+    vault =
+        new DiskVault(folder, settings.ledgers().keySet(), mostUnwrittenBytes, loop::post, onHalt);
     network =
         new PeerNetwork(
             KeptBy.HOST,

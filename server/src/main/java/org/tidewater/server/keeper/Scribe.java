@@ -142,7 +142,10 @@ final class Scribe implements Closeable {
           counts.merge(write.file(), 1, Integer::sum);
           heapBytes += write.heapBytes();
         }
-        case Task.Fence fence -> { writeAll(counts); syncAllIn(fence.ledger()); fence.passed().complete(null);
+        case Task.Fence fence -> {
+          writeAll(counts);
+          syncAllIn(fence.ledger());
+          fence.passed().complete(null);
         }
         case Task.Delete(RecordFile file) -> {
           writeAll(counts);

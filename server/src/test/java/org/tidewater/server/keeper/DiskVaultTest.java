@@ -1,6 +1,5 @@
 package org.tidewater.server.keeper;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +37,8 @@ class DiskVaultTest {
   }
 
   private DiskVault open(long mostUnwrittenBytes) throws IOException {
-    return new DiskVault(home.resolve("data"), Set.of(ALDER), mostUnwrittenBytes, Runnable::run, halt::complete);
+    return new DiskVault(
+        home.resolve("data"), Set.of(ALDER), mostUnwrittenBytes, Runnable::run, halt::complete);
   }
 
   private static byte[] record(int number) {
@@ -111,7 +112,8 @@ class DiskVaultTest {
   }
 
   @Test
-  void aCrashKeepsEveryNoteThatWasCalledDurableAndIsInNoFile(@TempDir Path crashed) throws IOException {
+  void aCrashKeepsEveryNoteThatWasCalledDurableAndIsInNoFile(@TempDir Path crashed)
+      throws IOException {
     LedgerName idle = new LedgerName("idle");
     try (DiskVault vault = open()) {
       vault.note(idle, record(0), 1);
@@ -121,11 +123,13 @@ class DiskVaultTest {
       }
       vault.note(ALDER, record(1), 1);
       awaitDurable(vault);
-      Files.copy(home.resolve("data/ahead-0000000000000002"), crashed.resolve("ahead-0000000000000002"));
+      Files.copy(
+          home.resolve("data/ahead-0000000000000002"), crashed.resolve("ahead-0000000000000002"));
     }
 
     assertThat(home.resolve("data/ahead-0000000000000000")).doesNotExist();
-    try (var vault = new DiskVault(crashed, Set.of(ALDER), 1 << 20, Runnable::run, halt::complete)) {
+    try (var vault =
+        new DiskVault(crashed, Set.of(ALDER), 1 << 20, Runnable::run, halt::complete)) {
       assertThat(vault.notes(idle)).containsExactly(record(0));
       assertThat(vault.notes(ALDER).getLast()).isEqualTo(record(1));
     }

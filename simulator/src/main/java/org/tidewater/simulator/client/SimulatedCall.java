@@ -41,7 +41,7 @@ final class SimulatedCall {
   private final LedgerName ledger;
   private final Caller caller;
   private final boolean staysWhenPutOff;
-private long patienceMillis;
+  private long patienceMillis;
   private int nextReplica;
   private int tries;
   private boolean answered;
@@ -62,7 +62,7 @@ private long patienceMillis;
     this.ledger = ledger;
     this.nextReplica = 1 + dice.nextInt(cluster.group(ledger).size());
     this.staysWhenPutOff = nextReplica % 2 == 0;
-this.patienceMillis = patienceMillis;
+    this.patienceMillis = patienceMillis;
     this.caller = caller;
   }
 

@@ -23,13 +23,13 @@ import org.tidewater.simulator.world.World;
 public final class Faults {
   private static final long MOST_RECOVERY_MILLIS = 5_000;
 
-private final Cluster cluster;
+  private final Cluster cluster;
   private final World world;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<FaultKind, Long> counts = new EnumMap<>(FaultKind.class);
   private final Map<SimulatedMachine, BooleanSupplier> recovering = new HashMap<>();
   private final Map<SimulatedMachine, Long> excusedUntilMillis = new HashMap<>();
-private long clockMendedMillis;
+  private long clockMendedMillis;
 
   public Faults(Cluster cluster) {
     this.cluster = cluster;
@@ -256,7 +256,10 @@ private long clockMendedMillis;
    * product, since a bug can leave unharmed machines behind too.
    */
   public boolean isHarmed(SimulatedMachine machine) {
-    return isAfflicted(machine) || (recovering.containsKey(machine) && !machine.isServing() && world.timeline().wallMillis() < excusedUntilMillis.getOrDefault(machine, 0L));
+    return isAfflicted(machine)
+        || (recovering.containsKey(machine)
+            && !machine.isServing()
+            && world.timeline().wallMillis() < excusedUntilMillis.getOrDefault(machine, 0L));
   }
 
   private boolean isAfflicted(SimulatedMachine machine) {
@@ -310,8 +313,8 @@ private long clockMendedMillis;
               world.trace().note(() -> "HEALED " + what);
               victims.forEach(victim -> recovering.put(victim, cluster.catchingUp(victim)));
               long untilMillis = world.timeline().wallMillis() + MOST_RECOVERY_MILLIS;
- victims.forEach(victim -> excusedUntilMillis.put(victim, untilMillis));
-cure.run();
+              victims.forEach(victim -> excusedUntilMillis.put(victim, untilMillis));
+              cure.run();
             }));
     return faults.getLast();
   }

@@ -80,10 +80,10 @@ public final class SimulatedVault implements Vault {
   @Override
   public List<byte[]> notes(LedgerName ledger) {
     return List.copyOf(notesOf(ledger));
- }
+  }
 
- private List<byte[]> notesOf(LedgerName ledger) {
- return notes.computeIfAbsent(ledger, _ -> new ArrayList<>());
+  private List<byte[]> notesOf(LedgerName ledger) {
+    return notes.computeIfAbsent(ledger, _ -> new ArrayList<>());
   }
 
   @Override
@@ -110,7 +110,8 @@ public final class SimulatedVault implements Vault {
 
   void sync() {
     syncedMicros = timeline.micros();
- neededNotes.forEach((ledger, needed) -> notesOf(ledger).subList(0, notesOf(ledger).size() - needed).clear());
+    neededNotes.forEach(
+        (ledger, needed) -> notesOf(ledger).subList(0, notesOf(ledger).size() - needed).clear());
     allFiles().forEach(file -> file.durable = file.all.size());
   }
 
