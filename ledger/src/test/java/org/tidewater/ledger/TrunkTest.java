@@ -170,6 +170,30 @@ class TrunkTest {
   }
 
   @Test
+  void floodsForThreeFundsHoldUpNoOtherPair() {
+    Correspondent beta = new Correspondent(net, "beta");
+    List<Correspondent> ours = OURS.stream().map(name -> new Correspondent(net, name)).toList();
+    OURS.forEach(name -> Cards.exchange(net, name, "beta"));
+    net.pass(3_000);
+    List<String> funds = OURS.subList(1, OURS.size());
+
+    funds.forEach(fund -> beta.sendRange(fund, 0, 1_000));
+    beta.send("alpha", 0);
+    beta.restoreTwin();
+    net.hold(_ -> !ours.getFirst().heard.isEmpty());
+    net.pass(1_000);
+
+    assertThat(net.hops.stream().filter(hop -> hop.toString().equals("cust1>alpha Note")).count())
+        .isLessThan(600);
+    assertThat(ours.getFirst().heard).containsExactly("beta 0");
+    net.release();
+    net.pass(4_000);
+    ours.subList(1, ours.size())
+        .forEach(fund -> assertThat(fund.heard).isEqualTo(range("beta", 0, 1_000)));
+    assertSilence();
+  }
+
+  @Test
   void theLongestBodyArrivesWholeAndNoLedgerOnTheWayCanReadIt() {
     List<byte[]> bodies = new ArrayList<>();
     byte[] body = new byte[Counterparty.BODY_BYTES];

@@ -131,7 +131,7 @@ final class Channel implements Conduit {
 
   @Override
   public boolean send(byte[] body) {
-    if (queued() >= post.mostQueued) {
+    if (queued() >= MOST_QUEUED) {
       return false;
     }
     unsent.add(body);

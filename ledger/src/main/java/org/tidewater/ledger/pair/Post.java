@@ -39,7 +39,6 @@ final class Post {
   /** Added to a contact's number, it gives the label of that contact's boxes. */
   final int labels;
 
-  final int mostQueued;
   final Context context;
   final Mailbox mailbox;
   final Ciphers ciphers;
@@ -66,9 +65,8 @@ final class Post {
   long doorsMillis = Timers.NEVER;
 
   /** With the same boxes and draws as another. */
-  Post(Post other, int labels, int mostQueued) {
+  Post(Post other, int labels) {
     this.labels = labels;
-    this.mostQueued = mostQueued;
     this.lagMillis = other.lagMillis;
     this.context = other.context;
     this.ciphers = other.ciphers;
@@ -80,7 +78,6 @@ final class Post {
 
   Post(Context context, Mailbox mailbox, LongSupplier lagMillis) {
     this.labels = 0;
-    this.mostQueued = Conduit.MOST_QUEUED;
     this.lagMillis = lagMillis;
     this.context = context;
     this.ciphers = new Ciphers(context.hasher());

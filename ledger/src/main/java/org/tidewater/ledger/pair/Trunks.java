@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
@@ -24,6 +25,11 @@ final class Trunks implements Counterparties.Listener {
 
   private static final int MOST = 16_384;
   private static final int MOST_QUEUED = 64 * Conduit.MOST_QUEUED;
+
+  /** Enough to keep a channel full. The rest wait for their circuits' turns. */
+  private static final int MOST_IN_A_CHANNEL =
+      2 * Counterparty.BODIES_A_ROUND_TRIP + 2 * Channel.FEWEST_BOXES;
+
   private static final int MOST_MISSED = 1_024;
   private static final PartyName NAME = new PartyName("trunk");
 
@@ -37,8 +43,11 @@ final class Trunks implements Counterparties.Listener {
   /** Circuits whose parcels came before anybody here had joined them, the oldest first. */
   private final SequencedSet<Long> missed = new LinkedHashSet<>();
 
+  /** By its number, for each trunk whose channel is full. */
+  private final Map<Integer, ParcelQueue> waiting = new TreeMap<>();
+
   Trunks(Post pairs, InstitutionKey key, Switchboard switchboard) {
-    this.post = new Post(pairs, LABELS, MOST_QUEUED);
+    this.post = new Post(pairs, LABELS);
     this.key = key;
     this.switchboard = switchboard;
     post.listener = this;
@@ -68,7 +77,10 @@ final class Trunks implements Counterparties.Listener {
       return false;
     }
     Channel channel = post.channel(contact.number);
-    boolean fits = channel.send(parcel.toBody());
+    boolean fits =
+        channel.queued() < MOST_IN_A_CHANNEL && !waiting.containsKey(contact.number)
+            ? channel.send(parcel.toBody())
+            : enqueue(contact.number, parcel);
     if (!fits && parcel.kind() == Parcel.Kind.RETURN) {
       post.context.later(() -> {
         channel.renew();
@@ -76,6 +88,16 @@ final class Trunks implements Counterparties.Listener {
       });
     }
     return fits;
+  }
+
+  private boolean enqueue(int trunk, Parcel parcel) {
+    ParcelQueue queue = waiting.computeIfAbsent(trunk, _ -> new ParcelQueue());
+    if (queue.size() >= MOST_QUEUED) {
+      return false;
+    }
+    queue.add(parcel);
+    post.queuedBodies++;
+    return true;
   }
 
   private CardKey keyOf(Counterparty institution) {
@@ -114,28 +136,51 @@ final class Trunks implements Counterparties.Listener {
 
   @Override
   public void restarted(Counterparty with) {
+    ParcelQueue dropped = waiting.remove(with.number());
+    post.queuedBodies -= dropped == null ? 0 : dropped.size();
     switchboard.lostTrunk(keyOf(with));
   }
 
-  /** A circuit that was turned away calls again by itself. */
   @Override
-  public void hasRoom(Counterparty to) {}
+  public void hasRoom(Counterparty to) {
+    ParcelQueue queue = waiting.get(to.number());
+    while (queue != null && queue.size() > 0 && to.queued() < MOST_IN_A_CHANNEL) {
+      post.queuedBodies--;
+      var _ = post.channel(to.number()).send(queue.remove().toBody());
+    }
+    if (queue != null && queue.size() == 0) {
+      waiting.remove(to.number());
+    }
+  }
 
   /** Only a ledger's own card is ever revoked. */
   @Override
   public void revoked(Counterparty whose) {}
 
   Frozen freeze() {
+    Map<Integer, List<Parcel>> queues = new TreeMap<>();
+    waiting.forEach((trunk, queue) -> queues.put(trunk, queue.toList()));
     return Frozen.inOrder(
         Frozen.copyOf(out ->
             out.writeLong(post.doorsMillis)
                 .writeList(missed, (circuit, _) -> out.writeLong(circuit))),
-        post.freezeContacts());
+        post.freezeContacts(),
+        out ->
+            out.writeList(
+                queues.entrySet(),
+                (queue, _) ->
+                    out.writeInt(queue.getKey())
+                        .writeList(
+                            queue.getValue(), (parcel, _) -> out.writeBytes(parcel.toBody()))));
   }
 
   void restore(ByteReader in) {
     post.doorsMillis = in.readLong();
     missed.addAll(in.readList(ByteReader::readLong));
     post.restoreContacts(in, each -> byKey.put(each.keys.cards().getFirst().key(), each));
+    for (int left = in.readCount(); left > 0; left--) {
+      int trunk = in.readInt();
+      in.readList(ByteReader::readBytes).forEach(body -> enqueue(trunk, Parcel.of(body)));
+    }
   }
 }
