@@ -78,7 +78,7 @@ final class Trunks implements Counterparties.Listener {
     }
     Channel channel = post.channel(contact.number);
     boolean fits =
-        channel.queued() < MOST_IN_A_CHANNEL && !waiting.containsKey(contact.number)
+        (channel.queued() < MOST_IN_A_CHANNEL && !waiting.containsKey(contact.number))
             ? channel.send(parcel.toBody())
             : enqueue(contact.number, parcel);
     if (!fits && parcel.kind() == Parcel.Kind.RETURN) {
