@@ -15,3 +15,14 @@
 **The second run of `88e04689` was ended at a limit of 170 s,** where the others took 125 to 138 s. Its output was not kept, so it is not known whether it hung, or where. Treat it as a fault until more runs say otherwise.
 
 The runs that ended show no cost at this load. They had no faults, and every trade had a common id. Capacity was not measured.
+
+## With bookmarks, trunks and the budget of work
+
+The same method, on another fresh machine. Every run settled all that it could. `32c39ef4` does not yet have the keeper's sync before each answer.
+
+| Build | p50 wait, ms | p99 wait, ms | The servers' CPU a trade, ms |
+|---|---|---|---|
+| `f7c1955e` | 180; 177; 170 | 286; 280; 270 | 2.27; 2.10; 2.04 |
+| `32c39ef4` | 242; 240; 243 | 383; 378; 385 | 2.48; 2.29; 2.46 |
+
+A trade waits about 65 ms longer, and takes about a sixth more processor time. The three changes were not timed apart.

@@ -107,6 +107,7 @@ final class Parts {
   void advanceTo(long timeMillis) {
     context.advanceTo(timeMillis);
     archive.followClock();
+    journal.followClock();
     reception.credentials().followClock();
   }
 

@@ -72,12 +72,16 @@ class RebuiltHistoryTest extends RebuildFixture {
   void soDoesOneAfterARestoreThatNeedsNoRebuild() {
     rebuild("beta");
     StatementQuery period = new StatementQuery(null, null, 0, net.nowMillis + 1_000);
-    net.nowMillis += 2_000;
     net.apply("beta", new Command.Restored());
     List.of("cust2", "bank2")
         .forEach(one -> net.apply("beta", new Command.Compared(new LedgerName(one), 0, 0)));
 
-    assertThat(net.ledgers.get("beta").historyOf(null).isInDoubt(period)).isTrue();
+    net.nowMillis += 2_000;
+    net.apply("beta", new Command.Tick());
+
+    AccountHistory history = net.ledgers.get("beta").historyOf(null);
+    assertThat(history.isInDoubt(period)).isTrue();
+    assertThat(history.isInDoubt(new StatementQuery(null, null, 0, net.nowMillis + 1))).isFalse();
   }
 
   private Set<Findings.Check> faults(long fromMillis, long toMillis, long error) {

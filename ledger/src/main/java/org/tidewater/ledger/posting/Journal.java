@@ -190,6 +190,15 @@ public final class Journal {
     lost = lost.with(new LostSpans.Span(context.nowMillis(), timeMillis));
   }
 
+  /** The time of frozen books stands still, so this span ends when it next moves. */
+  public void noteLoss() {
+    noteLossUntil(LostSpans.OPEN);
+  }
+
+  public void followClock() {
+    lost = lost.closedAt(context.nowMillis());
+  }
+
   public OldPostings oldest() {
     boolean expiring =
         droppedUnderMillis != keepMillis()
