@@ -240,7 +240,9 @@ class RunbooksTest {
     assertThat(live.succeed("follow --ledger alder --count 2 --after " + last)).hasLineCount(2);
   }
 
+  /** Alone, for the same reason. */
   @Test
+  @Tag("alone")
   void anOldBackupStaysFrozenUntilTheLaterDisksAreBack() throws IOException, InterruptedException {
     follow("backups", "Back up");
     assertThat(live.succeed("restore --check --from", backup()))

@@ -48,6 +48,17 @@ record OutcomeChecks(IndexedHistory facts, Verdict verdict) {
   }
 
   private void stands(Operation operation, Operation.Sighting outcome) {
+    for (Queried query : operation.queries) {
+      InstructionState state = query.state();
+      if (state != null && state.isDecided() && state.status().isFinal()) {
+        verdict.check(
+            Rule.OUTCOME_STANDS,
+            state.status() == outcome.status(),
+            "%s, after %s",
+            operation,
+            query);
+      }
+    }
     for (Operation.Sighting sighting : operation.sightings) {
       if (sighting.status().isFinal()) {
         verdict.check(

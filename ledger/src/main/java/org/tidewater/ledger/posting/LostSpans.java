@@ -12,7 +12,9 @@ record LostSpans(List<Span> spans) {
   static final long OPEN = Long.MAX_VALUE;
 
   LostSpans closedAt(long millis) {
-    if (spans.isEmpty() || spans.getLast().untilMillis != OPEN || millis <= spans.getLast().fromMillis) {
+    if (spans.isEmpty()
+        || spans.getLast().untilMillis != OPEN
+        || millis <= spans.getLast().fromMillis) {
       return this;
     }
     return with(new Span(spans.getLast().fromMillis, millis));
@@ -20,7 +22,9 @@ record LostSpans(List<Span> spans) {
 
   /** It takes the place of an open one, which began at the same moment. */
   LostSpans with(Span next) {
-    return new LostSpans(Stream.concat(spans.stream().filter(span -> span.untilMillis != OPEN), Stream.of(next)).toList());
+    return new LostSpans(
+        Stream.concat(spans.stream().filter(span -> span.untilMillis != OPEN), Stream.of(next))
+            .toList());
   }
 
   /** Whether something may have settled before this moment, and be dated at it or after. */

@@ -343,6 +343,15 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
+  void aFractionOfAnUnlistedIsinIsRefusedForGood() throws Exception {
+    client.open(List.of("a", "b")).join();
+
+    assertThat(post("moves", MOVE.replace("\"1\"", "\"1.5\"")))
+        .contains("unknown_instrument", "no decimals");
+    assertThat(post("moves", MOVE)).contains("reference_conflict");
+  }
+
+  @Test
   void anInvalidItemHasItsAnswerForGoodAndHoldsUpNoBatch() throws Exception {
     assertThat(post("moves/batch", batchOf(INVALID_MOVE))).contains("invalid_value");
 
