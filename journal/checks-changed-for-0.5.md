@@ -7,6 +7,8 @@ A model that wrote none of the changes compared each check with what it demanded
 Not read: new test files and new models, most tests that only gained lines, the stored samples, and the product's code beyond a few excerpts.
 Nor was it established which changes followed a failing run, or that each planted bug is still caught. No test file was deleted, and two test methods were.
 
+## From 0.4.0 to 27cb8b4b
+
 | Check | Verdict | What changed | Remedy |
 |---|---|---|---|
 | The script of refused-move-is-booked-after-rebuild | **Weaker** | It no longer sends the refused move again, which was the trigger. It follows a changed runbook, and the ledger still books that move. The known issue has no test | Keep the original, count the bug as open, and add a test that is expected to fail |
@@ -40,3 +42,66 @@ Nor was it established which changes followed a failing run, or that each plante
 | Planted patches and their seeds | As strict | Seven patches plant the same bugs in changed code. Seventeen seeds changed, and a seed only says where the search starts | |
 | The models of matching and of the mailbox | Stricter | They add requirements and searches, and no search is removed. A buyer need no longer take a stranger's ticket while it has that ticket's namesake | |
 | The other changed tests of the ledger, replica, protocol and server | As strict or stricter | They follow new signatures, or add cases | |
+
+## Which of those have been restored
+
+Each row above that is marked weaker, as it stands at 4f76ca7d. This too comes from reading only.
+
+| Check | Restored? | Evidence |
+|---|---|---|
+| The script of refused-move-is-booked-after-rebuild | Yes, under a new rule | The script refused-move-waits-for-operator and `DoubtfulMovesTest` send the refused move again, before and after the alarms are cleared. It must not be booked. An operator now rejects it |
+| `check-switch`, the threshold | Yes | The rule stays on through the upgrade, it is compared afterwards, and the small sales must settle. The sets of approvals are compared too |
+| `NightShift` and `RebuildJudge`, stuck debits | Yes, with one gap | Proven overdrafts are funded. Suspense must then be empty, and every balance is compared. A waiting move's account is funded with no such proof, and that could also pay a stuck debit |
+| `RandomMatchingTest` | Yes | It cancels the namesakes and applies the old demand |
+| `MatchingTest`, the waits | Yes, to the documented time | All three waits are 6 s. They were 1.5 s in 0.4.0 |
+| `MatchingTest`, offers past the limit | In part | It runs both ways. Sales that are not held now come 500 every 200 ms, since the old burst would be refused |
+| `CheatingCounterpartyTest`, the flood | Yes | A flood of plain offers is back, with bounds on the allegements and on memory |
+| `ChannelTest`, the full queue | In part | A reason is recorded. The bound is the number of the receiver's notes, which may be hundreds, where it was one |
+| `CoverTest`, the idle ledger | No | No remedy was asked for |
+| `RebuildTest`, `RebuildSearchesTest`, `RebuildRunbookTest` | No | No remedy was asked for |
+| `NightShift`, `Wipe` and the outside check's disasters, `resume` | **No** | `NightShift` still resumes any drained ledger without asking why |
+
+## From 547b2815 to 4f76ca7d
+
+Again a model that wrote none of the changes read them, and built and ran nothing. No remedy below had been applied at 4f76ca7d, unless its row says so.
+The table also has five testers' scripts, which are not in the repository, and one change to `ConsoleDoubtTest` from just before this range.
+Not read: new models, new test files other than those that took over a deleted test, `SiteLoss`, and the product's code beyond a few excerpts.
+It was not established that each planted bug is still caught. No test file was deleted, and no test that used to pass is now expected to fail.
+
+| Check | Verdict | What changed | Remedy |
+|---|---|---|---|
+| `LostBooks`, old disks | **Weaker** | A ledger that is not a hub no longer gets old disks if a child is lost with it. The comment cites the bug ran-on-root-drops-transfer, which has no entry, no known issue and no test | Draw that case again. Until it passes, list the bug as open, with a test that is expected to fail |
+| `LostBooks`, unnoticed rollbacks | **Weaker** | If a ledger on old disks raises no alarm, none of its confirmed cancels need stand. So a failure to notice excuses itself. These simulated ledgers have no keeper and so no bookmarks, though real ones do place them | Give them bookmarks, and drop the excuse |
+| `PaperTrail`, moves that are sent again | **Weaker** in order, stricter in answers | All went again in their first order. Refused moves now go last, and in about 40% of seeds never. In those seeds booked moves go before the alarms are cleared. A move's first answer must now stand, and scarce moves are added | Send every move in its first order. Fund a waiting move only if a lost internal trade explains its shortage |
+| `CrowdTest`, `BoundsTest` | **Weaker,** as the cost of a fix | A crowd had to expire in one entry. It may now take any number, and they take no time. One case leaves 1 ms before the deadline, which real entries would overrun | Charge each entry a commit's time, and demand the deadline. Keep the case of 1 ms as an expected failure |
+| The planted take-notes-in-any-order; `Introductions`, `NamedDesks`, `LoadModel` | **Weaker** for old cards | The simulator and these fixtures now use only trunks. A pair with a card of 0.4.0 still has a channel of its own. The patch plants a second bug, since circuits mend the first | Draw old cards in some seeds and cases, and plant each bug alone |
+| `RunbooksTest`, an old backup | **Weaker** in load | It failed in CI beside other tests, and now runs alone. Its steps, deadlines and demands are the same. [Its entry](bugs/old-backup-runbook-outlasts-deadlines.md) blames a crowded machine, but no failing run's steps were timed | Time the steps of a crowded run, to rule out a stall in the product |
+| `GridlockTest` | **Weaker** in workload | The expected failure must now pass, but its 200 receipts come after the contests, not before, and may be refused unseen. It is stricter in that the higher sale must settle, and in three new cases | Also run the old order, and demand that the receipts are accepted |
+| `OverloadTest`, a long spell with no ids | **Weaker** in one case | An expected failure that demanded no loss became a passing test that allows one trade in a thousand. The old demand moved behind another expected failure's assertion, which hides its result. Other cases are added | Give it its own expected failure again |
+| `NamesakeTest`, the cost of an acceptance | **Weaker** | Its 10,000 guesses are now in another ISIN, so reading every guess of the same ISIN would pass | Keep a case with one ISIN under the same limit, even if the answer is a refusal |
+| `ShortOfMemoryTest` | **Weaker** in one respect | The processes must now go on, not halt, which is stricter. But the halt proved that memory ran short, and nothing does now | Demand that some connections are closed |
+| `Operation`, in the Java checker | **Weaker** in one case | A look-up that says `settled` with a leg to come is recorded as `overdue`, so it need not stand. The outside checker does the same, but has `a_leg_to_come_comes` | Done: `OutcomeChecks` demands that it agrees with the outcome |
+| `a_booked_leg_is_told`, `LookUpTest` | **Weaker,** with a new rule | A fresh look-up with only the securities booked had to be answered. It may now fail with `not_fresh`, if it names the cash leg | None. The changelog says so, and [the reason is recorded](bugs/fresh-look-up-says-overdue.md) |
+| `BadRequestTest`, `RefusedMeansNotDoneTest`, `OneOrderTest` | **Weaker,** with a new rule | The first two refuse 1.0000000005, not 1.5. The third drops fractions itself. The ledger now judges them, and the tests of that used only an issue | Done for a move. Send a trade of 1.5 through the API too, and demand the refusal |
+| The script of returning-peer-forgets-write | **Weaker** | Refusing a wrong vouch and keeping the write is right. But any failure of the command counts as that refusal, and the script then never checks that the returning peer stops. `WrongVouchTest` still does, without real processes | Demand the refusal's text. Add a run with `--accept-local-loss`, and demand `diverged` |
+| `QuarantineTest`; the scripts of resent-move-is-refused-for-good and move-of-bought-shares-is-refused-for-good | **Weaker,** as the cost of a fix | A confirmed move had to be booked when sent again. It now needs an operator's approval. The triggers and the final balances are the same | None |
+| `TwoDesksTest` | **Weaker,** with a new rule | One desk can accept none of its 20 allegements, where it could accept 15. It instructs their terms instead, and all must still settle | None. The manual has the rule |
+| `TwinsTest` | **Weaker,** with a new rule | The expected failure that twins far apart find their own kind is deleted. They may cross, and two different ids may then match. It is stricter in that none may be left over | None. The manual has the rule |
+| The script refused-move-waits-for-operator | As strict, under a new rule | It keeps the original's trigger and balance, adds late copies, and fails if a doubtful move is booked before the operator acts. The earlier replacement, which leaves out the trigger, is still weaker | Drop the earlier one |
+| `ConsoleDoubtTest` | As strict | Every call of `whoami` fails until the message shows, not only the first, which another panel could take. No assertion changed | |
+| Expected failures deleted from `RebuildTest`, `FundsMailTest`, `KnownWaitsTest`, `KnownIssuesTest` and `KeptKnownIssuesTest` | Stricter | Each has a case that must pass, in `DoubtfulMovesTest`, `TrunkTest`, `TurnTest`, `BookmarksTest`, `AbsentRefereeTest` or `CoverTest`. The two leaks remain for cards of 0.4.0, as their entries say | |
+| Deleted from `RebuildReadsTest`: totals that differ | Stricter | `RebuildAgreementTest` demands the same alarm at three levels, and that the ledger does not serve | |
+| `PackedProcessesTest`, `RulebookTest`, `BoundedWorkTest`, `BusyCrowdTest`, `InternalPriorityTest`, `FullTablesTest`, `RebuildSubFundTest`, `RestoredTogetherTest` | Stricter | An expected failure in each must now pass, with the same limits | |
+| `CoverTest`, the vouch | As strict, under a new rule | A vouch is needed only when both parents are away. With the referee alone away, writes must be confirmed and survive a wipe | |
+| `OnePartyTest` | Stricter | It adds a shared counterparty, doors, a rebuild and trades inside. It compares only whether a `Via` is present, but its ledgers used to have no key, and so no `Via` | |
+| `RebuiltHistoryTest`, a plain restore | As strict | Time now moves after the restore, not before it. A period that ends later must also be free of doubt | |
+| `NaiveAllocator` | Stricter | Fewer payments and stalls excuse a wait | |
+| `OutcomeChecks`, `look_ups_are_fresh` | Stricter | `overdue` no longer passes once the other party was told `settled`. The two newly recorded faults are such answers in an old sample | |
+| `Audit`, `Wipe`, `Faults`, `SimulatedCall` | Stricter | A wipe excuses lateness only until 15 s after it is mended, and a returning replica is excused for 5 s. Some callers move on when they are put off | |
+| The rest of `LostBooks` and `RebuildJudge`; `NamedTraffic` | Stricter on the whole | More victims, cuts and amendments are drawn, and what a surviving party settled must stand. Real reads all through a disaster replace one computed read at rest. They leave out a purchase by name whose seller had not yet settled | |
+| `Resending`, `DatedTrades`, `BusinessDaysTest` | As strict, under new rules | A move that waits for approval is tried anew, and the audit is unchanged. A fail that was withdrawn is not counted | |
+| `ByNameTest`, `DatesInZonesTest`, `ConsoleMatchingTest` | As strict or stricter | A stated deadline must be exact. One case has an ISIN of its own, and one form is sent by Enter | |
+| `check-switch`, `RandomMatchingTest`, `MatchingTest`, `CheatingCounterpartyTest`, `ChannelTest` | Stricter | See what has been restored, above | |
+| The other planted patches | As strict | They plant the same bugs in changed code | |
+| The models of matching, the mailbox and a rebuild | Stricter | They add steps, requirements and searches, and no search is removed. A returned ticket need not be alleged, which happens only in new searches | |
+| The other changed tests and fixtures | As strict or stricter | They follow new signatures, or add cases | |
