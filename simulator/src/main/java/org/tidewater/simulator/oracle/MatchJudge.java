@@ -192,8 +192,20 @@ final class MatchJudge {
     }
   }
 
+  /** A note is acknowledged once its institution has it, and may still be on its way to a fund. */
+  private boolean hasHeardItsInstitution(LedgerName ledger) {
+    LedgerReader books = cluster.books(ledger);
+    if (!books.config().isFund()) {
+      return true;
+    }
+    LedgerName parent = requireNonNull(requireNonNull(books.config().securities()).parent());
+    return !cluster.replicas(parent).isEmpty()
+        && cluster.books(parent).links().get(ledger).sent() == books.links().get(parent).received()
+        && hasHeardItsInstitution(parent);
+  }
+
   private boolean isQuiet(LedgerName ledger, LedgerName other) {
-    return cluster.books(ledger).directory().entries().stream()
+    return hasHeardItsInstitution(other) && cluster.books(ledger).directory().entries().stream()
         .anyMatch(entry ->
             entry.name().equals(Introductions.nameOf(other))
                 && entry.state() == Directory.State.OPEN
