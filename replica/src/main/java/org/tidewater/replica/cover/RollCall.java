@@ -82,12 +82,23 @@ final class RollCall {
   boolean holdsBack(LedgerName neighbour, LinkFrame frame) {
     return switch (frame) {
       case LinkFrame.Messages _ -> !joined.isEmpty() && isUncounted(neighbour);
-      case LinkFrame.Positions _, LinkFrame.Testified _ ->
+      case LinkFrame.Positions _ -> !ledger.recovery().isServing() && !mayConfirm(neighbour);
+      case LinkFrame.Testified _ ->
           !ledger.recovery().isServing()
               && !isComplete()
               && neighbour.equals(ledger.recovery().protection().referee());
       default -> false;
     };
+  }
+
+  /** Each parent must confirm, and only once its bookmark is read. So none waits for another's. */
+  private boolean mayConfirm(LedgerName neighbour) {
+    boolean isReferee = neighbour.equals(ledger.recovery().protection().referee());
+    return waived
+        || (isReferee
+            ? owed != UNKNOWN && !isShort()
+            : bookmarks.stream()
+                .noneMatch(line -> line.parent().equals(neighbour) && countsMore(line)));
   }
 
   private boolean isUncounted(LedgerName child) {

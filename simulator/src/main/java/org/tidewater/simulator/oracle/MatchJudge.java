@@ -205,11 +205,12 @@ final class MatchJudge {
   }
 
   private boolean isQuiet(LedgerName ledger, LedgerName other) {
-    return hasHeardItsInstitution(other) && cluster.books(ledger).directory().entries().stream()
-        .anyMatch(entry ->
-            entry.name().equals(Introductions.nameOf(other))
-                && entry.state() == Directory.State.OPEN
-                && entry.unacknowledged() == 0);
+    return hasHeardItsInstitution(other)
+        && cluster.books(ledger).directory().entries().stream()
+            .anyMatch(entry ->
+                entry.name().equals(Introductions.nameOf(other))
+                    && entry.state() == Directory.State.OPEN
+                    && entry.unacknowledged() == 0);
   }
 
   /**
