@@ -117,6 +117,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
 | [The busiest loops](busy-loops.md) | What fills a root's loop and a dealer's, and would shorter or shared messages pay? |
 | [Noisy readers](noisy-readers.md) | How are reads kept from delaying the trades that share their loop? |
+| [Crossed twins](crossed-twins.md) | When may two different common ids match? |
 | **The checks** | |
 | [Carrying notes](mailbox.md) | How do two counterparties talk through hubs that must not learn who they are? |
 | [Cheaper names](cheaper-names.md) | What does a trade by name cost beyond a ticket? |

@@ -6,7 +6,7 @@
 
 ## The design
 
-`SettlementDate` is `None`, `Day` or `Moment`. A day has no instant, so only `BusinessCalendar.opensMillis` can open it. `Order.Settle.statedDeadline` is null if none was stated, and look-ups show that. `Deadlines` is the one place that gives a default.
+`SettlementDate` is `None`, `Day` or `Moment`. A day has no instant, so only `BusinessCalendar.opensMillis` can open it. An order's `Until` is `Stated`, `CutOff` or `EndOfDay`, and look-ups show only the first. Tickets and notes keep the spelling of 0.4.0. `Deadlines` is the one place that gives a default.
 
 The options were argued, and not measured.
 
@@ -14,7 +14,7 @@ The options were argued, and not measured.
 |---|---|---|
 | How does a time at midnight UTC travel? | As the millisecond after it, which 0.4.0 also reads as a time | A new bit at level 2. Such a trade would be refused until both routes were upgraded, and 09:00 in Tokyo is a usual time |
 | And a stated deadline at 23:59:59 UTC? | As the millisecond before it | The same |
-| Does `23:59:59Z` beside a date still mean none? | Yes, if it is written in UTC. In any other offset it is stated | Making it stated. The commands and the Java builder of 0.4.0 send it for every dated trade, and each would silently lose its cut-off and its retries. So a desk that means that very second must write 23:59:58 |
+| Does `23:59:59Z` beside a date still mean none? | Yes, with the `Z`. With any offset, even `+00:00`, it is stated | Making it stated was built and taken back. The commands and the Java builder of 0.4.0 send it for every dated trade, and each would silently lose its cut-off and its retries |
 | What do a day and a time agree on? | The time. The side with the day also waits for its opening | The later by the calendar. Two ledgers can have different editions of it for a while, and would disagree |
 | One side has only a date, and the other a later deadline | They match, and the first settles only in business hours up to that deadline | Ending both at the cut-off. The deadline is in every lock's terms, and the sides may work the cut-off out differently. Refusing the match would part trades that can settle |
 | When does a time with no deadline end? | With its day in the calendar's zone. A new flag in the order says that none was stated, so a copy is a repeat under any calendar | 23:59:59 UTC, which gave a trade for 18:00 in New York one hour |

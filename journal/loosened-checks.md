@@ -194,6 +194,8 @@ In 135 seeds the old model also objects that a priority with a late or absent co
 | Any wait during a stall and the 5 s after it, even where the route did not stall | Only a stall on the instruction's own route |
 | Contest 339: among 40 absentees, a ready payment of priority 8 expires after 3.45 s, and one of priority 0 has taken its funds | The expiry is allowed. That the lower one goes first is not mentioned |
 
+The two agree now. The model starts a wait again only when that account pays one that had to wait. It excuses a stall only on the route of the instruction or of a higher priority. The product passed 600 contests so. The manual has the first and the last row, in its limits and in rule 1.
+
 ### Tests that changed with 0.4.0
 
 We read every changed or deleted line of the older tests, the checkers and CI, up to `1344f375`. Those that are not named follow a new signature, word or format, or demand more. Those in bold demand less, because the product now does.

@@ -14,7 +14,7 @@ The look-up spells it in UTC, and beside that date it then stands for the cut-of
 
 ## Fix
 
-`amend` sends it a millisecond earlier. A worksheet or the console still shows `23:59:59` in UTC, which beside that date counts as none, as the manual says.
+An order now says by its type whether it ends with a cut-off or at a stated moment. A look-up spells that one second as `23:59:59+00:00`, which is always a stated deadline, and files and the console keep that spelling. See [days and moments](../days-and-moments.md).
 
 ## Test
 

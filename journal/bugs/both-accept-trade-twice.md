@@ -11,12 +11,15 @@ Under one id accepting was refused, but not in the five seconds for which the de
 
 ## Fix
 
-Accepting is refused while an unmatched instruction here has the allegement's id or nearly its terms, whether it is listed or guessing. A desk that knows them to be two trades instructs the terms itself.
-The search goes 1,000 each way, which a wrong ISIN needs.
+Accepting is refused while an unmatched instruction here has the allegement's id or nearly its terms. A desk that knows them to be two trades instructs the terms itself.
 
-At first, instructions with no id that differed in three terms counted as two trades. Now they count as one if they agree in two of the ISIN, the quantity and the amount, whatever else differs. Those that agree in less count as two.
-To refuse while any opposite instruction is unmatched would have stopped every acceptance in `TwoDesksTest`'s first batch. No rule can do without such a line: a desk may well miss one trade while its counterparty misses another.
+The line has moved twice. At first, three differing terms made two trades. Then it took two of the ISIN, the quantity and the amount to make one trade. That missed the commonest slip, since a wrong quantity brings a wrong amount.
+Now any one of those three is enough, unless two common ids tell the instructions apart. `Likenesses` counts the unmatched instructions by each, so no number of others can hide one. The earlier search stopped after 1,000 each way.
+
+Two instructions that share none of the three count as two trades. To refuse those too would stop nearly every acceptance between busy desks, and they would learn to ignore the warning.
+
+It costs up to 288 bytes for each unmatched instruction, and more refusals. In `TwoDesksTest` the first desk could accept 15 of its 20 missed trades by their ids, and now instructs the terms of all 20.
 
 ## Test
 
-`MatchingTest.desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice`, the two that follow it, and `NamesakeTest.desksThatBothAcceptAMismatchOfThreeTermsDoNotTradeTwice`.
+`MatchingTest.desksThatBothAcceptAMismatchWithNoCommonIdDoNotTradeTwice`, the two that follow it, and `NamesakeTest.norDoThoseWhoseInstructionsShareOnlyOneTerm`.

@@ -15,13 +15,13 @@ That leaves the starts that are owed whatever the window. With few waiting and a
 
 ## Fix
 
-In part. The share now rounds up, so a crowd that has given way starts at least one party in about 20 s, and no longer overruns half of its time. The check's sale settled after 65 s, on a busy machine.
+The share now rounds up, so a crowd that has given way starts at least one party in about 20 s, and no longer overruns half of its time. The check's sale settled after 65 s, on a busy machine.
 
-The false lag remains. Without the bound of 250 ms, a queue that stood from a link's first PING would be taken for distance. We did not try another way to tell them apart.
+A crowd need not tell distance from other people's queue, since it causes neither. So it now aims at the least lag that it has heard since just before it began, plus its usual 63 ms. It excuses at most 250 ms in this way, which covers round trips of up to about 560 ms.
 
 ## Test
 
-`BusyCrowdTest.theOnlyOneThatWaitsStartsLongBeforeADistantDeadline`. Its `aParentThatIsOnlyFarAwayHoldsNobodyBack` is expected to fail.
+`BusyCrowdTest.theOnlyOneThatWaitsStartsLongBeforeADistantDeadline` and `aParentThatIsOnlyFarAwayHoldsNobodyBack`.
 
 ## Cost
 

@@ -20,11 +20,11 @@ What the PONG says of links further up is ignored, or an outage outside the inst
 
 We did not renew the lien while the link has unacknowledged messages. A busy link always has some, so an absentee's lien would never lapse.
 
-**What is left.** With `internal` of 2 or more, silence on a link above the first still looks like absence. A PING cannot say how far to go, and a PONG does not say where the lag is, so both would have to change.
+With `internal` of 2 or more, silence on a link above the first still looked like absence, since a PING cannot say how far to go. Such a trade now also sends `SOUND` four times a second, with the number of links left. Each fund answers with the lag on those links, and asks onward. Both ledgers of a link must run 0.5.0 or later.
 
 ## Test
 
-`InternalPriorityTest`. Its `itKeepsItsSharesWhileALinkFurtherUpIsCut` is expected to fail.
+`InternalPriorityTest`.
 
 ## Cost
 

@@ -24,6 +24,17 @@ With three amounts in ten a cent apart, 15 expired before and 1 after. Hints fro
 
 **Part is open.** On that network an exact guess can take 4 s, and a match by notes 7 s of the 8 that there are. A ledger cannot tell which it will be when it takes the instruction.
 
+We tried hinting as soon as a guess begins on a lagging route, with every amount a cent apart.
+
+| Who hints at once | Unsettled |
+|---|---|
+| Nobody, as shipped | 54 |
+| The buyer | 42 |
+| Both sides | 23 |
+| Both, but only with time for no more than one attempt (`experiments/hints`) | 40 |
+
+None was kept. Each adds notes to right guesses just when a route lags, and none ends the loss. In the losses that we traced, the guess had ended within 3 s, and the notes then took 4 s more.
+
 ## Test
 
 `OverloadTest.evenWithDeadlinesFifteenSecondsAway`. `soDoesOneWhoseAmountsDifferUnderOneId` has the hint. `evenIfAllDoWithDeadlinesFifteenSecondsAway` is expected to fail.

@@ -17,9 +17,15 @@ Those who [wait for room](dated-crowd-gridlock.md) are let in by hash and deadli
 
 ## Fix
 
-None was built. The buyer's ledger does not know the seller's priority, and the seller is not told why a buyer is silent, since that would show how full its ledger is.
-A longer lien would let every absent buyer hold up lower priorities for as long, and no length is sure to outlast the rounds. Raising `expects_per_child` avoids it.
+The buyer's ledger does not know the seller's priority. But it knows that a ticket's taker, or a matched party, has a counterparty, where a ticket's issuer may have none.
+So each of those two kinds can always have half of the room. One that has a counterparty takes an issuer's place at once, and keeps it through the rounds while its kind has no more than half.
+
+We found no deadlock behind the sales that never settled, but we did find a way to starve them. Only parties that had asked late gave up their room in a round, so those that asked as they arrived kept it to their deadlines. They now take turns too.
+
+We first let an awaited party pass only at its first try. The next round took its room again, and 10 contests of 15 were still lost. Now none is.
+
+**Part is open.** A party still waits for the rounds if its own kind fills that half. A longer lien would let every absent buyer hold up lower priorities for as long. Raising `expects_per_child` avoids it.
 
 ## Test
 
-`GridlockTest.andWhileItsBuyerWaitsForRoom` is expected to fail. Its control, with room, passes.
+`GridlockTest.andWhileItsBuyerWaitsForRoom` and the two after it. The open part has none.

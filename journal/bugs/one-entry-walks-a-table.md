@@ -14,16 +14,16 @@ Several changes concern every open instruction, and each had a loop of its own.
 
 ## Fix
 
-A `Sweep` visits 2,000 rows a millisecond, and its place is stored. Slots differ between replicas, so it keeps the rows in order of age, for eight bytes a row. A wider margin, a new calendar and a new tolerance use it.
+A `Sweep` visits 2,000 rows a millisecond, and its place is stored. Slots differ between replicas, so it keeps the rows in order of age, for eight bytes a row. A wider margin, a new calendar and a new tolerance simply use it. Three changes must seem to act at once:
 
-**Part is open.** These still take one entry:
-
-| Walk | What a fix needs |
+| Change | Until the sweep reaches a row |
 |---|---|
-| The holds after a revocation, a restore or an allocation of suspense | They must act at once, so each row would have to check an epoch |
-| A channel's new epoch, over that pair's listings | The same, for listings |
-| A listing of instruments with decimals | A restored replica marks all its rows at once, so the others would have to store how far they are |
+| A revoked card | The party takes its hold before it does anything, and reads show the hold already |
+| A channel's new epoch | That pair sends, hears and matches nothing, and its allegements are hidden. Its notes are kept for the end |
+| A listing with decimals | The party compares its decimals with the list whenever it moves |
+
+**Part is open.** A restore or a rebuild, the end of its quarantine, and an allocation of suspense still visit every open instruction in one entry.
 
 ## Test
 
-`SweepTest`. `FullTablesTest.aRevocationDoesNotVisitEveryInstructionInOneEntry` is expected to fail.
+`SweepTest`, and one case of `FullTablesTest` for each of the three. The open part has none.

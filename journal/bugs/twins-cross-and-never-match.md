@@ -14,8 +14,8 @@ As in [the stranger's match](common-id-loses-to-stranger.md). Besides, an instru
 
 ## Fix
 
-See [one matcher](../one-matcher.md). Twins can still cross if the desks take turns more than five seconds apart, since a ledger cannot know that a namesake is yet to come. Only refusing every pair with one id would exclude that.
+Each instruction prefers its own kind, and waits five seconds for it. Twins that come further apart still cross, but [the two sides that are left then match each other](../crossed-twins.md).
 
 ## Test
 
-`TwinsTest` runs all 720 orders of arrival against a naive matcher, also with holds, amendments and cancels. All 16 cases failed before.
+`TwinsTest` runs all 720 orders of arrival against a naive matcher, also with holds, amendments and cancels. `atAnyPaceNobodyIsLeftOver` demands that all six sides match.

@@ -18,8 +18,4 @@ The first 64 that the balance could pay are looked at. Covered ones with far dea
 
 ## Test
 
-`PauseTest.howeverManyStandBetweenThem`.
-
-## Cost
-
-An urgent one is still missed while 64 covered ones stand before it, and 64 that cannot be paid have nearer deadlines.
+`PauseTest.howeverManyStandBetweenThem`. That fix still missed one behind 64 covered and 64 unpayable ones. [One allocator](../one-allocator.md) has since indexed each line by amount and deadline, and `evenBehindCoveredOnesAndMoreUrgentOnesThatCannotBePaid` passes with 200 of each.

@@ -14,8 +14,10 @@ A version was known by its deadline, and a settlement time's default deadline no
 
 ## Fix
 
-A version is known by its times in UTC. The outcome of an instruction whose last amendment 0.4.0 took is kept for 32 days, which outlasts any deadline. Nothing can be done for one that had ended before the upgrade.
+A version is known by its times in UTC. The outcome of an instruction whose last amendment 0.4.0 took is kept for 32 days, which outlasts any deadline.
+
+After the upgrade a ledger also reads once through the outcomes that it keeps, and keeps the amended ones as long. It reads a page with each new instruction, at most one a millisecond, and forgets nothing until it is through. Nothing is left of one that 0.4.0 had already forgotten.
 
 ## Test
 
-`DatesInZonesTest.aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt`. The longer keeping has no test of its own.
+`DatesInZonesTest.aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt` and `AmendmentsTest.oneThatEndedBeforeTheUpgradeIsKeptUntilNoVersionCanAct`.

@@ -15,7 +15,9 @@ A turn holds credits back for the large payment. It looks for covered payments t
 
 ## Fix
 
-None keeps both promises: that a funded payment settles, and that small ones do not starve a large one. Each small payment here is funded from its arrival until its deadline, which comes before the next credit.
+A turn now ends as soon as a payment that it keeps from funds has only its last 4 s left, whatever progress it is making. So no covered payment expires for it.
+
+The starving remains, since no rule keeps both promises: that a funded payment settles, and that small ones do not starve a large one. Each small payment here is funded from its arrival until its deadline, which comes before the next credit.
 If every one settles, the balance never passes 100. If it ever reaches 120, one that was funded has expired.
 
 An operator chooses by priority. A turn never holds back a higher priority. A large payment with the higher priority takes the first balance that covers it, though it saves up no more than before.
@@ -23,4 +25,4 @@ Holding the small ones does save up for it.
 
 ## Test
 
-`KnownWaitsTest.aLargePaymentGetsItsTurnAmongSmallOnesThatCannotWaitForTheNextCredit` and `aTurnThatIsClosingItsGapLetsNoCoveredPaymentExpire` are expected to fail.
+`KnownWaitsTest.aLargePaymentGetsItsTurnAmongSmallOnesThatCannotWaitForTheNextCredit` is expected to fail. `TurnTest.aTurnThatIsClosingItsGapLetsNoCoveredPaymentExpire` has the part that is fixed.
