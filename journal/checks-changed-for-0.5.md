@@ -11,9 +11,9 @@ Nor was it established which changes followed a failing run, or that each plante
 
 | Check | Verdict | What changed | Remedy |
 |---|---|---|---|
-| The script of refused-move-is-booked-after-rebuild | **Weaker** | It no longer sends the refused move again, which was the trigger. It follows a changed runbook, and the ledger still books that move. The known issue has no test | Keep the original, count the bug as open, and add a test that is expected to fail |
+| The script of refused-move-is-booked-after-rebuild | **Weaker** | It no longer sends the refused move again, which was the trigger. It follows a changed runbook, and the ledger still books that move. The known issue has no test | Keep the original, count the bug as open, and add a test that is expected to fail. Since then the move [waits for an operator](bugs/refused-move-is-booked-after-rebuild.md) |
 | `check-switch`, the threshold (since da7c6c83) | **Weaker** | The rule with `--trades-above` is taken off before the upgrade. Nothing here demands that a threshold survives, or that small trades go on settling under it. They do not: the changelog says that every sale is then held | Done: the rule stays on, and [small sales settle under it](bugs/holding-sold-for-a-cent.md) |
-| `NightShift` and `RebuildJudge`, stuck debits | **Weaker** in one case | A debit used to be funded and then had to leave suspense, and every balance was compared. It may now stay, and that asset is then compared in no account of that ledger. It is stricter in that the outcomes must really overdraw an account | Prove the overdraft, then fund it, and demand empty suspense and all balances |
+| `NightShift` and `RebuildJudge`, stuck debits | **Weaker** in one case | A debit used to be funded and then had to leave suspense, and every balance was compared. It may now stay, and that asset is then compared in no account of that ledger. It is stricter in that the outcomes must really overdraw an account | Prove the overdraft, then fund it, and demand empty suspense and all balances. That is now done |
 | `RandomMatchingTest` | **Weaker,** with a new rule | A pair that fits, with an id on one side only, may stay unmatched while the other ledger has any unmatched instruction with that id. The documents now say so, and `NamesakeTest` has a case | Restored: it cancels those namesakes at the end, and applies the old demand |
 | `MatchingTest`, the waits | **Weaker,** with a new rule | A pair with one id has 7.5 s to settle, not 1.5 s. A held near miss with an id has 6.5 s to show, not 1.5 s. The documents say six seconds. The test of priority waits 5 s more before its purchases come | Restored to the documented six seconds |
 | `MatchingTest`, offers past the limit | **Weaker** | The 20,001 sales are now held, with no reason recorded. Sales that are not held need no longer wait at their sender and delay nobody. `FullTablesTest` also fills its tables with held ones | Restored: it runs both ways. Sales that are not held come 500 at a time, or some are refused as overload |

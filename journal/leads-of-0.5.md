@@ -8,7 +8,6 @@ Testers of `f7c1955e` and `b854aa46` left these. They come from reading the code
 | Files | Seen once: after a failover, a first upload calls its own rows `sent_before` |
 | Files | A sese.023 can pass with another firm's BIC beside a name |
 | Privacy | A custodian's rebuild makes each fund reopen its doors in a run of its own, which would count the funds |
-| Rebuilds | Books that ran on after a rollback may name too short a lost span |
 | Rebuilds | Seen: a rebuilt fund with a debit in suspense shows a new purchase as waiting for the other side |
 | Recovery | `recover` from a folder that missed a `replace` may not shut that successor out |
 | Commands | `certificate revoke --superseded` and `upgrade --cancel` overlook a silent replica |

@@ -31,9 +31,22 @@ A cancel does not show which it was. "A is cancelled, and B settles" and "A sett
 
 A mark for every taker would need no operator. But the issuer fixes the secret before it knows its taker, so that would cost every trade by ticket a round trip.
 
+## Moves
+
+No neighbour saw a move or its answer, so the ledger cannot tell whether it [had been refused](bugs/refused-move-is-booked-after-rebuild.md).
+
+| Option | Verdict |
+|---|---|
+| Tell desks to leave out what was refused | Tried. A file that is sent again whole still books it |
+| Make a refusal for want of funds provisional | Tried. A late copy was booked after that refusal |
+| Every move waits for the operator | It is right in any order. But it stops every program that sends moves again after a restore, though most are amply funded |
+| **A move waits if other lost work could have changed its answer** | Chosen. It is a proposal, as under four eyes, so it needs no new command |
+
+A move is booked at once only if its account could pay it without every credit and debit of the instructions and moves that the quarantine has seen.
+
 ## What it costs, and what is left
 
 - A purchase or payment by ticket, and a guessed trade, keep their debits in suspense until `clear-alarms`. The ledger's own balances of those assets cannot be read meanwhile.
 - Two live instructions with one common id and equal terms are rivals too. The one that did not settle must be cancelled and instructed anew.
 - Beginning and ending the quarantine each walk the open instructions in one entry.
-- Moves are booked as they come. One that [had been refused](bugs/refused-move-is-booked-after-rebuild.md) must not be sent again.
+- A move in doubt needs an operator, and lapses after a day.

@@ -87,9 +87,8 @@ The outside check found that settlements were booked in order of hash, so a stat
 
 ## What is left
 
-- A parent states one weighted sum of its child's balances, and the rebuilt child freezes if its own differs. That needs level 2 of the link, which so far only an institution and its funds announce. Any other link finds a difference at its next settlement.
-- All the evidence is on the heap, and is booked in one log entry. A root with a day-old backup at full load would need gigabytes. It should be merged as a stream.
-- `as_it_stands` reads are refused too while a debit is in suspense.
+- A neighbour that runs 0.4.0 states no [totals](wide-disasters.md#comparing-each-link), so a difference on its link shows only at the next settlement.
+- All the evidence is on the heap, and is [booked in one log entry](bugs/rebuild-is-one-entry.md).
 - A rebuild could replace the confirming of a restored ledger, with its witnesses. It is kept, because it changes nothing at the neighbours, so a later disk can still be put back.
 
 ## Choices in the model
@@ -110,5 +109,5 @@ The outside check found that settlements were booked in order of hash, so a stat
 | Any two; any three | Whole or held | 0.7; 8.1 million |
 | All five | **Not finished:** no fault when it ran out of its 2 GB | 13.3 million |
 
-Not modelled: transfers, internal trades, EXPECTs and tags, a ledger that is wiped twice, amounts, suspense, and an instruction that is sent again.
+Not modelled: transfers, internal trades, EXPECTs and tags, a ledger that is wiped twice, amounts, suspense, and the scopes inside an institution. `resend.pml` has the requests that are sent again.
 An attempt that begins with READY (`AFTER_READY`) was modelled only after it was built, and had [a hole](bugs/forgotten-lock.md).

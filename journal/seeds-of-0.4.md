@@ -26,7 +26,7 @@ Random amounts almost never empty an account exactly, which the flat book's stal
 
 A fix shifts what its seed does, so only a built test shows that a cause is gone. The simulator's two fixes have none, and 107316 was placed by reading its trace.
 
-A driver that ran `LostBooks` alone seemed to replay a seed's lost books, and did not: `SeedRun` first draws once from those dice. Its 1,500 runs at `c27b09ff` failed once, with one party's cash 61 cents from what the judge expected. Two purchases had probably swapped sellers within the tolerance.
+A driver that ran `LostBooks` alone seemed to replay a seed's lost books, and did not: `SeedRun` first draws once from those dice. Its 1,500 runs at `c27b09ff` failed once, with one party's cash 61 cents from what the judge expected. Two purchases had probably swapped sellers within the tolerance. That run has not been replayed. The judge now takes each price from the seller that really matched, and `RebuildByNameTest.eachOfTwoPurchasesTakesThePriceOfTheSellerThatItHadMatched` scripts such a swap.
 
 ## The runs
 

@@ -14,8 +14,8 @@ A purchase's shares are booked when the alarms are cleared, and the move's refus
 
 ## Fix
 
-That refusal never binds the reference. The runbook says to send the move once more after `clear-alarms`.
+The move [waits for an operator](../quarantine.md#moves), who can approve it once its shares have come.
 
 ## Test
 
-`QuarantineTest.aMoveThatASettlementHasOvertakenCanBeSentOnceMore`.
+`QuarantineTest.aMoveThatASettlementHasOvertakenIsBookedOnTheOperatorsWord`.

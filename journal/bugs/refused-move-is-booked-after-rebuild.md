@@ -14,8 +14,12 @@ The refusal was lost, and the runbook said to send everything again.
 
 ## Fix
 
-The runbook now says to leave out what was refused. The ledger cannot tell such a move from one that was booked, since no neighbour saw either, and nothing records its place among the settlements. A desk that sends it anyway can still have it booked.
+The ledger cannot work out the first answer. "Refused, then the purchase settles" and "the purchase settles, then booked" leave the same backup, the same testimony and the same requests. So such a move [waits for an operator](../quarantine.md#moves), who asks its desk. A move that is short waits too, so no late copy acts after a refusal.
+
+The tester's script demands the right balance with no operator, and so cannot pass in both histories. Its replacement sends the same requests, demands that nothing is booked meanwhile, has the operator decide, and demands the same balance.
+
+**Still open:** a refused move is booked if it is sent again ahead of the request that had taken its funds, or only after `clear-alarms`. Both depart from the runbook.
 
 ## Test
 
-`RebuildTest.aMoveThatWasRefusedInTheLostSpanIsRefusedAgain` is expected to fail. A change to the runbook is no fix, so the bug is open, and the tester's script stands.
+`DoubtfulMovesTest` runs both histories. Its case of a move that is sent out of order is expected to fail.

@@ -14,8 +14,8 @@ The rebuild booked the sale first, and a move's first answer stands for ever.
 
 ## Fix
 
-Such a refusal that is given before the alarms are cleared does not bind the reference, and its text says so. It is still recorded, so that a batch which follows the move goes on. The cost is that a delayed copy of a move that was refused in that time can be booked.
+A move that is short before the alarms are cleared is not refused. It [waits for an operator](../quarantine.md#moves). A first fix made the refusal provisional, which let a late copy be booked after it.
 
 ## Test
 
-`QuarantineTest.aMoveThatASettlementHasOvertakenCanBeSentOnceMore`.
+`QuarantineTest.aMoveThatASettlementHasOvertakenIsBookedOnTheOperatorsWord`.

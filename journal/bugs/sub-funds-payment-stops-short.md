@@ -14,8 +14,10 @@ The posting reaches the institution with no seal of its own, and does not say wh
 
 ## Fix
 
-**Open.** To pass every such posting up would let the root book an internal payment, and show it the institution's internal trades. The posting must bear its scope, in the journal and in testimony. Until then the operator allocates the credit, and pays the receiver anew.
+To pass every such posting up would let the root book an internal payment, and show it the institution's internal trades. So a fund's posting now bears its scope: in the journal, in testimony and in `RESTATED`. A ledger passes up only what was decided above it.
+
+That costs two bytes for each of a fund's postings, and 0.4.0 cannot read a fund's export that has them. A posting that 0.4.0 made has no scope, and is held for the institution's operator as before.
 
 ## Test
 
-`RebuildSubFundTest` is an expected failure.
+`RebuildSubFundTest`, which also has a sub-fund that answers late, one that was rebuilt before, and a payment that must stay inside.

@@ -75,7 +75,7 @@ final class Applier {
       case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);
 
-      case Command.Recovering finding -> recover(finding);
+      case Command.Recovering finding -> recover(finding, timeMillis);
       case Command.Widen widen -> parts.parties.widen(widen);
       case Command.SyncTime sync ->
           parts.lag.syncs().note(sync.millis(), parts.context.nowMillis());
@@ -92,7 +92,7 @@ final class Applier {
     return result;
   }
 
-  private void recover(Command.Recovering finding) {
+  private void recover(Command.Recovering finding, long timeMillis) {
     boolean wasConfirming = parts.recovery.stage() == Recovery.Stage.CONFIRMING;
     boolean awaited = parts.recovery.awaitsParent();
     if (finding instanceof Rebuilding step) {
@@ -103,6 +103,7 @@ final class Applier {
     }
     if (wasConfirming && parts.recovery.isServing()) {
       parts.journal.noteLoss();
+      parts.precautions.outdateReleases(timeMillis);
     }
     if (awaited && !parts.recovery.awaitsParent()) {
       parts.reception.lostWork().endWhatWaited();

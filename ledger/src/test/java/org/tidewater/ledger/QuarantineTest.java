@@ -139,6 +139,18 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
+void norDoesTheReleaseThatFollowedAnEarlierLossOfTheSameBooks() {
+Reference purchase = instruct("one", byName(Side.RECEIVE, MAIN, null));
+backUp();
+loseAndSendAgain("beta");
+send(new Control.Hold(CLIENT, purchase, false, lookUp(purchase).standing().holdRevision()));
+
+loseAndSendAgain("beta");
+
+assertThat(lookUp(purchase).standing().held()).isTrue();
+}
+
+@Test
   void aRestoreIsNotTakenForTheRebuildBeforeIt() {
     rebuild("beta");
     net.apply("beta", new Command.Restored());

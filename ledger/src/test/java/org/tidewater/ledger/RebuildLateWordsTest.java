@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Command;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -77,7 +79,24 @@ class RebuildLateWordsTest extends RebuildFixture {
     assertThat(List.of(omnibus("M", "top", SHARE), omnibus("top", "low", SHARE))).containsOnly(60L);
   }
 
-  private void assertThatItsBuyerPays(Handle purchase) {
+  @Test
+@ExpectedToFail(value = "ran-on-root-drops-transfer", withExceptions = AssertionError.class)
+void aRootWhoseOldBooksRanOnTakesALostCustodiansWordOfADelivery() {
+Handle receipt = net.expect("gamma", SHARE, 10);
+net.run();
+net.buy("alpha", receipt);
+net.run();
+net.goBack("M", backups.get("M"));
+net.nowMillis += 20_000;
+net.apply("M", new Command.Tick());
+backups.put("M", net.ledgers.get("M").snapshot());
+
+rebuildAsFarAsPossible(List.of("M", "top", "gamma"));
+
+assertThat(omnibus("M", "top", SHARE)).isEqualTo(90);
+}
+
+private void assertThatItsBuyerPays(Handle purchase) {
     sendAgain(purchase);
     goOn("beta");
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -279,6 +280,17 @@ class RebuildTest extends RebuildFixture {
   }
 
   @Test
+@ExpectedToFail(value = "rebuild-is-one-entry", withExceptions = AssertionError.class)
+void noEntryOfARebuildGrowsWithWhatWasLost() {
+List<Long> work = new ArrayList<>();
+for (int round = 0; round < 2; round++) {
+for (int left = 100; left > 0; left--) { pay("beta", "gamma"); pay("gamma", "beta"); net.acknowledgeAll(); }
+rebuild("bank2"); work.add(net.ledgers.get("bank2").mostWorkOfAnEntry()); goOn("bank2"); }
+
+assertThat(work.getLast()).isEqualTo(work.getFirst());
+}
+
+@Test
   void booksThatNothingDoubtsAreNotRebuilt() {
     net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
 

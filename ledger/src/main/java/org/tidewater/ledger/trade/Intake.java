@@ -63,7 +63,7 @@ record Intake(
     archive.seed(request.entropy());
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
-      refusals.note(request, refused);
+      refusals.note(request, refused); lostWork.noteRefusal(request.order(), refused.reason());
     }
     return result;
   }
@@ -136,7 +136,7 @@ record Intake(
     if (stopped) {
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
     }
-    hold = context.isInQuarantine() ? hold.afterLoss() : hold;
+    hold = context.isInQuarantine() ? hold.afterLoss(context.nowMillis()) : hold;
     if (order.byName() != null) {
       return parties.arrivals().startByName(request, hold, 0);
     }

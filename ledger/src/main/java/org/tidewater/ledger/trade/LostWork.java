@@ -59,7 +59,10 @@ public final class LostWork {
     return context.isInQuarantine() && searches.areNeeded();
   }
 
-  Traces traces() {
+  /** One that is too late now may have had funds locked in the lost span. */
+void noteRefusal(Order order, Refusal reason) { if (context.isInQuarantine() && order instanceof Order.Settle && !reason.putsOff()) { suspense.moves().note(order); } }
+
+Traces traces() {
     return traces;
   }
 

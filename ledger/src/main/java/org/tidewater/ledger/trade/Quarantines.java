@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.oversight.Proposals;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,20 +46,20 @@ public final class Quarantines {
   }
 
   /** By clearing the alarms an operator says that the desks have sent everything again. */
-  Result clearAlarms(Revision seen) {
+  Result clearAlarms(Revision seen, Proposals proposals) {
     Revision before = context.alarmRevision();
     boolean wasInQuarantine = context.isInQuarantine();
     Result result = context.clearAlarms(seen);
     if (!context.alarmRevision().equals(before)) {
-      lift();
-    }
+      lift(DoubtfulMoves.competingWith(proposals.waiting("", context.nowMillis())
+.filter(one -> wasInQuarantine && one.request() instanceof Command.Instruct).map(one -> ((Command.Instruct) one.request()).order()))); }
     if (wasInQuarantine && !context.isInQuarantine()) {
       moves.endQuarantine();
     }
     return result;
   }
 
-  private void lift() {
+  private void lift(Predicate<Order.Settle> competesWithAMove) {
     List<PartyRow> rows =
         PartyTable.oldestFirst(
             parties.table().rows(), row -> row.quarantine() == Quarantine.IN_FORCE);
@@ -68,7 +70,7 @@ public final class Quarantines {
         row.setHold(row.hold().heldBy(Subtree.WHOLE));
       } else if ((row.awaitsMatch() || !row.isByName()) && mayBeACopy.test(row.order())) {
         row.setHold(row.hold().asLookAlike());
-      }
+      } else if (!row.hold().isHeld() && competesWithAMove.test(row.order())) { row.setHold(row.hold().doubtedBy(Subtree.WHOLE)); }
       row.become(Quarantine.NONE);
       if (lostWork.isHalfFound(row) && rivals.wasNeverReleased(row)) {
         rivals.ruleOut(row);
