@@ -8,6 +8,8 @@ Testers of `f7c1955e` and `b854aa46` left these. They come from reading the code
 | Files | Seen once: after a failover, a first upload calls its own rows `sent_before` |
 | Files | A sese.023 can pass with another firm's BIC beside a name |
 | Privacy | A custodian's rebuild makes each fund reopen its doors in a run of its own, which would count the funds |
+| Rebuilds | A move that was refused as `unknown_account` is booked, if the lost accounts are opened before it is sent again |
+| Rebuilds | A trader can reject a move that is in doubt, though only an operator can approve it |
 | Rebuilds | Seen: a rebuilt fund with a debit in suspense shows a new purchase as waiting for the other side |
 | Recovery | `recover` from a folder that missed a `replace` may not shut that successor out |
 | Commands | `certificate revoke --superseded` and `upgrade --cancel` overlook a silent replica |

@@ -1,5 +1,11 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Grant;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -148,6 +154,20 @@ send(new Control.Hold(CLIENT, purchase, false, lookUp(purchase).standing().holdR
 loseAndSendAgain("beta");
 
 assertThat(lookUp(purchase).standing().held()).isTrue();
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {true, false})
+void norCanADeskLiftItByLookingTheRevisionUp(boolean beginsOnHold) {
+Grant desk = new Grant(new CredentialName("desk"), new ClientId("desk"), Rights.TRADER, new Subtree(new AccountPath("fund")), "1".repeat(64));
+Reference purchase = new Reference("one");
+Order order = byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.NONE, beginsOnHold);
+rebuild("beta");
+net.apply("beta", new Access.Issue(desk));
+net.apply("beta", new Access.Signed(desk, new Command.Instruct(desk.client(), purchase, order, net.drawSecret())));
+
+assertThat(net.apply("beta", new Access.Signed(desk, new Control.Hold(desk.client(), purchase, false))))
+.isEqualTo(new Result.Refused(Refusal.HELD_FROM_ABOVE, Field.NONE));
 }
 
 @Test

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Subtree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -127,11 +128,12 @@ record Intake(
       return amendments.replace(request, credentials.subtreeOf(request.client()), stopped);
     }
     HoldState hold = HoldState.NEVER_HELD;
-    if (order.held()) {
-      hold = hold.heldBy(credentials.subtreeOf(request.client()));
+    // A desk's script may look the revision up, and so repeat a release as if it were new.
+Subtree holder = context.isInQuarantine() ? Subtree.WHOLE : credentials.subtreeOf(request.client());
+if (order.held()) { hold = hold.heldBy(holder);
     } else if (context.isInQuarantine() || lostWork.traces().of(request) != null) {
       // It may be an old one that is sent again, and whose cancel was lost.
-      hold = hold.doubtedBy(credentials.subtreeOf(request.client()));
+      hold = hold.doubtedBy(holder);
     }
     if (stopped) {
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
