@@ -56,7 +56,8 @@ record PartsInRebuild(Parts parts) implements Workings {
   @Override
   public void startAfresh(long timeMillis) {
     parts.journal.noteLossUntil(timeMillis);
-    parts.precautions.take(); parts.precautions.outdateReleases(timeMillis);
+    parts.precautions.take();
+    parts.precautions.outdateReleases(timeMillis);
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
   }

@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Control;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -11,12 +9,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -95,58 +95,67 @@ class DoubtfulMovesTest extends RebuildFixture {
   }
 
   @Test
-void oneWaitsIfAPurchaseThatIsNowTooLateMayHaveHadItsFundsLocked() {
-Handle sale = net.sell("alpha", 101, 950);
-Handle purchase = net.buy("beta", sale);
-net.pass(70_000);
-rebuild("beta");
-assertThat(sendAgain(purchase)).isInstanceOf(Result.Refused.class);
+  void oneWaitsIfAPurchaseThatIsNowTooLateMayHaveHadItsFundsLocked() {
+    Handle sale = net.sell("alpha", 101, 950);
+    Handle purchase = net.buy("beta", sale);
+    net.pass(70_000);
+    rebuild("beta");
+    assertThat(sendAgain(purchase)).isInstanceOf(Result.Refused.class);
 
-assertThat(net.apply("beta", move("beaten", EURO, 100))).isEqualTo(IN_DOUBT);
-}
+    assertThat(net.apply("beta", move("beaten", EURO, 100))).isEqualTo(IN_DOUBT);
+  }
 
-@Test
-void noReleasedInstructionTakesTheFundsOfOneThatWaits() {
-rebuild("beta");
-Handle purchase = trade("beta", 40, 400);
-Command.Instruct away = move("away", EURO, 1_000);
-net.apply("beta", away);
-net.apply("beta", new Control.Hold(TestNetwork.CLIENT, purchase.first.reference(), false));
+  @Test
+  void noReleasedInstructionTakesTheFundsOfOneThatWaits() {
+    rebuild("beta");
+    Handle purchase = trade("beta", 40, 400);
+    Command.Instruct away = move("away", EURO, 1_000);
+    net.apply("beta", away);
+    net.apply("beta", new Control.Hold(TestNetwork.CLIENT, purchase.first.reference(), false));
 
-goOn("beta");
-net.pass(10_000);
+    goOn("beta");
+    net.pass(10_000);
 
-assertThat(decideMove("beta", away.reference(), true)).isEqualTo(Result.DONE);
-}
+    assertThat(decideMove("beta", away.reference(), true)).isEqualTo(Result.DONE);
+  }
 
-@Test
-@ExpectedToFail(value = "refused-move-is-booked-after-rebuild", withExceptions = AssertionError.class)
-void oneIsNotBookedIfItIsSentAheadOfTheMoveThatHadBeatenIt() {
-net.apply("beta", move("winner", EURO, 600));
-net.apply("beta", move("loser", EURO, 600));
-rebuild("beta");
+  @Test
+  @ExpectedToFail(
+      value = "refused-move-is-booked-after-rebuild",
+      withExceptions = AssertionError.class)
+  void oneIsNotBookedIfItIsSentAheadOfTheMoveThatHadBeatenIt() {
+    net.apply("beta", move("winner", EURO, 600));
+    net.apply("beta", move("loser", EURO, 600));
+    rebuild("beta");
 
-assertThat(net.apply("beta", move("loser", EURO, 600))).isInstanceOf(Result.Refused.class);
-}
+    assertThat(net.apply("beta", move("loser", EURO, 600))).isInstanceOf(Result.Refused.class);
+  }
 
-@Test
-@ExpectedToFail(value = "moves-there-and-back-cannot-be-approved", withExceptions = AssertionError.class)
-void twoThatFundEachOtherCanBeApproved() {
-Command.Instruct out = move("out", EURO, 1_000);
-Command.Instruct back = new Command.Instruct(TestNetwork.CLIENT, new Reference("back"), new Order.Move(OTHER, TestNetwork.MAIN, new Leg(EURO, new Amount(400))), null);
-List.of(out, back).forEach(one -> net.apply("beta", one));
-Handle purchase = trade("beta", 40, 400);
-rebuild("beta");
-List.of(out, back).forEach(one -> net.apply("beta", one));
-sendAgain(purchase);
-goOn("beta");
+  @Test
+  @ExpectedToFail(
+      value = "moves-there-and-back-cannot-be-approved",
+      withExceptions = AssertionError.class)
+  void twoThatFundEachOtherCanBeApproved() {
+    Command.Instruct out = move("out", EURO, 1_000);
+    Command.Instruct back =
+        new Command.Instruct(
+            TestNetwork.CLIENT,
+            new Reference("back"),
+            new Order.Move(OTHER, TestNetwork.MAIN, new Leg(EURO, new Amount(400))),
+            null);
+    List.of(out, back).forEach(one -> net.apply("beta", one));
+    Handle purchase = trade("beta", 40, 400);
+    rebuild("beta");
+    List.of(out, back).forEach(one -> net.apply("beta", one));
+    sendAgain(purchase);
+    goOn("beta");
 
-List.of(out, back).forEach(one -> decideMove("beta", one.reference(), true));
+    List.of(out, back).forEach(one -> decideMove("beta", one.reference(), true));
 
-assertThat(net.balance("beta", EURO)).isZero();
-}
+    assertThat(net.balance("beta", EURO)).isZero();
+  }
 
-@Test
+  @Test
   void noTraderCanApproveIt() {
     rebuild("beta");
     net.apply("beta", early);

@@ -1,11 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Access;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.Grant;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -22,13 +16,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
@@ -36,10 +34,12 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
@@ -145,32 +145,43 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
-void norDoesTheReleaseThatFollowedAnEarlierLossOfTheSameBooks() {
-Reference purchase = instruct("one", byName(Side.RECEIVE, MAIN, null));
-backUp();
-loseAndSendAgain("beta");
-send(new Control.Hold(CLIENT, purchase, false, lookUp(purchase).standing().holdRevision()));
+  void norDoesTheReleaseThatFollowedAnEarlierLossOfTheSameBooks() {
+    Reference purchase = instruct("one", byName(Side.RECEIVE, MAIN, null));
+    backUp();
+    loseAndSendAgain("beta");
+    send(new Control.Hold(CLIENT, purchase, false, lookUp(purchase).standing().holdRevision()));
 
-loseAndSendAgain("beta");
+    loseAndSendAgain("beta");
 
-assertThat(lookUp(purchase).standing().held()).isTrue();
-}
+    assertThat(lookUp(purchase).standing().held()).isTrue();
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void norCanADeskLiftItByLookingTheRevisionUp(boolean beginsOnHold) {
-Grant desk = new Grant(new CredentialName("desk"), new ClientId("desk"), Rights.TRADER, new Subtree(new AccountPath("fund")), "1".repeat(64));
-Reference purchase = new Reference("one");
-Order order = byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.NONE, beginsOnHold);
-rebuild("beta");
-net.apply("beta", new Access.Issue(desk));
-net.apply("beta", new Access.Signed(desk, new Command.Instruct(desk.client(), purchase, order, net.drawSecret())));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norCanADeskLiftItByLookingTheRevisionUp(boolean beginsOnHold) {
+    Grant desk =
+        new Grant(
+            new CredentialName("desk"),
+            new ClientId("desk"),
+            Rights.TRADER,
+            new Subtree(new AccountPath("fund")),
+            "1".repeat(64));
+    Reference purchase = new Reference("one");
+    Order order = byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.NONE, beginsOnHold);
+    rebuild("beta");
+    net.apply("beta", new Access.Issue(desk));
+    net.apply(
+        "beta",
+        new Access.Signed(
+            desk, new Command.Instruct(desk.client(), purchase, order, net.drawSecret())));
 
-assertThat(net.apply("beta", new Access.Signed(desk, new Control.Hold(desk.client(), purchase, false))))
-.isEqualTo(new Result.Refused(Refusal.HELD_FROM_ABOVE, Field.NONE));
-}
+    assertThat(
+            net.apply(
+                "beta", new Access.Signed(desk, new Control.Hold(desk.client(), purchase, false))))
+        .isEqualTo(new Result.Refused(Refusal.HELD_FROM_ABOVE, Field.NONE));
+  }
 
-@Test
+  @Test
   void aRestoreIsNotTakenForTheRebuildBeforeIt() {
     rebuild("beta");
     net.apply("beta", new Command.Restored());

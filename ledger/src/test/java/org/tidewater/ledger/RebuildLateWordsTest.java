@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Command;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -9,8 +7,10 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
@@ -80,23 +80,23 @@ class RebuildLateWordsTest extends RebuildFixture {
   }
 
   @Test
-@ExpectedToFail(value = "ran-on-root-drops-transfer", withExceptions = AssertionError.class)
-void aRootWhoseOldBooksRanOnTakesALostCustodiansWordOfADelivery() {
-Handle receipt = net.expect("gamma", SHARE, 10);
-net.run();
-net.buy("alpha", receipt);
-net.run();
-net.goBack("M", backups.get("M"));
-net.nowMillis += 20_000;
-net.apply("M", new Command.Tick());
-backups.put("M", net.ledgers.get("M").snapshot());
+  @ExpectedToFail(value = "ran-on-root-drops-transfer", withExceptions = AssertionError.class)
+  void aRootWhoseOldBooksRanOnTakesALostCustodiansWordOfADelivery() {
+    Handle receipt = net.expect("gamma", SHARE, 10);
+    net.run();
+    net.buy("alpha", receipt);
+    net.run();
+    net.goBack("M", backups.get("M"));
+    net.nowMillis += 20_000;
+    net.apply("M", new Command.Tick());
+    backups.put("M", net.ledgers.get("M").snapshot());
 
-rebuildAsFarAsPossible(List.of("M", "top", "gamma"));
+    rebuildAsFarAsPossible(List.of("M", "top", "gamma"));
 
-assertThat(omnibus("M", "top", SHARE)).isEqualTo(90);
-}
+    assertThat(omnibus("M", "top", SHARE)).isEqualTo(90);
+  }
 
-private void assertThatItsBuyerPays(Handle purchase) {
+  private void assertThatItsBuyerPays(Handle purchase) {
     sendAgain(purchase);
     goOn("beta");
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);

@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -11,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
@@ -280,17 +280,24 @@ class RebuildTest extends RebuildFixture {
   }
 
   @Test
-@ExpectedToFail(value = "rebuild-is-one-entry", withExceptions = AssertionError.class)
-void noEntryOfARebuildGrowsWithWhatWasLost() {
-List<Long> work = new ArrayList<>();
-for (int round = 0; round < 2; round++) {
-for (int left = 100; left > 0; left--) { pay("beta", "gamma"); pay("gamma", "beta"); net.acknowledgeAll(); }
-rebuild("bank2"); work.add(net.ledgers.get("bank2").mostWorkOfAnEntry()); goOn("bank2"); }
+  @ExpectedToFail(value = "rebuild-is-one-entry", withExceptions = AssertionError.class)
+  void noEntryOfARebuildGrowsWithWhatWasLost() {
+    List<Long> work = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      for (int left = 100; left > 0; left--) {
+        pay("beta", "gamma");
+        pay("gamma", "beta");
+        net.acknowledgeAll();
+      }
+      rebuild("bank2");
+      work.add(net.ledgers.get("bank2").mostWorkOfAnEntry());
+      goOn("bank2");
+    }
 
-assertThat(work.getLast()).isEqualTo(work.getFirst());
-}
+    assertThat(work.getLast()).isEqualTo(work.getFirst());
+  }
 
-@Test
+  @Test
   void booksThatNothingDoubtsAreNotRebuilt() {
     net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
 

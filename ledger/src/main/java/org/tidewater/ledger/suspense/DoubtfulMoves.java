@@ -1,11 +1,11 @@
 package org.tidewater.ledger.suspense;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
@@ -97,13 +97,18 @@ public final class DoubtfulMoves {
   }
 
   /** Tells the instructions that pay from an account which one of these waiting moves needs. */
-public static Predicate<Order.Settle> competingWith(Stream<Order> waiting) {
-Set<Pocket> needed = new TreeSet<>(waiting.flatMap(move -> pocketsOf(debitOf(move))).toList());
-return order -> !needed.isEmpty() && pocketsOf(order.gives()).anyMatch(needed::contains); }
+  public static Predicate<Order.Settle> competingWith(Stream<Order> waiting) {
+    Set<Pocket> needed = new TreeSet<>(waiting.flatMap(move -> pocketsOf(debitOf(move))).toList());
+    return order -> !needed.isEmpty() && pocketsOf(order.gives()).anyMatch(needed::contains);
+  }
 
-private static Stream<Pocket> pocketsOf(@Nullable Split leg) { return leg == null ? Stream.empty() : leg.allocations().stream().map(share -> new Pocket(share.account(), leg.asset())); }
+  private static Stream<Pocket> pocketsOf(@Nullable Split leg) {
+    return leg == null
+        ? Stream.empty()
+        : leg.allocations().stream().map(share -> new Pocket(share.account(), leg.asset()));
+  }
 
-private static @Nullable Split debitOf(Order order) {
+  private static @Nullable Split debitOf(Order order) {
     return switch (order) {
       case Order.Move(AccountPath from, _, Leg leg) -> Split.of(leg.asset(), leg.amount(), from);
       case Order.Redeem(AccountPath from, Leg leg) -> Split.of(leg.asset(), leg.amount(), from);

@@ -48,10 +48,13 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   }
 
   /**
- * Its revision leaps, so that a release from before the loss can be told from a new one. It goes by the clock, since these books may have been restored before.
- */
-HoldState afterLoss(long timeMillis) { long era = Math.max(revision.number() / LEAP + 1, timeMillis / 1_000);
-return new HoldState(placedBy, new Revision(era * LEAP + changes()), cause); }
+   * Its revision leaps, so that a release from before the loss can be told from a new one. It goes
+   * by the clock, since these books may have been restored before.
+   */
+  HoldState afterLoss(long timeMillis) {
+    long era = Math.max(revision.number() / LEAP + 1, timeMillis / 1_000);
+    return new HoldState(placedBy, new Revision(era * LEAP + changes()), cause);
+  }
 
   boolean isLaterThanLossOf(Revision seen) {
     return !seen.equals(Revision.ANY) && seen.number() / LEAP < revision.number() / LEAP;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Subtree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -18,6 +17,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.protocol.value.HashLock;
@@ -64,7 +64,8 @@ record Intake(
     archive.seed(request.entropy());
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
-      refusals.note(request, refused); lostWork.noteRefusal(request.order(), refused.reason());
+      refusals.note(request, refused);
+      lostWork.noteRefusal(request.order(), refused.reason());
     }
     return result;
   }
@@ -129,8 +130,10 @@ record Intake(
     }
     HoldState hold = HoldState.NEVER_HELD;
     // A desk's script may look the revision up, and so repeat a release as if it were new.
-Subtree holder = context.isInQuarantine() ? Subtree.WHOLE : credentials.subtreeOf(request.client());
-if (order.held()) { hold = hold.heldBy(holder);
+    Subtree holder =
+        context.isInQuarantine() ? Subtree.WHOLE : credentials.subtreeOf(request.client());
+    if (order.held()) {
+      hold = hold.heldBy(holder);
     } else if (context.isInQuarantine() || lostWork.traces().of(request) != null) {
       // It may be an old one that is sent again, and whose cancel was lost.
       hold = hold.doubtedBy(holder);

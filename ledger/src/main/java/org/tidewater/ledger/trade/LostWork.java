@@ -60,9 +60,13 @@ public final class LostWork {
   }
 
   /** One that is too late now may have had funds locked in the lost span. */
-void noteRefusal(Order order, Refusal reason) { if (context.isInQuarantine() && order instanceof Order.Settle && !reason.putsOff()) { suspense.moves().note(order); } }
+  void noteRefusal(Order order, Refusal reason) {
+    if (context.isInQuarantine() && order instanceof Order.Settle && !reason.putsOff()) {
+      suspense.moves().note(order);
+    }
+  }
 
-Traces traces() {
+  Traces traces() {
     return traces;
   }
 

@@ -28,6 +28,8 @@ public final class Precautions {
     archive.resumeFromBackup();
   }
 
-/** Follows {@link #take}, with the time at which the ledger serves again. */
-public void outdateReleases(long timeMillis) { parties.holdAll(_ -> true, (hold, _) -> hold.afterLoss(timeMillis)); }
+  /** Follows {@link #take}, with the time at which the ledger serves again. */
+  public void outdateReleases(long timeMillis) {
+    parties.holdAll(_ -> true, (hold, _) -> hold.afterLoss(timeMillis));
+  }
 }

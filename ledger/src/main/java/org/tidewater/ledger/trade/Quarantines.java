@@ -1,16 +1,16 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.oversight.Proposals;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.suspense.DoubtfulMoves;
 
 /**
@@ -51,8 +51,13 @@ public final class Quarantines {
     boolean wasInQuarantine = context.isInQuarantine();
     Result result = context.clearAlarms(seen);
     if (!context.alarmRevision().equals(before)) {
-      lift(DoubtfulMoves.competingWith(proposals.waiting("", context.nowMillis())
-.filter(one -> wasInQuarantine && one.request() instanceof Command.Instruct).map(one -> ((Command.Instruct) one.request()).order()))); }
+      lift(
+          DoubtfulMoves.competingWith(
+              proposals
+                  .waiting("", context.nowMillis())
+                  .filter(one -> wasInQuarantine && one.request() instanceof Command.Instruct)
+                  .map(one -> ((Command.Instruct) one.request()).order())));
+    }
     if (wasInQuarantine && !context.isInQuarantine()) {
       moves.endQuarantine();
     }
@@ -70,7 +75,9 @@ public final class Quarantines {
         row.setHold(row.hold().heldBy(Subtree.WHOLE));
       } else if ((row.awaitsMatch() || !row.isByName()) && mayBeACopy.test(row.order())) {
         row.setHold(row.hold().asLookAlike());
-      } else if (!row.hold().isHeld() && competesWithAMove.test(row.order())) { row.setHold(row.hold().doubtedBy(Subtree.WHOLE)); }
+      } else if (!row.hold().isHeld() && competesWithAMove.test(row.order())) {
+        row.setHold(row.hold().doubtedBy(Subtree.WHOLE));
+      }
       row.become(Quarantine.NONE);
       if (lostWork.isHalfFound(row) && rivals.wasNeverReleased(row)) {
         rivals.ruleOut(row);
