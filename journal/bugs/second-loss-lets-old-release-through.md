@@ -14,7 +14,7 @@ The revision leapt by a fixed step, so both rebuilds gave the same one.
 
 ## Fix
 
-It leaps to a number taken from the clock. That costs nothing. Two restores that need no rebuild have not been tried, and may still share a number, since the entry that confirms one can bear the old time.
+It leaps to a number taken from the clock. That costs nothing. **Still open, by reading:** two restores that need no rebuild can share a number, since the entry that confirms one bears the old time.
 
 ## Test
 
