@@ -76,19 +76,24 @@ class AbsentRefereeTest extends KeptNetwork {
   }
 
   @Test
-  void uncoveredDisksDoNotHideWhatWasConfirmedWithNoGrant() {
+  void uncoveredDisksDoNotHideWhatWasConfirmedWithNoGrantThoughTheOtherParentCrashes() {
+    Runnable rollBack = coverSellerWithNoGrant();
     keeper.cutOff.add(SELLER);
-    await(SELLER, State.UNCOVERED);
-    rig.drop = frame -> isBetween(frame, SELLER, RESERVE);
-    Runnable rollBack = snapshot(SELLER);
-    keeper.cutOff.clear();
-    await(SELLER, State.COVERED);
-    open(SELLER, "confirmed");
-    keeper.cutOff.add(SELLER);
+    restart(CSD);
     rollBack.run();
     rig.drop = _ -> false;
 
     await(SELLER, State.HALTED);
+  }
+
+  @Test
+  void aKeeperThatPausesMeanwhileCostsOnlyItsPause() {
+    var _ = coverSellerWithNoGrant();
+    keeper.cutOff.add(SELLER);
+    rig.run(4_000);
+    keeper.cutOff.clear();
+
+    open(SELLER, "served");
   }
 
   @Test

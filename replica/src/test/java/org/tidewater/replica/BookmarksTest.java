@@ -215,4 +215,15 @@ class BookmarksTest extends KeptNetwork {
         .noneMatch(
             frame -> frame.from().ledger().equals(SELLER) && frame.is(LinkFrame.Place.class));
   }
+
+  @Test
+  void aBookmarkOutlivesTheLeaderThatTookIt() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "confirmed");
+    rig.leader(CSD).kill();
+    emptyKeeper();
+    rollBack.run();
+
+    assertHalts(SELLER);
+  }
 }

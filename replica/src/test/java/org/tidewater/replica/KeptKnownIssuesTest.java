@@ -51,4 +51,22 @@ class KeptKnownIssuesTest extends KeptNetwork {
 
     await(SELLER, State.COVERED);
   }
+
+  @Test
+  @ExpectedToFail(value = "old-disks-take-grant-from-right-ones", withExceptions = AssertionError.class)
+  void rightDisksServeAfterOldOnesHaveBeenGrantedATurn() {
+    Runnable rollBack = coverSellerWithNoGrant();
+    List<Machine> group = rig.group(SELLER);
+    List<MemoryDisk> right = group.stream().map(machine -> machine.disk).toList();
+    keeper.cutOff.add(SELLER);
+    rollBack.run();
+    rig.drop = frame -> group.contains(frame.from()) && frame.to().ledger().equals(Rig.CSD);
+    rig.run(10_000);
+
+    group.forEach(machine -> machine.restartWith(right.get(group.indexOf(machine))));
+    keeper.cutOff.clear();
+    rig.drop = _ -> false;
+
+    assertHas(SELLER, "confirmed");
+  }
 }

@@ -88,6 +88,18 @@ abstract class KeptNetwork {
     return third;
   }
 
+  /** The referee stays cut off. Returns what puts the machines back to when it was uncovered. */
+  Runnable coverSellerWithNoGrant() {
+    keeper.cutOff.add(Rig.SELLER);
+    await(Rig.SELLER, State.UNCOVERED);
+    rig.drop = frame -> frame.from().ledger().equals(Rig.SELLER) && frame.to().ledger().equals(Rig.RESERVE);
+    Runnable rollBack = snapshot(Rig.SELLER);
+    keeper.cutOff.clear();
+    await(Rig.SELLER, State.COVERED);
+    open(Rig.SELLER, "confirmed");
+    return rollBack;
+  }
+
   /** Returns what puts the machines back to this moment. */
   Runnable snapshot(LedgerName ledger) {
     rig.run(2_000);
