@@ -27,7 +27,7 @@ Only the last was built.
 | Wait for a logged tag, as an uncovered ledger does | Each write waits up to 200 ms. An idle network of 667 ledgers would log 10,000 entries a second |
 | Send a mark only after a write | The parent sees each local write |
 | Have the parent log all its children's marks on each beat | It survives the parent's crash at the same instant. But no hub is ever idle, and each answer waits for a second commit |
-| **A sealed mark every 50 ms, held in memory, and logged when the child falls silent** | Chosen. A child that runs replaces a lost one within a beat |
+| **A sealed mark every 50 ms, held in each replica's memory, and logged when the child falls silent** | Chosen. A child that runs replaces a lost one within a beat |
 
 The bookmark goes to the parent that is not the referee, where there is one, and to the referee while that one is silent. So an uncovered institution also has two witnesses.
 
@@ -36,7 +36,7 @@ The bookmark goes to the parent that is not the referee, where there is one, and
 | Case | What it may do | Why that is safe |
 |---|---|---|
 | It restarts whole, no disk shows a loss, and the keeper takes a run | Pass on claims and outcomes, and run timers | The run holds all that leaves. No client, new work or child's proof is taken, and the referee's answer still halts old books |
-| It was uncovered, its keeper returns, and it has a second parent | Cover itself, and serve clients | Uncovered disks can start without the keeper, but not without that parent, whose bookmark shows what they lack |
+| It was uncovered, its keeper returns, and it has a second parent | Cover itself, and serve clients | Uncovered disks can start without the keeper, but not without that parent, which then logs each bookmark before it answers |
 | The same, with one parent | Nothing new for clients | See below |
 
 With one parent, a write would be known to the disks and the keeper, and a start would ask the disks and the referee. Once the disks go back, the two share no witness. The model finds this (`WITHOUT=NO_GRANT_WAITS`).
@@ -48,13 +48,14 @@ Every start could ask the keeper instead. But a ledger that had lost its keeper 
 - We meant to send bookmarks at level 2. No ledger announces that level outside its institution, so that it can still go back to 0.4.0. A leader now asks with a frame that 0.4.0 takes for a glance at its tag.
 - Restored books were to overwrite the bookmark at once. The right disks, tried later, would then have halted. Only proved books place one, and an accepted loss begins a new **era**, which voids the older ones.
 - A position alone can match by chance, since old disks use their terms again. A bookmark therefore has the log's time too.
+- At first only the parent's leader held a bookmark. A tester [lost work](bugs/parents-leader-forgets-bookmark.md) by crashing that one process, [in two ways](bugs/covered-without-referee-loses-moves.md).
 - The first model let every party come and go and the ledger restart for ever, and passed 25 million states. One restart shows all four faults, and the whole search has 2.3 million.
 
 ## What no rule can notice
 
 If every party that knew of a write goes back or forgets, all that is left is the same as if it had never been made. That now takes the machines and the keeper, and one of these:
 
-- The parent that held the bookmark goes back too, or its leader dies within 250 ms of the ledger. The tags still bound the loss to 5 s if the referee has not gone back.
+- The parent that held the bookmark goes back too, or every replica of it that had the bookmark dies within 250 ms of the ledger. The tags still bound the loss to 5 s if the referee has not gone back.
 - No parent had answered for 500 ms when the write was confirmed, or they all run 0.4.0. A covered ledger goes on with its keeper alone, since one parent's outage would otherwise stop every client below it.
 
 ## What it costs

@@ -169,7 +169,8 @@ final class HostedReplica {
   /** A visit to a replica that has gone cold costs more than most of its frames do. */
   private void wakeFor(Envelope envelope) {
     switch (envelope.frame()) {
-      case LinkFrame.Messages work -> wakeForWork(work.messages().size());
+      case Frame.Peer(_, PeerMessage.Bookmarked _) -> {}
+ case LinkFrame.Messages work -> wakeForWork(work.messages().size());
       case Frame.Peer(_, PeerMessage.Digest report)
           when member.crossCheck().agreesWith(report) -> {}
       case Frame.Peer(_, PeerMessage message) when leadsUpToCommit(envelope.replica(), message) ->
@@ -257,7 +258,7 @@ final class HostedReplica {
       case PeerMessage.Raft _,
           PeerMessage.Check _,
           PeerMessage.OnDisk _,
-          PeerMessage.Cleared _,
+          PeerMessage.Cleared _, PeerMessage.Bookmarked _,
           PeerMessage.Digest _,
           PeerMessage.CopyRequest _,
           PeerMessage.CopyPart _,

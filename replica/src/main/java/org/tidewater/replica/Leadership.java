@@ -119,7 +119,7 @@ final class Leadership {
     this.handover = new Handover(raft);
     this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
     this.referee = new Referee(member, barriers, entries::log);
-    this.childBookmarks = new ChildBookmarks(ledger.recovery(), entries::log);
+    this.childBookmarks = new ChildBookmarks(member, entries::log);
     this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports().observer());
     this.stand = new WitnessStand(member, links, uplink, entries::log, loop.ports(), wake);
     uplink.carriers().keySet().forEach(this::watch);
@@ -242,7 +242,7 @@ final class Leadership {
       links.to(neighbour).reply(replica, new LinkFrame.Placed(0, Bookmark.NONE));
       return;
     } else if (frame instanceof LinkFrame.Place place) {
-      links.to(neighbour).reply(replica, childBookmarks.answer(neighbour, place, nowMillis));
+      childBookmarks.receive(neighbour, place, answer -> links.to(neighbour).reply(replica, answer), nowMillis);
       return;
     } else if (frame instanceof LinkFrame.Swap swap && swap.isGlance()) {
       var answer =

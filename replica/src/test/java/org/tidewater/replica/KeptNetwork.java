@@ -40,6 +40,10 @@ abstract class KeptNetwork {
   void assertHas(LedgerName ledger, String... accounts) {
     await(ledger, State.COVERED);
     rig.assertAgreed(ledger);
+ assertReads(ledger, accounts);
+ }
+
+ void assertReads(LedgerName ledger, String... accounts) {
     List<AccountPath> found =
         Rig.valueOf(rig.read(rig.leader(ledger), books -> books.accounts(null, null, 10_000)));
     assertThat(found).map(AccountPath::value).contains(accounts);

@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import org.tidewater.ledger.operate.Protection;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Bookmark;
@@ -24,6 +25,7 @@ final class BookmarkLine {
   private final LinkEnd end;
   private final RandomGenerator nonces;
   private final Sealer sealer;
+ private final Protection protection;
   private LinkFrame.@Nullable Place question;
   private long askedMillis = NEVER;
   private long callMillis = NEVER;
@@ -34,7 +36,8 @@ final class BookmarkLine {
   private Bookmark held = Bookmark.NONE;
   private @Nullable Reached reached;
 
-  BookmarkLine(LinkEnd end, RandomGenerator nonces, Sealer sealer) {
+  BookmarkLine(LinkEnd end, RandomGenerator nonces, Sealer sealer, Protection protection) {
+ this.protection = protection;
     this.end = end;
     this.nonces = nonces;
     this.sealer = sealer;
@@ -49,8 +52,10 @@ final class BookmarkLine {
     if (question != null) {
       return;
     }
-    question =
-        new LinkFrame.Place(nonces.nextLong() | 1, held, next == null ? held : next.seal(sealer));
+    // With no grant, a bookmark is all that keeps old disks from starting without the keeper.
+ boolean logged = protection.interim() != Protection.Interim.NOBODY;
+ question =
+        new LinkFrame.Place(nonces.nextLong() | 1, held, next == null ? held : next.seal(sealer), logged);
     askedMillis = nowMillis;
     callMillis = nowMillis;
     if (answeredMillis > nowMillis - PATIENCE_MILLIS) {

@@ -192,7 +192,7 @@ public final class OwnBookmarks {
   }
 
   private void openGate(long nowMillis) {
-    // With no grant, a bookmark is all that keeps old disks from starting without the keeper.
+    
     boolean doesWithout = recovery.protection().interim() == Protection.Interim.NOBODY;
     for (BookmarkLine line : lines) {
       member.gate().bookmark(indexAt(line));

@@ -57,6 +57,7 @@ public final class GroupMember {
   private final Confirmation confirmation;
   private final Copies copies;
   private final Gate gate;
+ private final HeldBookmarks childBookmarks;
   private final Departure departure;
   private final Books books;
   private final @Nullable KeeperLine keeper;
@@ -104,7 +105,8 @@ public final class GroupMember {
     Mark mark = host.marks().getOrDefault(config.name(), Mark.NONE);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
-    gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
+    childBookmarks = new HeldBookmarks(log);
+ gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
     departure = new Departure(context, log, gate, host.arrival(), observer, wake);
@@ -141,7 +143,8 @@ public final class GroupMember {
       case PeerMessage.Raft raft -> handle(peer, raft);
       case PeerMessage.Check check when fitness.isRunning() -> confirmation.receive(peer, check);
       case PeerMessage.OnDisk note when fitness.isRunning() -> confirmation.receive(peer, note);
-      case PeerMessage.Cleared news -> gate.receive(peer, news);
+      case PeerMessage.Bookmarked news when peer == raft().leader() -> childBookmarks.hold(news.child(), news.bookmark());
+ case PeerMessage.Cleared news -> gate.receive(peer, news);
       case PeerMessage.Digest report -> {
         crossCheck.receive(peer, report);
         if (report.disputed()) {
@@ -345,6 +348,14 @@ public final class GroupMember {
 
   public Departure departure() {
     return departure;
+  }
+
+  public HeldBookmarks childBookmarks() {
+    return childBookmarks;
+  }
+
+  public void sendToAll(PeerMessage message) {
+    IntStream.range(0, context.size()).filter(peer -> peer != self()).forEach(peer -> send(peer, message));
   }
 
   public Gate gate() {

@@ -78,8 +78,12 @@ public sealed interface LinkFrame extends Frame {
   /** The tag that the referee holds for the receiver. */
   record Swapped(long nonce, CoverTag held) implements LinkFrame {}
 
-  /** Asks a parent to replace the sender's bookmark, if that is {@code previous}. */
-  record Place(long nonce, Bookmark previous, Bookmark next) implements LinkFrame {
+  /**
+   * Asks a parent to replace the sender's bookmark, if that is {@code previous}.
+   *
+   * @param logged the parent must log it before it answers
+   */
+  record Place(long nonce, Bookmark previous, Bookmark next, boolean logged) implements LinkFrame {
     /**
      * Asks who leads. A release that holds bookmarks answers with {@link Placed}, and only then is
      * sent one. An earlier release takes this for a glance.

@@ -1,5 +1,6 @@
 package org.tidewater.replica.wire;
 
+import org.tidewater.ledger.command.Bookmark;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -44,6 +45,10 @@ final class PeerCodec {
         out.writeLong(m.digest());
       }
       case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
+      case PeerMessage.Bookmarked m -> {
+        m.child().write(out.writeByte(45));
+        m.bookmark().write(out);
+      }
       case PeerMessage.Cleared m when m.bookmarked() == 0 ->
           out.writeByte(43).writeLong(m.index()).writeBoolean(m.asks());
       case PeerMessage.Cleared m ->
@@ -222,7 +227,8 @@ final class PeerCodec {
               in.readInt(),
               Position.read(in),
               in.readLong());
-      case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
+      case 45 -> new PeerMessage.Bookmarked(LedgerName.read(in), Bookmark.read(in));
+ case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
       case 44 -> new PeerMessage.Cleared(in.readLong(), in.readLong(), in.readBoolean());
       case 42 -> new PeerMessage.OnDisk(Position.read(in));
       default -> throw new MalformedException("no such peer message: " + tag);

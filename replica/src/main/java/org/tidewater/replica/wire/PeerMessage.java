@@ -1,5 +1,6 @@
 package org.tidewater.replica.wire;
 
+import org.tidewater.ledger.command.Bookmark;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -205,6 +206,9 @@ public sealed interface PeerMessage {
    * @param asks an answer there is waiting for more
    */
   record Cleared(long index, long bookmarked, boolean asks) implements PeerMessage {}
+
+  /** A child's bookmark that the leader has just taken, for whoever leads next. */
+  record Bookmarked(LedgerName child, Bookmark bookmark) implements PeerMessage {}
 
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}
