@@ -19,6 +19,8 @@ a key that survives the disaster, and one command at three in the morning. Befor
 
 ## Writing behind
 
+This is 0.4.0. A keeper now also [syncs a shared log](keeper-syncs.md) before it answers.
+
 The loop only adds a record to a list. A second thread writes each 200 ms, or after 4 MiB, and syncs the four files that have waited longest.
 One operator's files are thus all synced in each round. A rig's keeper of 667 ledgers takes half a minute to get round, where syncing all each second would add 667 syncs a second
 to the disk that the replicas' logs wait for. That is safe, since a run that was open at a crash counts as broken anyway. Only a stop and a deletion need everything synced, and they wait for it.

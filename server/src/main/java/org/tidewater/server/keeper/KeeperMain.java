@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.server.node.NodeMain;
 
 /**
- * Runs a keeper as the whole process. Unlike a node it acknowledges from memory, so it has an
+ * Runs a keeper as the whole process. Unlike a node it has runs to close, so it has an
  * orderly stop, on SIGTERM. After any other end its open runs count as broken.
  */
 public final class KeeperMain {
