@@ -170,7 +170,7 @@ final class HostedReplica {
   private void wakeFor(Envelope envelope) {
     switch (envelope.frame()) {
       case Frame.Peer(_, PeerMessage.Bookmarked _) -> {}
- case LinkFrame.Messages work -> wakeForWork(work.messages().size());
+      case LinkFrame.Messages work -> wakeForWork(work.messages().size());
       case Frame.Peer(_, PeerMessage.Digest report)
           when member.crossCheck().agreesWith(report) -> {}
       case Frame.Peer(_, PeerMessage message) when leadsUpToCommit(envelope.replica(), message) ->
@@ -258,7 +258,8 @@ final class HostedReplica {
       case PeerMessage.Raft _,
           PeerMessage.Check _,
           PeerMessage.OnDisk _,
-          PeerMessage.Cleared _, PeerMessage.Bookmarked _,
+          PeerMessage.Cleared _,
+          PeerMessage.Bookmarked _,
           PeerMessage.Digest _,
           PeerMessage.CopyRequest _,
           PeerMessage.CopyPart _,

@@ -242,7 +242,8 @@ final class Leadership {
       links.to(neighbour).reply(replica, new LinkFrame.Placed(0, Bookmark.NONE));
       return;
     } else if (frame instanceof LinkFrame.Place place) {
-      childBookmarks.receive(neighbour, place, answer -> links.to(neighbour).reply(replica, answer), nowMillis);
+      childBookmarks.receive(
+          neighbour, place, answer -> links.to(neighbour).reply(replica, answer), nowMillis);
       return;
     } else if (frame instanceof LinkFrame.Swap swap && swap.isGlance()) {
       var answer =

@@ -156,8 +156,8 @@ class CoverTest extends KeptNetwork {
     open(SELLER, "served");
     rig.leader(SELLER).kill();
     open(SELLER, "still");
- assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
- assertReads(SELLER, "served", "still");
+    assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
+    assertReads(SELLER, "served", "still");
 
     wipe(SELLER);
     rig.group(RESERVE).forEach(Machine::start);

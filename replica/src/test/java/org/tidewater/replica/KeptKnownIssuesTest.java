@@ -53,7 +53,9 @@ class KeptKnownIssuesTest extends KeptNetwork {
   }
 
   @Test
-  @ExpectedToFail(value = "old-disks-take-grant-from-right-ones", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "old-disks-take-grant-from-right-ones",
+      withExceptions = AssertionError.class)
   void rightDisksServeAfterOldOnesHaveBeenGrantedATurn() {
     Runnable rollBack = coverSellerWithNoGrant();
     List<Machine> group = rig.group(SELLER);

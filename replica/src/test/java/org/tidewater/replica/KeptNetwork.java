@@ -40,10 +40,10 @@ abstract class KeptNetwork {
   void assertHas(LedgerName ledger, String... accounts) {
     await(ledger, State.COVERED);
     rig.assertAgreed(ledger);
- assertReads(ledger, accounts);
- }
+    assertReads(ledger, accounts);
+  }
 
- void assertReads(LedgerName ledger, String... accounts) {
+  void assertReads(LedgerName ledger, String... accounts) {
     List<AccountPath> found =
         Rig.valueOf(rig.read(rig.leader(ledger), books -> books.accounts(null, null, 10_000)));
     assertThat(found).map(AccountPath::value).contains(accounts);
@@ -96,7 +96,9 @@ abstract class KeptNetwork {
   Runnable coverSellerWithNoGrant() {
     keeper.cutOff.add(Rig.SELLER);
     await(Rig.SELLER, State.UNCOVERED);
-    rig.drop = frame -> frame.from().ledger().equals(Rig.SELLER) && frame.to().ledger().equals(Rig.RESERVE);
+    rig.drop =
+        frame ->
+            frame.from().ledger().equals(Rig.SELLER) && frame.to().ledger().equals(Rig.RESERVE);
     Runnable rollBack = snapshot(Rig.SELLER);
     keeper.cutOff.clear();
     await(Rig.SELLER, State.COVERED);

@@ -1,9 +1,9 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.ledger.operate.Protection;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Bookmark;
+import org.tidewater.ledger.operate.Protection;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.port.Sealer;
@@ -25,7 +25,7 @@ final class BookmarkLine {
   private final LinkEnd end;
   private final RandomGenerator nonces;
   private final Sealer sealer;
- private final Protection protection;
+  private final Protection protection;
   private LinkFrame.@Nullable Place question;
   private long askedMillis = NEVER;
   private long callMillis = NEVER;
@@ -37,7 +37,7 @@ final class BookmarkLine {
   private @Nullable Reached reached;
 
   BookmarkLine(LinkEnd end, RandomGenerator nonces, Sealer sealer, Protection protection) {
- this.protection = protection;
+    this.protection = protection;
     this.end = end;
     this.nonces = nonces;
     this.sealer = sealer;
@@ -53,9 +53,10 @@ final class BookmarkLine {
       return;
     }
     // With no grant, a bookmark is all that keeps old disks from starting without the keeper.
- boolean logged = protection.interim() != Protection.Interim.NOBODY;
- question =
-        new LinkFrame.Place(nonces.nextLong() | 1, held, next == null ? held : next.seal(sealer), logged);
+    boolean logged = protection.interim() != Protection.Interim.NOBODY;
+    question =
+        new LinkFrame.Place(
+            nonces.nextLong() | 1, held, next == null ? held : next.seal(sealer), logged);
     askedMillis = nowMillis;
     callMillis = nowMillis;
     if (answeredMillis > nowMillis - PATIENCE_MILLIS) {

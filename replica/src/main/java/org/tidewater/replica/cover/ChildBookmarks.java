@@ -1,19 +1,20 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.replica.wire.PeerMessage;
-import java.util.function.Consumer;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.Iterator;
-import java.util.Map;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.replica.wire.LinkFrame;
-import org.tidewater.ledger.command.Protecting;
-import org.tidewater.replica.member.HeldBookmarks;
-import org.tidewater.replica.member.GroupMember;
+import java.util.function.Consumer;
 import org.tidewater.ledger.command.Bookmark;
-import static java.util.Objects.requireNonNull;
+import org.tidewater.ledger.command.Protecting;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.member.HeldBookmarks;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
 
 /**
  * A leader's part in holding its children's bookmarks. It tells its followers of each. A child that
@@ -40,7 +41,8 @@ public final class ChildBookmarks {
     this.proposer = proposer;
   }
 
-  public void receive(LedgerName child, LinkFrame.Place place, Consumer<LinkFrame> reply, long nowMillis) {
+  public void receive(
+      LedgerName child, LinkFrame.Place place, Consumer<LinkFrame> reply, long nowMillis) {
     Runnable answer = () -> reply.accept(new LinkFrame.Placed(place.nonce(), held.of(child)));
     if (!held.of(child).equals(place.previous()) || place.previous().equals(place.next())) {
       answer.run();

@@ -11,6 +11,7 @@ import org.tidewater.replica.kept.Feed;
 final class Fence {
   private @Nullable Runnable waiting;
   private boolean asked;
+  private @Nullable Feed askedFeed;
   private long round;
   private long askedMillis;
 
@@ -34,7 +35,8 @@ final class Fence {
   }
 
   void askKeeper(Feed feed) {
-    round = asked ? round : feed.ask();
+    round = (asked && feed.equals(askedFeed)) ? round : feed.ask();
+    askedFeed = feed;
     asked = true;
     if (feed.hasAnswered(round)) {
       pass();
@@ -51,6 +53,7 @@ final class Fence {
   /** For the cash root, which has no referee. A lease would outlast a clock that stood still. */
   void askDepository(Presence depository, long nowMillis) {
     askedMillis = asked ? askedMillis : nowMillis;
+    askedFeed = null;
     asked = true;
     if (depository.isHeardSince(askedMillis, nowMillis)) {
       pass();

@@ -34,7 +34,12 @@ record Lines(
             : ledger.config().neighbours().stream()
                 .filter(ledger.config()::trusts)
                 .sorted(Comparator.comparing(parent -> parent.equals(above)))
-                .map(parent -> new BookmarkLine(links.to(parent), uplink.noncesFor(parent), sealer, ledger.recovery().protection()))
+                .map(parent ->
+                    new BookmarkLine(
+                        links.to(parent),
+                        uplink.noncesFor(parent),
+                        sealer,
+                        ledger.recovery().protection()))
                 .toList();
     return new Lines(
         above == null ? null : new RefereeLine(links.to(above), uplink.noncesFor(above)),

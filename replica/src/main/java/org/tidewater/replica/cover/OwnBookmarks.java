@@ -192,7 +192,7 @@ public final class OwnBookmarks {
   }
 
   private void openGate(long nowMillis) {
-    
+
     boolean doesWithout = recovery.protection().interim() == Protection.Interim.NOBODY;
     for (BookmarkLine line : lines) {
       member.gate().bookmark(indexAt(line));

@@ -465,7 +465,9 @@ public final class Turns {
   boolean isUncovering() {
     return turnByMillis != NEVER
         && protection.isCovered()
-        && (referee == null || (start == Start.DONE && protection.isGranted()) || protection.interim() != Protection.Interim.NOBODY)
+        && (referee == null
+            || (start == Start.DONE && protection.isGranted())
+            || protection.interim() != Protection.Interim.NOBODY)
         && !vouched;
   }
 

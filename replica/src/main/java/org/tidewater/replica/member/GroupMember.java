@@ -57,7 +57,7 @@ public final class GroupMember {
   private final Confirmation confirmation;
   private final Copies copies;
   private final Gate gate;
- private final HeldBookmarks childBookmarks;
+  private final HeldBookmarks childBookmarks;
   private final Departure departure;
   private final Books books;
   private final @Nullable KeeperLine keeper;
@@ -106,7 +106,7 @@ public final class GroupMember {
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
     childBookmarks = new HeldBookmarks(log);
- gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
+    gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
     departure = new Departure(context, log, gate, host.arrival(), observer, wake);
@@ -143,8 +143,9 @@ public final class GroupMember {
       case PeerMessage.Raft raft -> handle(peer, raft);
       case PeerMessage.Check check when fitness.isRunning() -> confirmation.receive(peer, check);
       case PeerMessage.OnDisk note when fitness.isRunning() -> confirmation.receive(peer, note);
-      case PeerMessage.Bookmarked news when peer == raft().leader() -> childBookmarks.hold(news.child(), news.bookmark());
- case PeerMessage.Cleared news -> gate.receive(peer, news);
+      case PeerMessage.Bookmarked news when peer == raft().leader() ->
+          childBookmarks.hold(news.child(), news.bookmark());
+      case PeerMessage.Cleared news -> gate.receive(peer, news);
       case PeerMessage.Digest report -> {
         crossCheck.receive(peer, report);
         if (report.disputed()) {
@@ -355,7 +356,9 @@ public final class GroupMember {
   }
 
   public void sendToAll(PeerMessage message) {
-    IntStream.range(0, context.size()).filter(peer -> peer != self()).forEach(peer -> send(peer, message));
+    IntStream.range(0, context.size())
+        .filter(peer -> peer != self())
+        .forEach(peer -> send(peer, message));
   }
 
   public Gate gate() {

@@ -2,8 +2,8 @@ package org.tidewater.replica.member;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.ledger.command.Bookmark;
+import org.tidewater.protocol.value.LedgerName;
 
 /** The children's bookmarks that one replica knows of, in its books or only in its memory. */
 public final class HeldBookmarks {

@@ -81,7 +81,8 @@ final class LinkCodec {
       case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
       case 40 -> new LinkFrame.Swap(in.readLong(), CoverTag.read(in), CoverTag.read(in));
       case 41 -> new LinkFrame.Swapped(in.readLong(), CoverTag.read(in));
-      case 42, 44 -> new LinkFrame.Place(in.readLong(), Bookmark.read(in), Bookmark.read(in), tag == 44);
+      case 42, 44 ->
+          new LinkFrame.Place(in.readLong(), Bookmark.read(in), Bookmark.read(in), tag == 44);
       case 43 -> new LinkFrame.Placed(in.readLong(), Bookmark.read(in));
       case 50 -> {
         long edition = in.readLong();

@@ -76,7 +76,8 @@ public final class Outgoing {
   private static boolean mayLeaveEarly(Frame frame) {
     return frame instanceof LinkFrame
         || frame instanceof KeeperFrame
-        || frame instanceof Frame.Peer(_, PeerMessage.Cleared _) || frame instanceof Frame.Peer(_, PeerMessage.Bookmarked _)
+        || frame instanceof Frame.Peer(_, PeerMessage.Cleared _)
+        || frame instanceof Frame.Peer(_, PeerMessage.Bookmarked _)
         || frame instanceof Frame.Peer(_, PeerMessage.Append _)
         || frame instanceof Frame.Peer(_, PeerMessage.VoteRequest _)
         || frame instanceof Frame.Peer(_, PeerMessage.Check _)

@@ -1,9 +1,9 @@
 package org.tidewater.replica.wire;
 
-import org.tidewater.ledger.command.Bookmark;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
@@ -228,7 +228,7 @@ final class PeerCodec {
               Position.read(in),
               in.readLong());
       case 45 -> new PeerMessage.Bookmarked(LedgerName.read(in), Bookmark.read(in));
- case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
+      case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
       case 44 -> new PeerMessage.Cleared(in.readLong(), in.readLong(), in.readBoolean());
       case 42 -> new PeerMessage.OnDisk(Position.read(in));
       default -> throw new MalformedException("no such peer message: " + tag);

@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.server.node.NodeMain;
 
 /**
- * Runs a keeper as the whole process. Unlike a node it has runs to close, so it has an
- * orderly stop, on SIGTERM. After any other end its open runs count as broken.
+ * Runs a keeper as the whole process. Unlike a node it has runs to close, so it has an orderly
+ * stop, on SIGTERM. After any other end its open runs count as broken.
  */
 public final class KeeperMain {
   private static final Logger LOG = LoggerFactory.getLogger(KeeperMain.class);
