@@ -165,8 +165,9 @@ final class Trees implements Recovery.Children {
       case Message.Allowance allowance when find(allowance.tree()) != null ->
           relay(allowance.tree()).fromParent(sender, allowance);
       case Message.Speaks speaks -> {
+        boolean isNew = context.levels().with(sender.neighbour()) < Message.InHouse.LEVEL;
         context.levels().hear(sender.neighbour(), speaks);
-        mailbox.house().heard(sender);
+        mailbox.house().heard(sender, isNew);
       }
       case Message.Mail mail -> mailbox.receive(sender, mail);
       case Message.Probe probe -> lag.receive(sender, probe);

@@ -384,7 +384,7 @@ class QuarantineTest extends RebuildFixture {
   }
 
   /** The section's one byte follows its tag and its length. */
-  private static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
+  static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
     return replaced(snapshot, "(?s)(ticket-marks.{4})\1", "$1\0");
   }
 

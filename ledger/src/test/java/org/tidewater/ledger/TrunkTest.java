@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.config.Rules;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -272,6 +274,39 @@ class TrunkTest {
     net.instruct("beta", saleTo("alpha"));
     net.pass(500);
     assertThat(allegedAt("alpha")).isEqualTo(2);
+  }
+
+  @Test
+  void aNewFundOfAnOldInstitutionOpensNoDoor() {
+    net = Cards.withInstitutionKeys(TestNetwork.ofTheFirstLevel());
+    net.goBack("alpha", QuarantineTest.withoutTicketMarks(net.ledgers.get("alpha").snapshot()));
+    net.upgrade(Rules.UNSTAMPED, "alpha", "beta");
+    net.upgrade(Rules.UNSTAMPED, "fund1");
+
+    Cards.add(net, "fund1", Cards.newest(net, "beta"));
+    net.pass(3_000);
+
+    assertThat(net.hops.stream().map(Hop::toString)).contains("fund1>alpha Join").doesNotContain("fund1>alpha Box");
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-counts-pairs", withExceptions = AssertionError.class)
+  void aCounterpartysRebuildDoesNotShowHowManyFundsTalkToIt() {
+    assertThat(notesAfterBetasRebuild(OURS)).isEqualTo(notesAfterBetasRebuild(List.of("alpha")));
+  }
+
+  private long notesAfterBetasRebuild(List<String> talkers) {
+    net = Cards.withInstitutionKeys(network());
+    Correspondent beta = new Correspondent(net, "beta");
+    for (String name : talkers) {
+      Cards.exchange(net, name, beta.name);
+      new Correspondent(net, name).send(beta.name, 0);
+    }
+    net.pass(10_000);
+    net.hops.clear();
+    net.withTwin("beta").forEach(copy -> copy.counterparties().rebuilt());
+    net.pass(10_000);
+    return boxesWrittenTo().count();
   }
 
   @Test

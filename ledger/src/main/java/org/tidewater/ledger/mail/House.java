@@ -33,8 +33,8 @@ public final class House {
 
     void fromParent(Message.OfCircuits message);
 
-    /** A fund has said that it takes such mail. */
-    void met(Link fund);
+    /** A fund has said that it takes such mail, perhaps for the first time. */
+    void met(Link fund, boolean isNew);
 
     /** The link to this fund's parent has lost messages. */
     void lostParent();
@@ -65,9 +65,9 @@ public final class House {
   }
 
   /** That neighbour has said what it speaks. */
-  public void heard(Link neighbour) {
+  public void heard(Link neighbour, boolean isNew) {
     if (funds().anyMatch(neighbour::equals)) {
-      listener.met(neighbour);
+      listener.met(neighbour, isNew);
     }
   }
 

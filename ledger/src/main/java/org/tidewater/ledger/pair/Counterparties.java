@@ -401,8 +401,8 @@ public final class Counterparties {
     }
 
     @Override
-    public void met(Link fund) {
-      circuits.key.tell(fund);
+    public void met(Link fund, boolean isNew) {
+      circuits.key.met(fund, isNew);
     }
 
     @Override

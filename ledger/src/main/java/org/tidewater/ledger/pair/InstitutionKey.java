@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.config.Role;
@@ -105,7 +106,9 @@ final class InstitutionKey {
   }
 
   void hear(Message.Institution fromParent) {
-    told = fromParent;
+    if (told == null || !told.isOriginal() || !told.key().equals(fromParent.key())) {
+      told = fromParent;
+    }
     tellFunds();
   }
 
@@ -118,17 +121,25 @@ final class InstitutionKey {
   }
 
   void tellFunds() {
-    hasToldFunds = true;
-    house.funds().forEach(this::tell);
+    tellFunds(null);
   }
 
-  void tell(Link fund) {
-    CardKey key = get();
-    if (key != null && hasToldFunds) {
-      fund.send(new Message.Institution(key, isOriginal()));
-    } else if (key != null) {
-      tellFunds();
+  private void tellFunds(@Nullable Link newcomer) {
+    hasToldFunds = true;
+    house.funds().forEach(fund -> tell(fund, fund.equals(newcomer)));
+  }
+
+  /** A fund that is answered the first time that it speaks has printed no card without the key. */
+  void met(Link fund, boolean isNew) {
+    if (isKnown() && hasToldFunds) {
+      tell(fund, isNew);
+    } else if (isKnown()) {
+      tellFunds(isNew ? fund : null);
     }
+  }
+
+  private void tell(Link fund, boolean isNew) {
+    fund.send(new Message.Institution(Objects.requireNonNull(get()), isNew || isOriginal()));
   }
 
   void write(ByteWriter out) {

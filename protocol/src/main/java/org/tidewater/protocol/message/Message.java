@@ -353,7 +353,7 @@ public sealed interface Message {
   /**
    * Downwards: the key for the cards of this institution's ledgers.
    *
-   * @param isOriginal whether every ledger above has had it since its books began
+   * @param isOriginal whether its parent has had it ever since the fund first spoke
    */
   record Institution(CardKey key, boolean isOriginal) implements OfCircuits {}
 
