@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
@@ -162,10 +164,7 @@ class BusinessDaysTest extends NamedDesks {
 
   @Test
   void aMatchedOneHasSixtyBusinessDaysHoweverFewAreOpen() {
-    BusinessCalendar usual = net.ledgers.get("M").rulebook().calendar();
-    var fridays =
-        new BusinessCalendar(usual.zone(), usual.offsets(), 0x10, List.of(), usual.hours());
-    net.apply("M", new Command.Publish(fridays, Revision.ANY));
+    openOnlyOnFridays();
     Handle sale = on(FRIDAY, sale()).held().send();
     Handle purchase = on(FRIDAY, purchase()).send();
     net.pass(10_000);
@@ -175,6 +174,33 @@ class BusinessDaysTest extends NamedDesks {
     hold(sale, false);
     net.pass(10_000);
     assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @Test
+  void aFailNeedsItsApprovalHoweverLongItLasts() {
+    openOnlyOnFridays();
+    var anyTrade = List.of(new ApprovalRule.Ceiling(TestNetwork.EURO, Amount.ZERO));
+    net.apply("alpha", new Approving.SetRule(new ApprovalRule(true, false, false, anyTrade), Revision.ANY));
+    Handle sale = on(FRIDAY, sale()).send();
+    on(FRIDAY, purchase()).send();
+    net.pass(10_000);
+
+    goPast(FRIDAY + 413, 9);
+    hold(sale, false);
+    net.pass(10_000);
+    assertAll(Status.HELD, sale);
+    goPast(FRIDAY + 420, 9);
+    assertThat(net.ledgers.get("alpha").proposals().waiting("", net.nowMillis)).hasSize(1);
+
+    goPast(FRIDAY + 420, 17);
+    assertAll(Status.EXPIRED, sale);
+    assertThat(net.ledgers.get("alpha").proposals().heapBytes()).isZero();
+  }
+
+  private void openOnlyOnFridays() {
+    BusinessCalendar usual = net.ledgers.get("M").rulebook().calendar();
+    var fridays = new BusinessCalendar(usual.zone(), usual.offsets(), 0x10, List.of(), usual.hours());
+    net.apply("M", new Command.Publish(fridays, Revision.ANY));
   }
 
   @Test

@@ -41,7 +41,7 @@ public final class Oversight {
       new Result.Refused(Refusal.APPROVAL_LAPSED, Field.NONE);
   private static final Result FULL = new Result.Refused(Refusal.TOO_MANY_PROPOSALS, Field.NONE);
 
-  private final Proposals proposals = new Proposals();
+  private final Proposals proposals;
   private final MoveList list = new MoveList();
   private final Consumer<Proposal> lapse = this::lapse;
   private final Context context;
@@ -67,6 +67,7 @@ public final class Oversight {
     this.credentials = credentials;
     this.isSoAlready = isSoAlready;
     this.clerk = clerk;
+    this.proposals = new Proposals(one -> isOpen(clerk.lookUpBriefly(one.client(), one.reference())));
   }
 
   public Proposals proposals() {
@@ -149,6 +150,10 @@ public final class Oversight {
   }
 
   private void lapse(Proposal proposal) {
+    if (!proposals.hasLapsed(proposal, context.nowMillis())) {
+      proposals.put(proposal.until(context.nowMillis() + LAPSE_MILLIS));
+      return;
+    }
     proposals.remove(proposal);
     if (proposal.state() != Proposal.State.APPROVED) {
       refuseCopies(proposal, endOf(proposal));

@@ -93,6 +93,10 @@ public record Proposal(
         id, maker, request, madeMillis, Math.min(lapsesMillis, atMostUntilMillis), next, place);
   }
 
+  Proposal until(long millis) {
+    return new Proposal(id, maker, request, madeMillis, millis, state, place);
+  }
+
   Proposal with(Sender asker, Place at) {
     return new Proposal(id, asker, request, madeMillis, lapsesMillis, state, at);
   }

@@ -59,6 +59,20 @@ public final class Proposals {
   private ApprovalRule rule = ApprovalRule.OFF;
   private Revision revision = Revision.FIRST;
 
+  private final Predicate<Command.Cancel> isOpen;
+
+  Proposals(Predicate<Command.Cancel> isOpen) {
+    this.isOpen = isOpen;
+  }
+
+  /** One that stops an instruction lasts as long as that does, which a calendar can prolong. */
+  boolean hasLapsed(Proposal one, long nowMillis) {
+    return one.lapsesMillis() <= nowMillis
+        && !(one.state() != Proposal.State.APPROVED
+            && one.request() instanceof Command.Cancel instruction
+            && isOpen.test(instruction));
+  }
+
   public ApprovalRule rule() {
     return rule;
   }
@@ -81,7 +95,7 @@ public final class Proposals {
   /** Those that are waiting, from the one after this {@link Proposal#cursor}. */
   public Stream<Proposal> waiting(String after, long nowMillis) {
     return waitingByCursor.tailMap(after, false).values().stream()
-        .filter(one -> one.lapsesMillis() > nowMillis);
+        .filter(one -> !hasLapsed(one, nowMillis));
   }
 
   /** The nearest that waits ahead of this place. If that has lapsed, so have all before it. */
@@ -177,8 +191,8 @@ public final class Proposals {
     return new Command.Cancel(move.client(), move.reference());
   }
 
-  private static @Nullable Proposal unlapsed(@Nullable Proposal found, long nowMillis) {
-    return found == null || found.lapsesMillis() <= nowMillis ? null : found;
+  private @Nullable Proposal unlapsed(@Nullable Proposal found, long nowMillis) {
+    return found == null || hasLapsed(found, nowMillis) ? null : found;
   }
 
   /** One that was approved gives up its place. */
