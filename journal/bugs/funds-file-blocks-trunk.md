@@ -12,7 +12,8 @@ A trunk was one queue, and each busy pair kept 1,024 notes in it.
 
 ## Fix
 
-A trunk's channel takes only two round trips' worth, and circuits take turns to fill it. A quiet pair can still wait for those two round trips. In the tester's script none now expires, but seven of eight trades with 11 s to go are refused as `overloaded`.
+A trunk's channel holds 1,024 notes however many pairs are busy, and circuits take turns to fill it. So a quiet pair waits as long as it would behind its own flood. Its trades with little time are refused as `overloaded`.
+Half as many was tried first, and lost nine trades in `OverloadByNameTest.oneInWhichMostSellersAreAway`.
 
 ## Test
 

@@ -26,10 +26,6 @@ final class Trunks implements Counterparties.Listener {
   private static final int MOST = 16_384;
   private static final int MOST_QUEUED = 64 * Conduit.MOST_QUEUED;
 
-  /** Enough to keep a channel full. The rest wait for their circuits' turns. */
-  private static final int MOST_IN_A_CHANNEL =
-      2 * Counterparty.BODIES_A_ROUND_TRIP + 2 * Channel.FEWEST_BOXES;
-
   private static final int MOST_MISSED = 1_024;
   private static final PartyName NAME = new PartyName("trunk");
 
@@ -78,7 +74,7 @@ final class Trunks implements Counterparties.Listener {
     }
     Channel channel = post.channel(contact.number);
     boolean fits =
-        (channel.queued() < MOST_IN_A_CHANNEL && !waiting.containsKey(contact.number))
+        (channel.queued() < Conduit.MOST_QUEUED && !waiting.containsKey(contact.number))
             ? channel.send(parcel.toBody())
             : enqueue(contact.number, parcel);
     if (!fits && parcel.kind() == Parcel.Kind.RETURN) {
@@ -144,7 +140,7 @@ final class Trunks implements Counterparties.Listener {
   @Override
   public void hasRoom(Counterparty to) {
     ParcelQueue queue = waiting.get(to.number());
-    while (queue != null && queue.size() > 0 && to.queued() < MOST_IN_A_CHANNEL) {
+    while (queue != null && queue.size() > 0 && to.queued() < Conduit.MOST_QUEUED) {
       post.queuedBodies--;
       var _ = post.channel(to.number()).send(queue.remove().toBody());
     }
