@@ -10,10 +10,11 @@ It demands equal bytes for four splits. But all four are accounts of one ledger,
 | [A desk never bid](bugs/bank-sorts-purchases-by-desk.md) | Its desks never instructed. The choice was also made in the server, which the simulator replaces |
 | Short told from held, and the count of a block's accounts | Every trade by name was funded, released and exact |
 
-`OnePartyTest` now makes 72 trades as a house, and again in four mixes of desks, funds, a fund's fund and blocks. They go by ticket, by common id and by notes, on both sides, first, second, held and short.
+`OnePartyTest` now makes 75 trades as a house, and again in four mixes of desks, funds, a fund's fund and blocks. They go by ticket, by common id and by notes, on both sides, first, second, held and short.
 After each, it compares how many messages of each type and terms crossed each outside link, and the custodian's and the bank's memory and health.
 
-It leaves out moments, addresses and the pause, so it cannot see the two open leaks of addresses below. It compares a held trade with a held one, not with a short one. It does not run the server, so `ByNameTest` checks a desk's bid.
+Two of its traders share a counterparty. It also compares doors, a rebuild of the depository, a trade by name inside, and a held side with a short one.
+It was seen to fail without trunks, without the refusal of a sibling's name, and with the race of 250 ms back. It leaves out moments, addresses and the pause. It does not run the server, so `ByNameTest` checks a desk's bid.
 
 ## Every field
 

@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.ApprovalRule;
-import org.tidewater.ledger.command.Approving;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
@@ -17,6 +15,8 @@ import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Field;
@@ -180,7 +180,9 @@ class BusinessDaysTest extends NamedDesks {
   void aFailNeedsItsApprovalHoweverLongItLasts() {
     openOnlyOnFridays();
     var anyTrade = List.of(new ApprovalRule.Ceiling(TestNetwork.EURO, Amount.ZERO));
-    net.apply("alpha", new Approving.SetRule(new ApprovalRule(true, false, false, anyTrade), Revision.ANY));
+    net.apply(
+        "alpha",
+        new Approving.SetRule(new ApprovalRule(true, false, false, anyTrade), Revision.ANY));
     Handle sale = on(FRIDAY, sale()).send();
     on(FRIDAY, purchase()).send();
     net.pass(10_000);
@@ -199,7 +201,8 @@ class BusinessDaysTest extends NamedDesks {
 
   private void openOnlyOnFridays() {
     BusinessCalendar usual = net.ledgers.get("M").rulebook().calendar();
-    var fridays = new BusinessCalendar(usual.zone(), usual.offsets(), 0x10, List.of(), usual.hours());
+    var fridays =
+        new BusinessCalendar(usual.zone(), usual.offsets(), 0x10, List.of(), usual.hours());
     net.apply("M", new Command.Publish(fridays, Revision.ANY));
   }
 

@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.config.Rules;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Carding;
@@ -35,6 +34,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
@@ -286,7 +286,9 @@ class TrunkTest {
     Cards.add(net, "fund1", Cards.newest(net, "beta"));
     net.pass(3_000);
 
-    assertThat(net.hops.stream().map(Hop::toString)).contains("fund1>alpha Join").doesNotContain("fund1>alpha Box");
+    assertThat(net.hops.stream().map(Hop::toString))
+        .contains("fund1>alpha Join")
+        .doesNotContain("fund1>alpha Box");
   }
 
   @Test

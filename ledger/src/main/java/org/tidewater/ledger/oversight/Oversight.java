@@ -67,7 +67,8 @@ public final class Oversight {
     this.credentials = credentials;
     this.isSoAlready = isSoAlready;
     this.clerk = clerk;
-    this.proposals = new Proposals(one -> isOpen(clerk.lookUpBriefly(one.client(), one.reference())));
+    this.proposals =
+        new Proposals(one -> isOpen(clerk.lookUpBriefly(one.client(), one.reference())));
   }
 
   public Proposals proposals() {
