@@ -101,6 +101,7 @@ final class Parts {
         + gazette.heapBytes()
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
+        + reception.credentials().heapBytes()
         + archive.heapBytes();
   }
 

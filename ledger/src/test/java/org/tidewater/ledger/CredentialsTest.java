@@ -210,6 +210,21 @@ class CredentialsTest {
   }
 
   @Test
+  void aNewClientIsTakenAfterTenThousandAndAnOldOneStillKeepsItsSubtree() {
+    for (int i = 0; i < Credentials.LIMIT; i++) {
+      issue(grant("n" + i, "client" + i, Rights.READER, "fund"));
+    }
+    net.apply("beta", new Access.Revoke(new CredentialName("n7")));
+    net.tickAt(net.nowMillis + Limits.DEFAULT.keepMillis() + 1);
+
+    assertThat(issue(grant("next", "newcomer", Rights.READER, "fund"))).isEqualTo(Result.DONE);
+    net.restoreTwin("beta");
+    assertThat(net.ledgers.get("beta").credentials().heapBytes()).isPositive();
+    assertThat(reason(issue(grant("heir", "client7", Rights.READER, "other"))))
+        .isEqualTo(Refusal.CLIENT_CONFLICT);
+  }
+
+  @Test
   void aTokenIsNeverValidAgainOnceItsCredentialHasLeftTheTable() {
     issue(desk);
     net.apply("beta", new Access.Revoke(desk.name()));

@@ -1,4 +1,6 @@
 package org.tidewater.replica;
+import org.tidewater.ledger.command.Command;
+import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +57,21 @@ class FloodTest {
     rig.run(2_000);
 
     assertThat(leader.status().term()).isEqualTo(term);
+  }
+
+  @Test
+  void aTradeThatWasPutOffIsNotTakenAtItsLastRetryThoughANewOneIs() {
+    Rig network = Orders.funded(Rig.network(1));
+    Command.Request early = Orders.sale(network, "early");
+    Command.Request late = Orders.sale(network, "late");
+    network.run(40_000);
+    Machine seller = network.leader(Rig.SELLER);
+    seller.replica().submit(Collections.nCopies(20_000, Orders.open("main")), _ -> {});
+    assertThat(network.submit(seller, early)).isEqualTo(Rig.failed(Failure.OVERLOADED));
+    network.run(10_000);
+
+    assertThat(Rig.valueOf(network.submit(seller, early, late)))
+        .hasExactlyElementsOfTypes(Result.Refused.class, Result.Accepted.class);
   }
 
   private boolean hasActed(int batch) {

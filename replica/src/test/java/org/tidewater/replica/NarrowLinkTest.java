@@ -1,4 +1,5 @@
 package org.tidewater.replica;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +57,20 @@ class NarrowLinkTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLineThatIsSecondsBehindCarriesFewCopies(boolean upward) {
+    // A long run of bare acknowledgements looks like a cut, and a detour copies what is queued.
+    List<Long> positions = positionsOnASlowLine(upward);
+
+    assertThat(positions).hasSizeLessThan(Set.copyOf(positions).size() * 3 / 2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "narrow-link-collapses", withExceptions = AssertionError.class)
+  void itCarriesNone() {
+    assertThat(positionsOnASlowLine(true)).doesNotHaveDuplicates();
+    assertThat(new NarrowLinkTest().positionsOnASlowLine(false)).doesNotHaveDuplicates();
+  }
+
+  private List<Long> positionsOnASlowLine(boolean upward) {
     LedgerName from = upward ? Rig.SELLER : Rig.RESERVE;
     LedgerName to = upward ? Rig.RESERVE : Rig.SELLER;
     rig.run(2_000);
@@ -71,9 +86,7 @@ class NarrowLinkTest {
     });
 
     assertThat(rig.nowMillis - start).isGreaterThan(2_000);
-    // A long run of bare acknowledgements looks like a cut, and a detour copies what is queued.
-    List<Long> positions = positionsSent(start, from, to);
-    assertThat(positions).hasSizeLessThan(Set.copyOf(positions).size() * 3 / 2);
+    return positionsSent(start, from, to);
   }
 
   @Test

@@ -23,8 +23,10 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** The credentials issued here. Those in a server's own file are not among them. */
 public final class Credentials {
-  /** The limit on credentials, and separately on the clients that have ever had one. */
+  /** The limit on credentials. Clients past this number count against the memory limit. */
   public static final int LIMIT = 10_000;
+
+  private static final long BYTES_A_CLIENT = 600;
 
   /**
    * A credential, valid or revoked.
@@ -91,7 +93,7 @@ public final class Credentials {
     }
     Issued displaced = earlier == null && byName.size() >= LIMIT ? longestRevoked() : earlier;
     if ((displaced == null ? byName.size() >= LIMIT : spent.isFull())
-        || (!subtrees.containsKey(grant.client()) && subtrees.size() >= LIMIT)) {
+        || (!subtrees.containsKey(grant.client()) && subtrees.size() >= LIMIT && !context.memory().hasRoomForAccount())) {
       return new Result.Refused(Refusal.TOO_MANY_CREDENTIALS, Field.NONE);
     }
     if (displaced != null) {
@@ -255,6 +257,10 @@ public final class Credentials {
   private void confine(ClientId client, Subtree subtree) {
     subtrees.put(client, subtree);
     hasDesks |= !subtree.isWhole();
+  }
+
+  public long heapBytes() {
+    return BYTES_A_CLIENT * Math.max(0, subtrees.size() - LIMIT);
   }
 
   /** Whether any client has ever been limited to a part of the ledger. */

@@ -163,7 +163,7 @@ public final class Pacer {
       return true;
     } else if (needsNotes && leftMillis < millisByNotes(lane, order, nowMillis)) {
       return false;
-    } else if (mayHaveRefused(lane, nowMillis) && leftMillis < millisInACrowd(order)) {
+    } else if (mayHaveRefused(lane, nowMillis) && leftMillis < millisInACrowd(order, context.ladder())) {
       // The refused come back together, and bring the queue back. By name they may need notes too.
       return false;
     } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
@@ -183,15 +183,16 @@ public final class Pacer {
         < leftMillis * shareOf(order) * (lasts ? PERCENT_IF_IT_LASTS : 100) / 100;
   }
 
-  private long millisInACrowd(Order.Settle order) {
-    return (order.byName() == null ? 2 : 3) * context.ladder().longestAttemptMillis() / 4;
+  /** The least time that an instruction needs once others have been refused. */
+  public static long millisInACrowd(Order.Settle order, Ladder ladder) {
+    return (order.byName() == null ? 2 : 3) * ladder.longestAttemptMillis() / 4;
   }
 
   /** The log has refused it. One that only the wake kept out must not prolong the wake. */
   void putOff(Order.Settle order) {
     long expiryMillis = context.headroom().expiryMillis(order.scope(), order.latestDeadline());
     Lane lane = lane(routeOf(order));
-    if (lane.window().isBusy() && expiryMillis - context.nowMillis() >= millisInACrowd(order)) {
+    if (lane.window().isBusy() && expiryMillis - context.nowMillis() >= millisInACrowd(order, context.ladder())) {
       lane.spell().putOff(expiryMillis, context.nowMillis());
     }
   }

@@ -1,4 +1,6 @@
 package org.tidewater.replica.write;
+import org.tidewater.replica.answer.Failure;
+import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,6 +42,7 @@ public final class OverloadFilter {
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
 
   private final Group group;
+  private final LastRetries lastRetries = new LastRetries();
 
   /** The books know nothing of these, so by the books alone each batch would get the same room. */
   private int tradesAhead;
@@ -57,10 +60,13 @@ public final class OverloadFilter {
       Consumer<Answer<List<Result>>> done) {
     Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, queuedMillis);
     split(
-        group.books().wouldPutOff(requests, wallMillis, ahead),
+        screen(requests, wallMillis, ahead),
         requests,
         request -> refusalOrRepeat(request, wallMillis),
-        done,
+        answer -> {
+          remember(requests, answer, wallMillis);
+          done.accept(answer);
+        },
         group::catchUp,
         (rest, answered) -> {
           BusinessCalendar calendar = group.books().rulebook().calendar();
@@ -75,6 +81,42 @@ public final class OverloadFilter {
                 answered.accept(answer);
               });
         });
+  }
+
+  private BitSet screen(
+      List<? extends Command.Request> requests, long wallMillis, Pacer.Ahead ahead) {
+    LedgerReader books = group.books();
+    BitSet putOff = books.wouldPutOff(requests, wallMillis, ahead);
+    for (int place = 0; place < requests.size() && !lastRetries.isEmpty(wallMillis); place++) {
+      Command.Instruct trade = pacedTrade(requests.get(place), wallMillis);
+      if (trade != null
+          && lastRetries.includes(trade, books.config().ladder(), wallMillis)
+          && books.lookUpBriefly(trade.client(), trade.reference()) == null) {
+        putOff.set(place);
+      }
+    }
+    return putOff;
+  }
+
+  private void remember(
+      List<? extends Command.Request> requests, Answer<List<Result>> answer, long wallMillis) {
+    for (int place = 0; place < requests.size(); place++) {
+      boolean wasPutOff =
+          switch (answer) {
+            case Answer.Ok<List<Result>>(List<Result> results) -> PUT_OFF.equals(results.get(place));
+            case Answer.Failed<List<Result>>(Failure why) -> why == Failure.OVERLOADED;
+          };
+      Command.Instruct trade = wasPutOff ? pacedTrade(requests.get(place), wallMillis) : null;
+      if (trade != null) {
+        lastRetries.putOff(trade, group.books().config().ladder(), wallMillis);
+      }
+    }
+  }
+
+  private Command.@Nullable Instruct pacedTrade(Command.Request request, long wallMillis) {
+    return Pacer.paces(request, group.books().rulebook().calendar(), wallMillis)
+        ? (Command.Instruct) Access.unsigned(request)
+        : null;
   }
 
   private Result refusalOrRepeat(Command.Request request, long wallMillis) {

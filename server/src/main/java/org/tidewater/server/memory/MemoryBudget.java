@@ -34,6 +34,11 @@ public final class MemoryBudget {
   /** Whatever the others take, a ledger keeps this part of an even share. */
   private static final int FLOOR_PARTS = 8;
 
+  // A dated sale costs its ancestors nothing until its date. So where a process may hold a long
+  // route, no one ledger takes the last quarter.
+  private static final int LONG_ROUTE = 4;
+  private static final int ANCESTORS_PARTS = 4;
+
   /** A body takes several times its size once it is read, and the room may fill twice over. */
   private static final int REQUEST_PARTS = 24;
 
@@ -151,7 +156,8 @@ public final class MemoryBudget {
     if (!shares) {
       return null;
     }
-    var common = new Command.MemoryShare(roomBytes, othersBytes * OTHERS_PERCENT / 100);
+    long keptBytes = tenants.size() >= LONG_ROUTE ? roomBytes / ANCESTORS_PARTS : 0;
+    var common = new Command.MemoryShare(roomBytes, Math.max(keptBytes, othersBytes * OTHERS_PERCENT / 100));
     var floor = new Command.MemoryShare(roomBytes / FLOOR_PARTS / tenants.size(), 0);
     return floor.percentFull(bytes) < common.percentFull(bytes) ? floor : common;
   }

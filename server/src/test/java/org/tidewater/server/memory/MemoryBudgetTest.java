@@ -69,6 +69,21 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void norAreThoseAncestors() {
+    IntStream.range(0, 4).forEach(ancestor -> use("above-" + ancestor, 0));
+    long fullBytes = 0;
+    while (useBytes("fund", fullBytes) != Shortage.INSTRUCTIONS) {
+      fullBytes += 1 << 20;
+    }
+    // Its date opens, and each grows in the same proportion as above.
+    useBytes("fund", fullBytes * 104 / 95);
+    long ofAnAncestor = fullBytes * 9 / 95;
+
+    assertThat(IntStream.range(0, 4).mapToObj(ancestor -> useBytes("above-" + ancestor, ofAnAncestor)))
+        .containsOnlyNulls();
+  }
+
+  @Test
   void ledgersThatGrowAlikeStopWithinTheMarginAndKeepRoomToTradeIn() {
     assertThat(fillFiftyUntil(Shortage.ACCOUNTS)).isBetween(100, 107);
     assertThat(fillFiftyUntil(Shortage.INSTRUCTIONS)).isBetween(115, 119);

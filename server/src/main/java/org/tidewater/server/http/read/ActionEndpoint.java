@@ -1,4 +1,5 @@
 package org.tidewater.server.http.read;
+import org.tidewater.server.http.side.Searches;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -55,7 +56,7 @@ public final class ActionEndpoint {
         Function.identity(),
         reply,
         books -> {
-          Postings journal = books.postings();
+          Postings journal = Searches.withRests(books.postings());
           StatementQuery span = period.within(journal.keptFromMillis(), Long.MAX_VALUE, null, null);
           Predicate<Action> visible = visibleTo(caller, books.credentials());
           Consumer<Consumer<JournalLine.Acted>> source =
@@ -98,7 +99,7 @@ public final class ActionEndpoint {
         Function.identity(),
         reply,
         books -> {
-          Postings journal = books.postings();
+          Postings journal = Searches.withRests(books.postings());
           // East of Greenwich, a day may end while the UTC day before it is still open.
           long fromMillis = Math.max(0, (first - 1) * SettlementDate.DAY_MILLIS);
           if (from != null && fromMillis < journal.keptFromMillis()) {

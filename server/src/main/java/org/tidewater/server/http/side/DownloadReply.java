@@ -197,8 +197,6 @@ public final class DownloadReply implements OpenEndedBody {
   }
 
   private final class Chunks extends OutputStream {
-    private long workingSinceNanos = System.nanoTime();
-
     @Override
     public void write(int value) throws IOException {
       write(new byte[] {(byte) value}, 0, 1);
@@ -207,10 +205,8 @@ public final class DownloadReply implements OpenEndedBody {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       if (length > 0) {
-        long workedNanos = System.nanoTime() - workingSinceNanos;
         pass(new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
-        LockSupport.parkNanos(SideWork.restNanos(workedNanos));
-        workingSinceNanos = System.nanoTime();
+        SideWork.rest();
       }
     }
   }

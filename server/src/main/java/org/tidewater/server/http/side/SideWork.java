@@ -1,4 +1,5 @@
 package org.tidewater.server.http.side;
+import java.lang.management.ManagementFactory;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -19,10 +20,20 @@ final class SideWork {
   /** Each has a thread, since it waits for its client. */
   static final AtomicInteger DOWNLOADS = new AtomicInteger();
 
+  private static final ThreadLocal<Long> RESTED_FOR_NANOS = ThreadLocal.withInitial(() -> 0L);
+
   private SideWork() {}
 
-  /** How long a download leaves the cores to others, after working for this long. */
-  static long restNanos(long workedNanos) {
-    return Math.clamp(workedNanos * (DOWNLOADS.get() - CORES) / CORES, 0, LONGEST_REST_NANOS);
+  /** Leaves the cores to other downloads, in proportion to this thread's work since it last did. */
+  static void rest() {
+    long usedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long workedNanos = usedNanos - RESTED_FOR_NANOS.get();
+    RESTED_FOR_NANOS.set(usedNanos);
+    try {
+      TimeUnit.NANOSECONDS.sleep(
+          Math.min(workedNanos * (DOWNLOADS.get() - CORES) / CORES, LONGEST_REST_NANOS));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt(); // Its client has gone, which its next step finds.
+    }
   }
 }
