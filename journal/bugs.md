@@ -11,12 +11,11 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 | Fault | More |
 |---|---|
 | `upgrade` goes on waiting once every disk was emptied during the switch. | [Upgrade waits for the keeper](bugs/upgrade-waits-for-keeper.md) |
-| `full-auction` by name takes **83 s**, and **1,920** parties are told late. | [An auction by name](bugs/auction-by-name-collapses.md) |
+| `full-auction` by name has not passed three times running. | [An auction by name](bugs/auction-by-name-collapses.md) |
 | `due-at-once` fails among all institutions. The first date that a process meets settles at **45%** of capacity against 80%, and other trades' p99 is **1,318 ms** against 1 s. Compiling seems the cause. Later dates still reach only **69% to 75%**, with the cores nearly full. | [Windows](pacing-by-window.md#what-limits-a-date) |
 | `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/internals/overload.md#the-scenarios) |
 | JVMs that meet 5,000 trades a second with no warm-up keep them waiting for seconds while they compile. | [Syncing beside the loop](syncing-beside-the-loop.md#a-cold-start) |
 | In one `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known, and the next run passed. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
-| TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
 

@@ -18,7 +18,6 @@ Testers of `f7c1955e` and `b854aa46` left these. They come from reading the code
 | Recovery | `recover` from a folder that missed a `replace` may not shut that successor out |
 | Commands | `certificate revoke --superseded` and `upgrade --cancel` overlook a silent replica |
 | Upgrades | Seen once: `upgrade` hung for over 200 s at a ledger with a keeper's folder and no `kept-by.json` |
-| Reads | Seen on a busy machine: twelve requests failed after 5.5 to 6 s, where 4 s is promised |
-| Simulator | Seen between those commits: one seed in 500 failed with an `OVERLOADED` refusal |
+| Reads | Seen on a busy machine: twelve requests failed after 5.5 to 6 s, where 4 s is promised. By the code, a read that is proved fresh at the last moment may then wait 1 s for its turn and 250 ms to be confirmed. That does not explain all of it |
 
 Nobody has tried slow disks, partitions during a rebuild, a full data disk, or groups of five on the new code.

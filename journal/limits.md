@@ -17,12 +17,12 @@ We went through everything that the docs and this journal admitted to at 0.2.0. 
 | desks-interfere | One desk can use up limits that its ledger shares | The others are refused with `overloaded` or `not_fresh`, which is stated, and changes nothing |
 | two-replicas-disagree | With the third down, two replicas whose books differ serve nobody | Neither can know which is right, so refusing is the only true answer |
 | no-detour | A link stays out unless some pair of replicas works both ways | That is the condition under which a link is promised |
-| lifetime-limits | A ledger has 10,000 clients in its life, and a card 256 moved hosts | Both are stated, and the excess is refused |
+| [lifetime-limits](bugs/lifetime-limits.md) | A ledger replaces a million credentials in its life, and a card has 256 moved hosts | Both are stated, and the excess is refused |
 | rings-expire, thin-market-expires | Trades that wait for each other's cash expire | Only funded trades are promised to settle, and nothing is netted |
 | overstated-lag | A child that overstates its lag prolongs bids by up to 2.5 s | The promise on bids allows for lag, and the deadline still holds |
 | down-past-cut-off | A hop that is down until the cut-off never claims | Both legs are then refunded, by the deadline |
 | bid-locks-first | A buyer locks before any offsetting lock exists | [By design](four-trips.md): the cash root settles that lock only against a matched one |
-| untraced-refunds, listing-holds-loop, unmetered-reads | Refunds of mock trades past 100,000 a second, one hold of 71 ms against 50, and handshakes that take no turn | These miss targets for speed, and give no wrong answer |
+| untraced-refunds, listing-holds-loop | Refunds of mock trades past 100,000 a second, and one hold of 71 ms against 50 | These miss targets for speed, and give no wrong answer |
 | The console's later pages | Past the first 100 rows, an exception can follow a page of pending ones | Only the first 100 are promised to put exceptions first, so that pages miss no row. The tile counts them all, and the filters list them |
 
 ## Caveats that followed a failing run

@@ -24,7 +24,7 @@ The fills' deadlines are four minutes away, so those who were late or expired mu
 
 ## Cause
 
-**It is known only in part.** No real process has been profiled in this burst.
+Nothing bounded what a host's leaders proposed together, so its turns outlasted its followers' patience. The collector's pauses did too. What follows is how we first looked for that.
 
 `LoadModel` was given the same shape: 20 institutions, a capacity of 2,000 a second, 400 a second and then 60,000 fills. It had the pacing that allows for slow syncs.
 
@@ -45,14 +45,12 @@ Reading the code gives these suspects.
 
 ## Fix
 
-It is open.
+A host now has [one budget of work](../one-budget-of-work.md), which has the runs and the cost. **Settling still slows while the fills come in, and the full-size auction has not yet passed three times running.**
 
-We tried one thing, in the model: with no lag yet, a ledger may have only 2,000 parties open, and twice what its window has earned.
+We first tried one thing in the model: with no lag yet, a ledger may have only 2,000 parties open, and twice what its window has earned.
 Where the cash root is the limit, no attempt then lapsed and the slowest claim took 3.4 s. The first stall and the total time did not change at any limit.
 It was not kept, since 2,000 is a second of the model's capacity, and a real ledger does not know that figure.
 
-Next, record each loop's longest turn and the collector's pauses in `full-auction`. If turns are the cause, give a host one budget a turn for new requests, shared among its leaders.
-
 ## Test
 
-`settlingDoesNotSlowWhileTheFillsComeIn` in `AuctionTest` is expected to fail. It shows only the first stall. No test shows the elections or the late outcomes: run the benchmark for those.
+`FloodTest` and `WorkBudgetTest`. `settlingDoesNotSlowWhileTheFillsComeIn` in `AuctionTest` is still expected to fail. Only the benchmark shows the elections and the late outcomes.

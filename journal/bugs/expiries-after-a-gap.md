@@ -2,7 +2,7 @@
 
 ## Found by
 
-Reading the pace of expiries against [the bound on one entry's work](../work-and-heap-checks.md). It is still open.
+Reading the pace of expiries against [the bound on one entry's work](../work-and-heap-checks.md).
 
 ## How it showed
 
@@ -24,17 +24,13 @@ Each replica holds its loop for that long, once, and so holds up the other ledge
 
 ## Fix
 
-None. These were weighed on paper, and not built:
-
-| Way | Why not |
-|---|---|
-| At most 10,000 in an entry, which meets the bound for blocks | A full ledger then needs 20 commits in turn. Across sites 60 ms apart that adds over 2 s to the 2 s of work. After an outage of 3 s, the last would be told past the 6.75 s that they have, where now they are in time |
-| At most a second's turns in an entry | Four entries of half a second each follow one another. That is still long enough to cause an election, and over the bound |
+An entry ends at most 5,000 instructions by weight. While timers are overdue, the leader keeps two ticks in flight, so that one commits while the other is applied.
+A tester paused a whole group on real processes, and 60,004 overdue instructions then ended within 0.8 s.
 
 ## Test
 
-`BoundedWorkTest.andSoTheyDoAfterAGapInTheLog` is expected to fail. The one before it has no gap, and passes.
+`BoundedWorkTest.andSoTheyDoAfterAGapInTheLog`. Two cases of `CrowdTest` and one of `BoundsTest` demanded that one entry end a whole crowd. They now allow several entries, all of the same instant.
 
 ## Cost
 
-None.
+A full ledger needs 40 commits, where it needed one.

@@ -16,8 +16,11 @@ A pair's channel carries 255 notes in a round trip. No link lags when it is full
 
 The pacer [counts the wait for the channel](../pacing-notes.md), and refuses what it cannot carry.
 
-**Part is open.** If the network is overloaded with such trades and then becomes five times slower, under 1% of those that both sides entered expire. With commits of 750 ms it is a ninth. Both parties are told, and nothing stays locked.
+**Part is open,** after [a second attempt](../last-retries.md). Both parties are told, and nothing stays locked.
+
+- If the network is overloaded with such trades and then becomes five times slower, one or two in 9,000 expire. With commits of 750 ms it is about a twelfth, since notes and an attempt then take longer than they have.
+- Dated trades by name need notes, and cannot be refused. With their deadline 20 s after their date, while others offered twice the capacity, 491 of 2,000 expired with ids and 1,043 without.
 
 ## Test
 
-`OverloadTest.norDoesOneBetweenTwoDesks`, and the cases by name there and in `AuctionTest`, which now run with no ids too. `norDoesEitherWithNoIds` and `norDoSlowerOnesWithNoId` are expected to fail.
+`OverloadTest.norDoesOneBetweenTwoDesks`, and the cases by name there, in `OverloadByNameTest` and in `AuctionTest`. `norDoSlowerOnesWithNoId` and `aDateThatOpensOnANetworkThatOthersOverload` are expected to fail.

@@ -14,14 +14,14 @@ The squeeze left five eighths of the limit to connections, but their need does n
 
 ## Fix
 
-From a limit of 48 MiB, 40 MiB are set aside for connections, and indexes get three eighths of the rest. The room for requests follows the smaller of the heap and the direct memory. Those 40 MiB are an allowance, and no proven bound.
+Connections now take their buffers from two bounded pools, one for peers and one for clients, each with a third of the direct memory. A connection that needs more is closed. Decrypted bytes wait on the heap, and files are read and written 128 KiB at a time.
 
-Below 48 MiB the halt remains, and the node warns of it at its start. We first had it refuse to start. But 0.2.0 lets an operator set any limit, and promises only a halt that loses nothing, and a quiet ledger runs well on 16 MiB.
+Earlier we had the node refuse to start below 48 MiB, and then only warn. It still warns, since a busy node then loses connections.
 
 ## Test
 
-`ShortOfMemoryTest` demands at 5 MiB that the nodes warn, halt once connections have used it up, and lose nothing. Its index case, which allows no halt, runs at 48 MiB.
+`ShortOfMemoryTest` used to demand that 500 unfinished handshakes halt every node at 5 MiB. It now demands that they go on serving, and lose nothing.
 
 ## Cost
 
-From 48 MiB, indexes have 15 MiB less than before.
+Strangers who fill a pool can cost others of that port their connections, until their handshakes time out. The effect on speed was not measured.

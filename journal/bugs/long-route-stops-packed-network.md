@@ -15,8 +15,8 @@ A fund with four ancestors in its process sent dated sales until its first 429. 
 ## Fix
 
 Each ledger [keeps an eighth of an even share](../one-budget.md), whatever the others take. That comes out of the heap's margin.
-The ancestors are still refused, since they are past theirs: a dated sale sends them nothing before its date, so it cannot be charged to them in advance.
+A dated sale sends its ancestors nothing before its date, so it cannot be charged to them in advance. Instead, in a process of four or more ledgers, no one ledger takes the last quarter of the room. It is so refused a quarter sooner.
 
 ## Test
 
-`MemoryBudgetTest.norWhenItHasFourAncestorsInTheProcess`.
+`MemoryBudgetTest.norWhenItHasFourAncestorsInTheProcess` and `norAreThoseAncestors`.

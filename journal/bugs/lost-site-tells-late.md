@@ -18,4 +18,4 @@ Look first at the client's event stream, which had to move to the new leader jus
 
 ## Test
 
-None. It was seen once, and no scenario has been built that reproduces it.
+None shows it. `bench --lose-site` kills one replica of every ledger at once. On `full` at 5,000 a second, on one machine, it [told nobody late in two runs](../one-budget-of-work.md#at-full-size). That is a tenth of the rate above, and a killed process is missed sooner than one that is cut off.

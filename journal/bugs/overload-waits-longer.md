@@ -17,7 +17,7 @@ Their old limits were put back, and four are not met. No trade that was taken is
 
 ## Fix
 
-It is open. A line that shortened once an overload had lasted is untried, and so is a bid that waits at the cash root for a seller who is in line.
+It is open. For trades by name, the line now shortens once an overload has lasted. [By ticket that failed](../last-retries.md#what-failed): it nearly met the first limit, but refused the backlog of a stall. A bid that waits at the cash root for a seller who is in line is untried.
 
 ## Test
 

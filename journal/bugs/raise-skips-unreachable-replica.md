@@ -14,9 +14,11 @@ From the operator's side both look like a machine that is off, and that must not
 
 ## Fix
 
-None. The command now names each replica that it passes over. Refusing for every such replica was tried first, and [stopped every raise while a machine was off](raise-blocked-by-dead-machine.md).
-A leader knows which followers it hears, which would tell the first case from a dead machine, but not the second. No answer carries that. The remedy is to give that replica its heap and restart it.
+Before the command passes a replica over, it asks the others whether they are connected to it. If one is, nothing is raised. A machine that has just gone silent can so hold up a raise for some seconds.
+Refusing for every such replica was tried first, and [stopped every raise while a machine was off](raise-blocked-by-dead-machine.md).
+
+**The second case is open.** A paused replica that neither the operator nor a peer can reach looks like a dead one to all. The command names it. Give it its heap and restart it.
 
 ## Test
 
-`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaIsOutOfTheOperatorsReach` is expected to fail.
+`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaIsOutOfTheOperatorsReach`. The second case has none.

@@ -23,10 +23,11 @@ There were four, which [slow syncs](../slow-syncs.md) has with their figures.
 Nearly whole. A slow disk is synced beside the loop, and syncs that the ladder has room for widen nothing. Each leader logs its sync time, and pacing leaves that out of the lag. A guess lasts while notes would be too slow.
 
 At 10,000 a second, 8,248 expired before, and **56 still did** in the one run of the shipped code. Nearly all had been refused in the spell, and were taken after it with under 3 s left, when their counterparties had turned to notes.
-The model does not show that, so it has no failing test.
+[Such retries are now refused](../last-retries.md). The run with slow syncs has not been repeated since.
 
 Nothing can promise this for every disk. A trade waits for some fifty syncs in a row, so far slower ones, or a near deadline, can still leave it too little time.
 
 ## Test
 
 `SyncsTest`, `DescentGaugeTest`, and in `OverloadTest` `syncsOfATenthOfASecondRefuseNothingAndLoseNothing`, `norDoSlowerOnes` and `aLongSpellAtAFifthAmongManyLedgersLosesNoTradeByName`.
+For the retries, `OverloadByNameTest.aLastRetryAfterAStallIsNotTakenWithTooLittleTime` and `FloodTest.aTradeThatWasPutOffIsNotTakenAtItsLastRetryThoughANewOneIs`.
