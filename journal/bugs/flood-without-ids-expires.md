@@ -19,6 +19,7 @@ The pacer [counts the wait for the channel](../pacing-notes.md), and refuses wha
 **Part is open,** after [a second attempt](../last-retries.md). Both parties are told, and nothing stays locked.
 
 - If the network is overloaded with such trades and then becomes five times slower, one or two in 9,000 expire. With commits of 750 ms it is about a twelfth, since notes and an attempt then take longer than they have.
+- Behind a slow bank, with nine sellers in ten on hold, up to about 200 expire. `andThatWithNoIds` shows it.
 - Dated trades by name need notes, and cannot be refused. With their deadline 20 s after their date, while others offered twice the capacity, 491 of 2,000 expired with ids and 1,043 without.
 
 ## Test

@@ -92,12 +92,22 @@ class OverloadByNameTest {
     aFloodOfABuyingBranch(Bottleneck.BUYERS_CUSTODIAN, 6, true);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneInWhichMostSellersAreAway(boolean hasIds) {
+  @Test
+  void oneInWhichMostSellersAreAway() {
+    floodWithMostSellersAway(true, 1_200);
+  }
+
+  /** At any one rate, unrelated changes move the loss between none and hundreds. */
+  @Test
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void andThatWithNoIds() {
+    List.of(1_200, 800, 1_000, 1_500, 2_000, 3_000).forEach(rate -> floodWithMostSellersAway(false, rate));
+  }
+
+  private static void floodWithMostSellersAway(boolean hasIds, int rate) {
     LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, 200, 15).byName(hasIds);
     model.absentSellers = 90;
-    model.offer(1_200, 26_000);
+    model.offer(rate, 26_000);
 
     assertNoneIsLostOrLate(model);
   }

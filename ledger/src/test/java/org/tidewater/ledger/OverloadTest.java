@@ -393,14 +393,29 @@ class OverloadTest {
     }
   }
 
+  /** At a fifth it loses none to two, so a slower spell follows. */
+  @Test
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void norDoesEitherWithNoIds() {
+    for (int parts : List.of(5, 10)) {
+      for (boolean ofTheDisks : List.of(false, true)) {
+        assertThat(count(afterALongSpell(parts, ofTheDisks, false), OverloadTest::wasLost)).isZero();
+      }
+    }
+  }
+
   private static LoadModel afterALongSpellAtAFifth(boolean ofTheDisks, boolean hasIds) {
+    return afterALongSpell(5, ofTheDisks, hasIds);
+  }
+
+  private static LoadModel afterALongSpell(int parts, boolean ofTheDisks, boolean hasIds) {
     LoadModel model = new LoadModel(24, Bottleneck.LONG_TURNS, 1_000, 30).byName(hasIds);
     model.restsTogether = true;
     model.waitsForDisks = ofTheDisks;
     model.termMillis = 25_000;
     model.absentBuyers = 4;
     model.offer(700, 3_000);
-    model.slowSpell(5, 800, 20_000);
+    model.slowSpell(parts, 800, 20_000);
     model.offer(800, 8_000);
     model.offer(0, 24_000);
     return model;
@@ -481,10 +496,7 @@ class OverloadTest {
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void norDoSlowerOnesWithNoId() {
-    for (boolean ofTheDisks : List.of(true, false)) {
-      assertThat(lostWithNoIds(ofTheDisks, 50)).isZero();
-      assertThat(count(afterALongSpellAtAFifth(ofTheDisks, false), OverloadTest::wasLost)).isZero();
-    }
+    assertThat(lostWithNoIds(true, 50)).isZero();
   }
 
   private static long lostWithNoIds(boolean ofTheDisks, int times) {

@@ -1,4 +1,5 @@
 package org.tidewater.cli.operate;
+import java.net.SocketTimeoutException;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -123,6 +124,7 @@ class ShortOfMemoryTest {
     }
 
     holdMoreBuffersThanThereIsRoomFor();
+    assertThat(sockets).anyMatch(ShortOfMemoryTest::wasClosed);
     assertAnotherLedgerTakesWork();
     network.checkNoneCrashed();
 
@@ -148,6 +150,16 @@ class ShortOfMemoryTest {
           // The replica has closed it.
         }
       }
+    }
+  }
+
+  private static boolean wasClosed(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      var _ = socket.getInputStream().readAllBytes();
+      return true;
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
     }
   }
 

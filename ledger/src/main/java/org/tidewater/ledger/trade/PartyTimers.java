@@ -20,7 +20,7 @@ final class PartyTimers {
 
   private static final long TURNS_AT_ONCE = 1_000;
 
-  /** About 50 ms of work. */
+  /** About 50 ms of work at the default limit. */
   private static final long TURNS_AN_ENTRY = 5_000;
 
   /** A turn takes fewer parts under a higher limit, so that a full ledger takes no longer. */
@@ -41,7 +41,7 @@ final class PartyTimers {
   /** When the next date or expiry may fire, counted in parts since the epoch. */
   private long nextPart;
 
-  private long turnsInThisEntry;
+  private long partsInThisEntry;
 
   PartyTimers(Context context, PartyTable table) {
     this.context = context;
@@ -113,10 +113,10 @@ final class PartyTimers {
         retrying.step(nowMillis, table.workOf(row));
       } else if (timers.isDue(nowMillis)
           && opensMillis() <= nowMillis
-          && turnsInThisEntry < TURNS_AN_ENTRY) {
+          && partsInThisEntry < TURNS_AN_ENTRY * PARTS_A_TURN) {
         long earliest = timers.nextMillis() * PARTS_A_MILLISECOND - TURNS_AT_ONCE * PARTS_A_TURN;
         row = table.at(timers.poll());
-        turnsInThisEntry += row.weight();
+        partsInThisEntry += row.weight() * partsATurn();
         nextPart = Math.max(nextPart, earliest) + row.weight() * partsATurn();
         if (nowMillis < expiryMillis(row) && table.workOf(row) > row.weight()) {
           // It starts at the pace of retries, since more weight here would put expiries off.
@@ -131,7 +131,7 @@ final class PartyTimers {
   }
 
   void endEntry() {
-    turnsInThisEntry = 0;
+    partsInThisEntry = 0;
   }
 
   private long partsATurn() {
