@@ -32,4 +32,4 @@ A window that follows the line's rate was considered and not built. It would als
 
 ## Cost
 
-`Resume` is 8 bytes longer, and a burst takes one write for each 8 to 16 KiB. A line that shows no progress for 300 ms can still be taken for cut, and each change of path then copies what is queued once.
+`Resume` is 8 bytes longer, and a burst takes one write for each 8 to 16 KiB. A line that shows no progress for 300 ms can still be taken for cut, and each change of path then copies what is queued once. `NarrowLinkTest.itCarriesNone` shows that, and is expected to fail.

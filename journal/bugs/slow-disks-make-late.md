@@ -18,7 +18,7 @@ A failover takes two syncs, and passing the outcome on takes more. A descent is 
 It is open, and not impossible. For a while the promise excused it, and [no longer does](../loosened-checks.md#verdicts-for-040).
 
 The ledger could widen by its syncs too, but an idle one makes no sync to measure. At a busy one, a widening would take over 9 s from every open trade in each [slow spell](slow-spell-refuses.md), which is far likelier than seven failovers in turn.
-A timed sync at rest, and a widening only for slowness that has lasted, are untried.
+We built a widening of five syncs a ledger, for disks that have been slow for 30 s (`experiments/overload/widen-for-slow-disks.patch`). The test still failed, probably because its idle ledgers make no syncs to measure. A timed sync at rest is the next step.
 
 ## Test
 
