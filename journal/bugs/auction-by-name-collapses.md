@@ -45,7 +45,7 @@ Reading the code gives these suspects.
 
 ## Fix
 
-A host now has [one budget of work](../one-budget-of-work.md), which has the runs and the cost. **Settling still slows while the fills come in, and the full-size auction has not yet passed three times running.**
+A host now has [one budget of work](../one-budget-of-work.md), which has the runs and the cost. **It is still open: two full-size auctions of three told parties late, and all three expired some trades.**
 
 We first tried one thing in the model: with no lag yet, a ledger may have only 2,000 parties open, and twice what its window has earned.
 Where the cash root is the limit, no attempt then lapsed and the slowest claim took 3.4 s. The first stall and the total time did not change at any limit.

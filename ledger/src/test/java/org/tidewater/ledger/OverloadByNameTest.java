@@ -101,7 +101,8 @@ class OverloadByNameTest {
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void andThatWithNoIds() {
-    List.of(1_200, 800, 1_000, 1_500, 2_000, 3_000).forEach(rate -> floodWithMostSellersAway(false, rate));
+    List.of(1_200, 800, 1_000, 1_500, 2_000, 3_000)
+        .forEach(rate -> floodWithMostSellersAway(false, rate));
   }
 
   private static void floodWithMostSellersAway(boolean hasIds, int rate) {

@@ -399,7 +399,8 @@ class OverloadTest {
   void norDoesEitherWithNoIds() {
     for (int parts : List.of(5, 10)) {
       for (boolean ofTheDisks : List.of(false, true)) {
-        assertThat(count(afterALongSpell(parts, ofTheDisks, false), OverloadTest::wasLost)).isZero();
+        assertThat(count(afterALongSpell(parts, ofTheDisks, false), OverloadTest::wasLost))
+            .isZero();
       }
     }
   }

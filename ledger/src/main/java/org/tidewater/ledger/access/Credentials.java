@@ -93,7 +93,9 @@ public final class Credentials {
     }
     Issued displaced = earlier == null && byName.size() >= LIMIT ? longestRevoked() : earlier;
     if ((displaced == null ? byName.size() >= LIMIT : spent.isFull())
-        || (!subtrees.containsKey(grant.client()) && subtrees.size() >= LIMIT && !context.memory().hasRoomForAccount())) {
+        || (!subtrees.containsKey(grant.client())
+            && subtrees.size() >= LIMIT
+            && !context.memory().hasRoomForAccount())) {
       return new Result.Refused(Refusal.TOO_MANY_CREDENTIALS, Field.NONE);
     }
     if (displaced != null) {

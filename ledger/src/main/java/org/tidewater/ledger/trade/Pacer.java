@@ -163,7 +163,8 @@ public final class Pacer {
       return true;
     } else if (needsNotes && leftMillis < millisByNotes(lane, order, nowMillis)) {
       return false;
-    } else if (mayHaveRefused(lane, nowMillis) && leftMillis < millisInACrowd(order, context.ladder())) {
+    } else if (mayHaveRefused(lane, nowMillis)
+        && leftMillis < millisInACrowd(order, context.ladder())) {
       // The refused come back together, and bring the queue back. By name they may need notes too.
       return false;
     } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
@@ -192,7 +193,8 @@ public final class Pacer {
   void putOff(Order.Settle order) {
     long expiryMillis = context.headroom().expiryMillis(order.scope(), order.latestDeadline());
     Lane lane = lane(routeOf(order));
-    if (lane.window().isBusy() && expiryMillis - context.nowMillis() >= millisInACrowd(order, context.ladder())) {
+    if (lane.window().isBusy()
+        && expiryMillis - context.nowMillis() >= millisInACrowd(order, context.ladder())) {
       lane.spell().putOff(expiryMillis, context.nowMillis());
     }
   }

@@ -1,6 +1,4 @@
 package org.tidewater.replica.write;
-import org.tidewater.replica.answer.Failure;
-import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
@@ -19,6 +18,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
 
 /**
  * Answers the requests that an overloaded ledger would put off, so that they cost no log entry. The
@@ -103,7 +103,8 @@ public final class OverloadFilter {
     for (int place = 0; place < requests.size(); place++) {
       boolean wasPutOff =
           switch (answer) {
-            case Answer.Ok<List<Result>>(List<Result> results) -> PUT_OFF.equals(results.get(place));
+            case Answer.Ok<List<Result>>(List<Result> results) ->
+                PUT_OFF.equals(results.get(place));
             case Answer.Failed<List<Result>>(Failure why) -> why == Failure.OVERLOADED;
           };
       Command.Instruct trade = wasPutOff ? pacedTrade(requests.get(place), wallMillis) : null;

@@ -157,7 +157,8 @@ public final class MemoryBudget {
       return null;
     }
     long keptBytes = tenants.size() >= LONG_ROUTE ? roomBytes / ANCESTORS_PARTS : 0;
-    var common = new Command.MemoryShare(roomBytes, Math.max(keptBytes, othersBytes * OTHERS_PERCENT / 100));
+    var common =
+        new Command.MemoryShare(roomBytes, Math.max(keptBytes, othersBytes * OTHERS_PERCENT / 100));
     var floor = new Command.MemoryShare(roomBytes / FLOOR_PARTS / tenants.size(), 0);
     return floor.percentFull(bytes) < common.percentFull(bytes) ? floor : common;
   }

@@ -79,7 +79,8 @@ class MemoryBudgetTest {
     useBytes("fund", fullBytes * 104 / 95);
     long ofAnAncestor = fullBytes * 9 / 95;
 
-    assertThat(IntStream.range(0, 4).mapToObj(ancestor -> useBytes("above-" + ancestor, ofAnAncestor)))
+    assertThat(
+            IntStream.range(0, 4).mapToObj(ancestor -> useBytes("above-" + ancestor, ofAnAncestor)))
         .containsOnlyNulls();
   }
 

@@ -1,5 +1,4 @@
 package org.tidewater.server.http.read;
-import org.tidewater.server.http.side.Searches;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,6 +27,7 @@ import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.side.DownloadReply;
+import org.tidewater.server.http.side.Searches;
 import org.tidewater.server.statement.ActionWriter;
 import org.tidewater.server.statement.Period;
 import org.tidewater.server.translate.CalendarViews;

@@ -1,6 +1,6 @@
 package org.tidewater.server.http.side;
-import java.lang.management.ManagementFactory;
 
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;

@@ -23,6 +23,7 @@ class SearchesTest {
       SideWork.DOWNLOADS.addAndGet(-CROWD);
     }
 
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(100));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(100));
   }
 }
