@@ -19,3 +19,4 @@ In a quarantine the number is not checked. The instruction is held like any othe
 ## Test
 
 `RebuildOpenMatchesTest.anAcceptanceGetsItsMatchBack`.
+Its script is `resent-acceptance-is-refused`.

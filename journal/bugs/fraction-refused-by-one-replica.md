@@ -25,3 +25,4 @@ The cost: such a refusal now uses up its reference.
 ## Test
 
 `RulebookTest.noCopyOfARefusedIssueIsBookedOnceItsIsinIsListed`, which was an expected failure, and `GazetteTest.aFractionIsJudgedByTheLedgersListWhateverItsReplicaHadHeard`.
+The script `fraction-row-lets-file-through` shows what passing rows on did.

@@ -19,3 +19,4 @@ A text is excused only if no other column has it, or if its case is mixed. A row
 ## Test
 
 `FilesByNameTest.aFirmsNameIsToldFromItsBic`.
+The scripts `firm-name-under-cpty-refused` and `name-column-first-hides-bic` show the other two.

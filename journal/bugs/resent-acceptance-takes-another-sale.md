@@ -19,3 +19,4 @@ The ticket that is kept for it comes first, and no likeness is sought in a quara
 ## Test
 
 `RebuildOpenMatchesTest.anAcceptanceTakesItsOwnSaleThoughItsNumberNowMeansAnother`.
+Only the script `resent-acceptance-resembles-own` shows the refusal.
