@@ -26,3 +26,9 @@ The same method, on another fresh machine. Every run settled all that it could. 
 | `32c39ef4` | 242; 240; 243 | 383; 378; 385 | 2.48; 2.29; 2.46 |
 
 A trade waits about 65 ms longer, and takes about a sixth more processor time. The three changes were not timed apart.
+
+## The burst under faults
+
+`2d2aee1a` has the keeper's sync too. It ran `full --seed 7 --rate 5000 --seconds 40` by name, with `--faults` 1, 2 and 3. Each run settled all that it could, with every check right and none late. `f7c1955e` was not run beside it.
+
+The p99 waits were 890, **1,366** and 769 ms, so one passed the limit of a second. The servers took 4.25, 4.63 and 4.21 ms a trade.
