@@ -105,3 +105,17 @@ It was not established that each planted bug is still caught. No test file was d
 | The other planted patches | As strict | They plant the same bugs in changed code | |
 | The models of matching, the mailbox and a rebuild | Stricter | They add steps, requirements and searches, and no search is removed. A returned ticket need not be alleged, which happens only in new searches | |
 | The other changed tests and fixtures | As strict or stricter | They follow new signatures, or add cases | |
+
+## From `4f76ca7d` to `f43b378d`
+
+Another model that wrote none of these changes read them, and ran nothing. It found these weaker, in whole or in part. None has been restored.
+
+| Check | What it has lost |
+|---|---|
+| `MatchJudge.isQuiet` | It skips a pair while any message is on its way to the fund, and nothing counts the skips |
+| `TrunkTest`, the floods | Its bound rose from 600 to 1,100, which is more than one fund's whole flood |
+| `OverloadByNameTest`, absent sellers | The case with no ids is an expected failure, which a loss of any size satisfies |
+| `CrowdTest`, a gap in the log | It is an expected failure. The case that passes covers only a return 3 s after expiry |
+| `CoverTest` | One case no longer checks that the replicas agree |
+| `AbsentRefereeTest`, uncovered disks | The variant with no crash of the depository is gone |
+| `planted/match-any-amount.patch` | It breaks every use of the tolerance, so it may be easier to catch |
