@@ -200,13 +200,11 @@ public final class JvmOptions {
             "-Xms" + initialMib + "m",
             "-Xmx" + heapMib(process) + "m",
             "-Xmn" + Math.min(initialMib / 2, YOUNG_MIB_A_COLLECTOR * collectorCount()) + "m",
-            "-XX:MaxTenuringThreshold=1");
-    // G1 would answer long pauses with a larger heap, which cannot shorten them here, and under
-    // overload the first touch of it took half of the processors. Not tried on a large network.
-    return onHugePages(
-        join(
-            options,
-            large ? List.of("-XX:+AlwaysPreTouch", WARM_UP) : List.of("-XX:GCTimeRatio=1")));
+            "-XX:MaxTenuringThreshold=1",
+            // G1 would answer long pauses with gigabytes more heap. That cannot shorten them here,
+            // and its first touch, within a pause, outlasts a follower's patience.
+            "-XX:GCTimeRatio=1");
+    return onHugePages(large ? join(options, List.of("-XX:+AlwaysPreTouch", WARM_UP)) : options);
   }
 
   private static List<String> onHugePages(List<String> options) {

@@ -296,6 +296,14 @@ class MachinePlacementTest {
   }
 
   @Test
+  void norDoesOneOfALargeNetworkWhichWouldTouchItAllWithinAPause() {
+    Plan plan = machines(FLEET).place();
+
+    assertThat(JvmOptions.local(plan).packed(plan.processes().getFirst()))
+        .contains("-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1");
+  }
+
+  @Test
   void tooLittleMemoryIsRefused() {
     assertThatThrownBy(() -> machines(FLEET.subList(6, 30)).place())
         .hasMessageContaining("no host has memory left");

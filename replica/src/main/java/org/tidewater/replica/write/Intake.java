@@ -83,6 +83,7 @@ public final class Intake {
    * it. Returns when the next would be refused.
    */
   public long admit(PeerSender peers, long nowMillis) {
+    share.noteBacklog(backlog.count());
     while (!waiting.isEmpty()) {
       Waiting first = waiting.element();
       if (share.admits(first.batch().requests().count(), nowMillis)) {

@@ -1,8 +1,10 @@
 package org.tidewater.replica.write;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -27,6 +29,8 @@ public final class WorkBudget {
   /** A group that has confirmed nothing for this long keeps no other ledger's clients waiting. */
   private static final int STUCK_MILLIS = 1_000;
 
+  private static final long NO_PLACE = Long.MAX_VALUE;
+
   private record Proposed(long index, long messages, long requests) {}
 
   private final Set<Share> busy = new LinkedHashSet<>();
@@ -40,6 +44,9 @@ public final class WorkBudget {
 
   /** The place in line of the batch that was last let in. */
   private long servedPlace;
+
+  /** How many more requests have been let in by their place than for a long backlog. */
+  private long owedToBacklogs;
 
   private long sampleMillis;
   private long sampleInputs;
@@ -58,13 +65,30 @@ public final class WorkBudget {
       sampleInputs = 0;
     }
     while (!line.isEmpty() && hasRoomBesideTheStuck(nowMillis)) {
-      Share next = line.remove();
-      servedPlace = next.place;
+      Share next = takeNext();
+      next.place = NO_PLACE;
       next.called = next.wanted;
       next.wanted = 0;
       next.add(0, next.called, nowMillis);
       next.wake.run();
     }
+  }
+
+  /**
+   * Half of the room goes to the longest backlog. A ledger that is in most trades would otherwise
+   * wait until all its counterparties had been served, and they would all start in vain.
+   */
+  private Share takeNext() {
+    if (owedToBacklogs > 0) {
+      Share longest = Collections.max(line, comparingInt(share -> share.backlog));
+      line.remove(longest);
+      owedToBacklogs -= longest.wanted;
+      return longest;
+    }
+    Share first = line.remove();
+    servedPlace = Math.max(servedPlace, first.place);
+    owedToBacklogs += first.wanted;
+    return first;
   }
 
   /** Whether work waits for room, or most of the budget is in use. */
@@ -103,8 +127,13 @@ public final class WorkBudget {
 
     private int called;
 
-    /** Counted in requests, so that a small batch passes the large ones of other ledgers. */
-    private long place;
+    /**
+     * Counted in requests, so that a small batch passes the large ones of other ledgers. It
+     * outlasts a refusal, or a large batch would go to the back at every try.
+     */
+    private long place = NO_PLACE;
+
+    private int backlog;
 
     private Share(Runnable wake) {
       this.wake = wake;
@@ -122,6 +151,10 @@ public final class WorkBudget {
       behind += isBehind ? 1 : 0;
     }
 
+    void noteBacklog(int requestsWaiting) {
+      backlog = requestsWaiting;
+    }
+
     /** Whether its next batch may be proposed. If not, it is woken when that batch's turn comes. */
     boolean admits(int batch, long nowMillis) {
       if (called > 0) {
@@ -136,7 +169,7 @@ public final class WorkBudget {
         return true;
       }
       if (wanted == 0) {
-        place = servedPlace + batch;
+        place = Math.min(place, servedPlace + batch);
         line.add(this);
       }
       wanted = batch; // It takes the place of one that was refused.

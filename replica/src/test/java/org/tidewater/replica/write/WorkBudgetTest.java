@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkBudgetTest {
@@ -31,6 +32,45 @@ class WorkBudgetTest {
     assertThat(woken).containsExactly("cedar", "birch");
     assertThat(birch.admits(1_000, 999)).isTrue();
     assertThat(alder.admits(1_000, 999)).isFalse();
+  }
+
+  @Test
+  void aLedgerThatIsInMostTradesGetsHalfOfTheRoomBesideManySmallOnes() {
+    alder.noteBacklog(16_000);
+
+    assertThat(aldersBatchesInACrowd(40)).isBetween(20, 40);
+  }
+
+  @Test
+  void aLargeBatchThatIsRefusedKeepsItsPlace() {
+    birch.noteBacklog(16_000);
+
+    assertThat(aldersBatchesInACrowd(1_000)).isPositive();
+  }
+
+  /** Alder's batch is refused after ten turns, and comes again. Birch and 250 others never rest. */
+  private int aldersBatchesInACrowd(int turns) {
+    List<WorkBudget.Share> shares = new ArrayList<>();
+    IntStream.range(0, 250).forEach(_ -> shares.add(budget.newShare(() -> {})));
+    shares.addAll(List.of(birch, alder));
+    int batches = 0;
+    for (int turn = 0; turn < turns; turn++) {
+      if (turn % 10 == 0) {
+        alder.leaveLine();
+      }
+      for (WorkBudget.Share share : shares) {
+        int batch = share.equals(alder) ? 1_000 : 100;
+        while (share.admits(batch, turn)) {
+          share.proposed(turn, 0, batch, turn);
+          batches += share.equals(alder) ? 1 : 0;
+        }
+      }
+      for (WorkBudget.Share share : shares) {
+        share.confirmed(turn, turn);
+      }
+      budget.endTurn(0, turn);
+    }
+    return batches;
   }
 
   @Test
