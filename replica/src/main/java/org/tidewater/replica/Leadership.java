@@ -19,7 +19,6 @@ import org.tidewater.replica.cover.ChildBookmarks;
 import org.tidewater.replica.cover.Coverage;
 import org.tidewater.replica.cover.Opening;
 import org.tidewater.replica.cover.Referee;
-import org.tidewater.replica.cover.Turns;
 import org.tidewater.replica.link.DescentGauge;
 import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.LinkEnd;
@@ -55,7 +54,6 @@ final class Leadership {
   private final Gate gate;
   private final LinkEnds links;
   private final Coverage cover;
-  private final Turns turns;
   private final Referee referee;
   private final ChildBookmarks childBookmarks;
   private final Hearing hearing;
@@ -101,7 +99,6 @@ final class Leadership {
     this.cover =
         new Coverage(
             member, links, uplink, entries::log, guard.mayBeOld(), tags, loop.ports().observer());
-    this.turns = cover.turns();
     this.barriers =
         new Barriers(ledger, raft, confirmation, gate, cover::confirm, links, uplink::noncesFor);
     DescentGauge descent =
@@ -135,7 +132,7 @@ final class Leadership {
     for (Protecting finding : Opening.of(member, guard.mayBeOld())) {
       haltIndex = entries.log(finding);
       if (finding instanceof Protecting.Halted(Protecting.Cause cause)) {
-        turns.warnOnceHalted(cause);
+        cover.warnOnceHalted(cause);
       }
     }
   }
@@ -229,7 +226,7 @@ final class Leadership {
 
   /** Lets go of what it holds, once it is over. */
   void end() {
-    turns.endFeed();
+    cover.endFeed();
     work.end();
   }
 
@@ -276,10 +273,10 @@ final class Leadership {
       case LinkFrame.TimeQuery query -> neighbourClocks.receive(end, replica, query);
       case LinkFrame.Time time -> {
         neighbourClocks.receive(end, time, nowMillis);
-        turns.receive(end, time);
+        cover.receive(end, time);
       }
       case LinkFrame.Swap swap -> referee.receive(end, replica, swap);
-      case LinkFrame.Swapped answer -> turns.receive(end, answer, nowMillis);
+      case LinkFrame.Swapped answer -> cover.receive(end, answer, nowMillis);
       case LinkFrame.Testify question -> stand.receive(neighbour, replica, question, nowMillis);
       case LinkFrame.Testified answer -> hearing.receive(neighbour, answer, nowMillis);
       case LinkFrame.Enquiry _, LinkFrame.Positions _, LinkFrame.Place _, LinkFrame.Placed _ -> {}
@@ -321,10 +318,10 @@ final class Leadership {
       guard.acceptLoss();
     }
     long due = Math.min(cover.step(nowMillis), lead(nowMillis));
-    boolean current = guard.isOpen() && !ledger.recovery().awaitsParent() && turns.isStarted();
+    boolean current = guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
     due = Math.min(due, cover.bookmarks().step(current, nowMillis));
     due = handover.isUnderWay() ? due : Math.min(due, childBookmarks.step(nowMillis));
-    return Math.min(due, turns.flush(nowMillis));
+    return Math.min(due, cover.flush(nowMillis));
   }
 
   /** One that was down at a restore may show its pass at any later time. */
@@ -349,7 +346,7 @@ final class Leadership {
   }
 
   private long lead(long nowMillis) {
-    if (turns.isProved()) {
+    if (cover.start().isProved()) {
       guard.prove();
     }
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
@@ -363,7 +360,7 @@ final class Leadership {
     }
     if (!handover.isUnderWay()) {
       due = Math.min(due, hearing.step(nowMillis));
-      if (turns.isOnRecord() || turns.isStarted() || !ledger.recovery().isServing()) {
+      if (cover.start().isOnRecord() || cover.start().isStarted() || !ledger.recovery().isServing()) {
         stand.step(serving, nowMillis);
       }
     }
@@ -371,14 +368,14 @@ final class Leadership {
     if (!guard.isOpen()) {
       return due;
     }
-    if (turns.isOnRecord()) {
+    if (cover.start().isOnRecord()) {
       raft.assure();
     }
     if (cover.answersForItself()) {
       referee.step(nowMillis);
     }
     due = Math.min(due, work.gather(nowMillis));
-    if (turns.isStarted()
+    if (cover.start().isStarted()
         && !entries.isStopping()
         && !handover.isUnderWay()
         && !guard.needsEntry()

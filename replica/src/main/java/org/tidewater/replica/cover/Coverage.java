@@ -14,6 +14,7 @@ import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.kept.Feed;
 import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.kept.LastLook;
+import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.member.GroupMember;
@@ -33,7 +34,10 @@ public final class Coverage {
   private final @Nullable Presence presence;
   private final @Nullable RollCall rollCall;
   private final Fence fence = new Fence();
+  private final TurnLog log;
+  private final StartProof start;
   private final Turns turns;
+  private final RunChoice runs;
   private final OwnBookmarks bookmarks;
   private @Nullable LastLook lastLook;
   private long steppedMillis;
@@ -55,7 +59,10 @@ public final class Coverage {
     this.holder = lines.holder();
     this.presence = lines.presence();
     this.rollCall = lines.rollCall();
-    this.turns = new Turns(member, lines, fence, proposer, mayBeOld, tags, observer);
+    this.log = new TurnLog(member, proposer, observer);
+    this.start = new StartProof(member, log, mayBeOld);
+    this.turns = new Turns(member, lines, fence, log, start, tags);
+    this.runs = turns.runs();
     this.bookmarks =
         new OwnBookmarks(
             member,
@@ -69,18 +76,27 @@ public final class Coverage {
     return bookmarks;
   }
 
-  public Turns turns() {
-    return turns;
+  public StartProof start() {
+    return start;
+  }
+
+  public void warnOnceHalted(Protecting.Cause cause) {
+    log.warnOnceHalted(cause);
+  }
+
+  public void endFeed() {
+    runs.endFeed();
   }
 
   /** Opens the gate, before the leader proposes its work. Returns when more is due. */
   public long step(long nowMillis) {
-    if (!turns.isKept()) {
+    if (!start.isKept()) {
       return NEVER;
     }
     steppedMillis = nowMillis;
     if (!recovery.isServing()) {
-      turns.rest(nowMillis);
+      log.rest();
+      runs.rest(nowMillis);
       if (keeper == null || (protection.haltedBy() == null && protection.isAdrift())) {
         lastLook = null;
         return NEVER;
@@ -89,13 +105,36 @@ public final class Coverage {
       return lastLook.step(nowMillis);
     }
     long due = turns.step(nowMillis);
-    Feed feed = turns.feed();
-    if (feed != null && turns.isFeedingItsCover(feed) && protection.isInForce()) {
+    Feed feed = runs.feedOfCover();
+    if (feed != null && protection.isInForce()) {
       feed.name();
       member.gate().clear(feed.keptIndex());
     }
     stepFence(nowMillis);
     return due;
+  }
+
+  /** Sends the keeper what has been proposed. Returns when more is due. */
+  public long flush(long nowMillis) {
+    long due = holder == null || !recovery.isServing() ? NEVER : holder.step(nowMillis);
+    due = presence == null ? due : Math.min(due, presence.step(nowMillis));
+    due = rollCall == null ? due : Math.min(due, rollCall.step(nowMillis));
+    Feed feed = runs.feed();
+    if (feed == null || feed.isOver()) {
+      return due;
+    }
+    due = Math.min(due, feed.step(nowMillis));
+    return feed.isOver() ? nowMillis : due;
+  }
+
+  public void receive(LinkEnd from, LinkFrame.Time answer) {
+    if (presence != null) {
+      presence.receive(from, answer);
+    }
+  }
+
+  public void receive(LinkEnd from, LinkFrame.Swapped answer, long nowMillis) {
+    turns.receive(from, answer, nowMillis);
   }
 
   /** Whether this frame must go unheard until the funds have been counted. It will come again. */
@@ -110,7 +149,14 @@ public final class Coverage {
 
   /** Machines that have been replaced hear nothing, and if uncovered have no gate to stop them. */
   public boolean isLeased() {
-    return !needsLease() || turns.heardMillis() > steppedMillis - Turns.LEASE_MILLIS;
+    return !needsLease() || heardMillis() > steppedMillis - Turns.LEASE_MILLIS;
+  }
+
+  private long heardMillis() {
+    Feed feed = runs.feed();
+    return Math.max(
+        presence == null ? Long.MIN_VALUE : presence.heardMillis(),
+        feed == null ? Long.MIN_VALUE : feed.openMillis());
   }
 
   private boolean needsLease() {
@@ -122,7 +168,7 @@ public final class Coverage {
     if (rollCall == null || !rollCall.isShort()) {
       return false;
     }
-    turns.warn("an operator has given up the funds that these books lack");
+    log.warn("an operator has given up the funds that these books lack");
     rollCall.waive();
     return true;
   }
@@ -133,7 +179,7 @@ public final class Coverage {
   }
 
   public void receive(KeeperFrame.Reply reply, long nowMillis) {
-    Feed feed = turns.feed();
+    Feed feed = runs.feed();
     if (feed != null) {
       feed.receive(reply, nowMillis);
     } else if (lastLook != null) {
@@ -143,7 +189,7 @@ public final class Coverage {
 
   /** Runs {@code done} once it is known that no other machines had taken over before this call. */
   public void confirm(Runnable done) {
-    if (turns.isKept()) {
+    if (start.isKept()) {
       fence.await(done);
       stepFence(steppedMillis);
     } else {
@@ -152,23 +198,23 @@ public final class Coverage {
   }
 
   private void stepFence(long nowMillis) {
-    Feed feed = turns.feed();
+    Feed feed = runs.feedOfCover();
     if (!fence.isAwaited()
-        || !turns.isStarted()
+        || !start.isStarted()
         || !protection.isInForce()
-        || turns.mustTurn()
+        || runs.mustTurn()
         || !answersForItself()) {
       return;
     }
     if (protection.isCovered()) {
-      if (feed != null && turns.isFeedingItsCover(feed)) {
+      if (feed != null) {
         fence.askKeeper(feed);
       }
     } else if (holder == null || !protection.hasTurned() || protection.isWaived()) {
       fence.pass();
     } else if (protection.referee() == null) {
       fence.askDepository(requireNonNull(presence), nowMillis);
-    } else if (!turns.isLogging() && protection.isGranted()) {
+    } else if (!log.isPending() && protection.isGranted()) {
       fence.askReferee(holder, protection.tag(), nowMillis);
     }
   }
@@ -180,7 +226,7 @@ public final class Coverage {
 
   /** Whether answers can leave, or soon will. */
   public boolean isOpen(long nowMillis) {
-    return turns.isStarted()
+    return start.isStarted()
         && !isForsaken(nowMillis)
         && !(isUnlodged() && isHolderSilent(nowMillis));
   }
@@ -204,20 +250,20 @@ public final class Coverage {
 
   public boolean awaitsReferee() {
     return recovery.isServing()
-        && turns.isKept()
-        && (!turns.isStarted()
+        && start.isKept()
+        && (!start.isStarted()
             || isForsaken(steppedMillis)
             || (isUnlodged() && (!protection.isRenewing() || isHolderSilent(steppedMillis))));
   }
 
   public KeeperStatus status(long nowMillis) {
-    Feed feed = turns.feed();
+    Feed feed = runs.feed();
     KeeperStatus logged = CoverStatus.of(member);
     if (rollCall != null && rollCall.isShort() && logged.state() != State.HALTED) {
       return new KeeperStatus(State.TURNING, 0, Obstacle.FUND_MISSING);
     }
     boolean silent = isForsaken(nowMillis) || isHolderSilent(nowMillis);
-    Obstacle obstacle = turns.obstacle();
+    Obstacle obstacle = runs.obstacle();
     Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
     long kept = feed == null ? 0 : feed.keptIndex();
     return switch (logged.state()) {
@@ -230,12 +276,12 @@ public final class Coverage {
       case TURNING -> new KeeperStatus(State.TURNING, kept, why);
       case UNCOVERED ->
           new KeeperStatus(
-              turns.isStarted() ? State.UNCOVERED : State.TURNING,
+              start.isStarted() ? State.UNCOVERED : State.TURNING,
               0,
               obstacle != null && protection.isWaived() ? obstacle : why);
       case COVERED ->
           new KeeperStatus(
-              turns.isStarted() && kept > 0 ? State.COVERED : State.TURNING,
+              start.isStarted() && kept > 0 ? State.COVERED : State.TURNING,
               kept,
               isForsaken(nowMillis) ? why : obstacle);
     };
@@ -243,13 +289,13 @@ public final class Coverage {
 
   /** Whether the keeper has been sent that entry, and its answer is all that the gate lacks. */
   public boolean awaitsKeeper(long index) {
-    Feed feed = turns.feed();
+    Feed feed = runs.feed();
     return feed != null && !feed.isOver() && feed.keptIndex() == index - 1;
   }
 
   /** How long the keeper last took to answer, if anybody waits for it. */
   public long keeperTripMillis() {
-    Feed feed = turns.feed();
-    return feed != null && turns.isFeedingItsCover(feed) ? feed.tripMillis() : 0;
+    Feed feed = runs.feedOfCover();
+    return feed != null ? feed.tripMillis() : 0;
   }
 }
