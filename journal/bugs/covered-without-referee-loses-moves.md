@@ -18,4 +18,4 @@ While its turn has no grant, a ledger has the parent log each bookmark before it
 
 ## Test
 
-`AbsentRefereeTest.uncoveredDisksDoNotHideWhatWasConfirmedWithNoGrantThoughTheOtherParentCrashes`.
+`AbsentRefereeTest.uncoveredDisksDoNotHideWhatWasConfirmedWithNoGrant`.

@@ -8,6 +8,8 @@ import static org.tidewater.replica.Rig.SELLER;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -75,11 +77,14 @@ class AbsentRefereeTest extends KeptNetwork {
     await(SELLER, State.HALTED);
   }
 
-  @Test
-  void uncoveredDisksDoNotHideWhatWasConfirmedWithNoGrantThoughTheOtherParentCrashes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncoveredDisksDoNotHideWhatWasConfirmedWithNoGrant(boolean otherParentCrashes) {
     Runnable rollBack = coverSellerWithNoGrant();
     keeper.cutOff.add(SELLER);
-    restart(CSD);
+    if (otherParentCrashes) {
+      restart(CSD);
+    }
     rollBack.run();
     rig.drop = _ -> false;
 

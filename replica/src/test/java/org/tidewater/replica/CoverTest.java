@@ -157,6 +157,7 @@ class CoverTest extends KeptNetwork {
     rig.leader(SELLER).kill();
     open(SELLER, "still");
     assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
+    rig.assertAgreedWhileOthersWork(SELLER);
     assertReads(SELLER, "served", "still");
 
     wipe(SELLER);

@@ -361,6 +361,12 @@ public final class Rig {
 
   void assertAgreed(LedgerName ledger) {
     settled();
+    assertAgreedWhileOthersWork(ledger);
+  }
+
+  /** For when another ledger logs without a pause, so that the network is never settled. */
+  void assertAgreedWhileOthersWork(LedgerName ledger) {
+    runUntil(() -> group(ledger).stream().filter(Machine::isRunning).allMatch(this::isLevel));
     assertThat(
             group(ledger).stream()
                 .filter(Machine::isRunning)
