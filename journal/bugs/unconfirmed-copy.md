@@ -24,14 +24,23 @@ If they differ it stops as diverged, and a restart mends it.
 | Verify every flat table as the copy is written | Kept. Damage to a table ends the giver's process, and no copy leaves. But an entry that has read a damaged plain object writes its wrong results with sound checksums |
 | Give the snapshot and the log, for the taker to replay | Not built. A copy holds all its entries in memory, and a log grows to between 128 and 512 MiB, where a replica retains at most 64. The taker would also apply them all in one turn of its loop |
 | The giver replays them | Kept. It is the same computation, but reads a segment at a time, in the background, and changes no message |
-| Write only confirmed snapshots | Not built. A diverged replica would pin the log that it shares with the other ledgers of its host. A snapshot holds the running digest, so it is wrong only if it was taken during the few entries that nobody confirmed |
+| Write only confirmed snapshots | Not built. A diverged replica would pin the log that it shares with the other ledgers of its host |
+| Check each snapshot, and note one that fails | Kept (`SnapshotCheck`). See below |
+
+That left two ways past the disk. A giver whose log was damaged gave the copy with a warning. And a snapshot of the wrong books made the disk agree with them, even after a restart.
+
+A snapshot now waits until peers have confirmed its books. After 3 s, or 300 ms at a switch, the old snapshot and the log are replayed instead. If neither confirms it, it is still written, so that the log can go. But the disk first records that it is no witness, until a majority confirms a later entry.
+A replica that is catching up skips the replay, which would only slow it. A giver with no witness gives no copy. Its memory may be the last copy of the ledger, so an operator's vouch releases it.
+
+Damage that no entry has used changes no digest, so nothing here sees it. That is [the other page's](diverged-answers-first.md).
 
 ## Cost
 
 None while a peer confirms. Otherwise the copy waits as long as a start would take, the host writes no snapshot meanwhile, and the giver holds a second ledger, as a taker does.
 A copy is now encoded after it is cleared, and not beside that, so that its bytes and the second ledger are never on the heap together.
+Each snapshot begins a round trip later, and the write-ahead log has a seventh kind of record.
 
 ## Test
 
 `ConfirmationTest.wrongBooksAreNotCopiedThoughTheOnlyPeerThatCouldDisputeThemIsGone`, `aDiskConfirmsACopyFromItsSnapshotAndTheLogAfterIt` and `aDamagedTableEndsItsProcessAndIsNotCopied`.
-What is left is among the [assumptions](../../docs/start/assumptions.md#memory).
+`wrongBooksAreNotCopiedThoughTheirOwnDiskCannotContradictThem` and the three tests after it have the damaged log and the snapshot.

@@ -318,7 +318,8 @@ final class Leadership {
       guard.acceptLoss();
     }
     long due = Math.min(cover.step(nowMillis), lead(nowMillis));
-    boolean current = guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
+    boolean current =
+        guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
     due = Math.min(due, cover.bookmarks().step(current, nowMillis));
     due = handover.isUnderWay() ? due : Math.min(due, childBookmarks.step(nowMillis));
     return Math.min(due, cover.flush(nowMillis));
@@ -360,7 +361,9 @@ final class Leadership {
     }
     if (!handover.isUnderWay()) {
       due = Math.min(due, hearing.step(nowMillis));
-      if (cover.start().isOnRecord() || cover.start().isStarted() || !ledger.recovery().isServing()) {
+      if (cover.start().isOnRecord()
+          || cover.start().isStarted()
+          || !ledger.recovery().isServing()) {
         stand.step(serving, nowMillis);
       }
     }

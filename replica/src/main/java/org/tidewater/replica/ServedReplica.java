@@ -165,7 +165,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
   @Override
   public boolean vouchForDisk() {
     hosted.wake();
-    if (isHalted() || !member.admission().vouch()) {
+    if (isHalted() || !member.vouch()) {
       return false;
     }
     Leadership leading = hosted.leadership();

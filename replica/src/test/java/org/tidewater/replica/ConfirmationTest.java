@@ -261,6 +261,92 @@ class ConfirmationTest {
     rig.assertAgreed(Rig.CSD);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void wrongBooksAreNotCopiedThoughTheirOwnDiskCannotContradictThem(boolean damaged) {
+    Rig rig = Rig.alone(3);
+    Machine odd = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    openUnlogged(odd, "unlogged");
+    applyUnconfirmed(rig, odd, gone);
+    if (damaged) {
+      loseLog(odd);
+    } else {
+      odd.host.switchover().prepare(); // It takes a snapshot of the wrong books.
+    }
+    rig.run(20_000);
+
+    assertThat(taker.notices).anyMatch(text -> text.contains("copying"));
+    assertThat(taker.replica().inspect().accounts(null, null, 9))
+        .noneMatch(path -> path.value().equals("unlogged"));
+  }
+
+  @Test
+  void aRestartDoesNotMakeASnapshotOfWrongBooksTheirWitness() {
+    Rig rig = Rig.alone(3);
+    Machine odd = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    openUnlogged(odd, "unlogged");
+    applyUnconfirmed(rig, odd, gone);
+    rig.drop = frame -> frame.touches(taker);
+    takeSnapshot(rig, odd);
+
+    odd.restartWith(odd.disk);
+    gone.paused = false;
+    gone.restartWith(new MemoryDisk());
+    rig.drop = _ -> false;
+    rig.run(20_000);
+
+    assertThat(taker.notices).anyMatch(text -> text.contains("copying"));
+    assertThat(taker.replica().inspect().accounts(null, null, 9))
+        .noneMatch(path -> path.value().equals("unlogged"));
+  }
+
+  @Test
+  void aSnapshotOfSoundBooksThatNoPeerConfirmedStopsNoCopy() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    applyUnconfirmed(rig, leader, gone);
+    takeSnapshot(rig, leader);
+
+    rig.runUntil(() -> taker.status().appliedIndex() >= leader.status().appliedIndex());
+    rig.commit(rig.leader(Rig.CSD), Orders.open("later"));
+  }
+
+  @Test
+  void booksThatOnlyMemoryHoldsAreCopiedOnAnOperatorsWord() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    applyUnconfirmed(rig, leader, gone);
+    loseLog(leader);
+    rig.runUntil(() -> leader.warnings.stream().anyMatch(text -> text.contains("gives no copy")));
+
+    assertThat(leader.replica().vouchForDisk()).isTrue();
+
+    rig.runUntil(() -> taker.status().appliedIndex() >= leader.status().appliedIndex());
+    rig.commit(rig.leader(Rig.CSD), Orders.open("later"));
+  }
+
+  private static void takeSnapshot(Rig rig, Machine machine) {
+    machine.host.switchover().prepare();
+    assertThat(machine.host.switchover().isPrepared()).isFalse();
+    rig.runUntil(machine.host.switchover()::isPrepared);
+  }
+
+  private static void loseLog(Machine machine) {
+    for (String name : machine.disk.list()) {
+      if (name.startsWith("wal-")) {
+        machine.disk.putInCache(name, new byte[machine.disk.get(name).length]);
+      }
+    }
+  }
+
   /** It stays cut off, and will need a copy. */
   private static Machine leftBehind(Rig rig, Machine follower) {
     rig.drop = frame -> frame.touches(follower);

@@ -132,7 +132,7 @@ class MissingFilesTest {
     run(moments, replica -> replica.save(entries(), 0));
     try (Store store = open(moments)) {
       ReplicaStore replica = store.of(Rig.CSD);
-      replica.open(() -> image(new Position(2, 4)));
+      replica.takeSnapshotsOf(new ConfirmedBooks(() -> image(new Position(2, 4))));
       replica.install(image(COPIED), _ -> {});
       for (int term = 0; term < 300; term++) {
         store.collect();
@@ -171,10 +171,10 @@ class MissingFilesTest {
     killed.failing = false;
 
     try (Store restarted = open(killed)) {
-      last = restarted.of(Rig.CSD).open(() -> null).log().last();
+      last = restarted.of(Rig.CSD).open().log().last();
     }
     try (Store afterPowerCut = open(killed.backup())) {
-      assertThat(afterPowerCut.of(Rig.CSD).open(() -> null).log().last()).isEqualTo(last);
+      assertThat(afterPowerCut.of(Rig.CSD).open().log().last()).isEqualTo(last);
     }
   }
 

@@ -108,8 +108,10 @@ class StoreTest {
     EntryRun uncommitted = entries();
     try (Store store = open(disk, Rig.CSD, Rig.SELLER)) {
       ReplicaStore idle = store.of(Rig.SELLER);
-      idle.open(() ->
-          new LedgerImage(new Ledger(Rig.ledger(Rig.SELLER)).freeze(), Lineage.NONE, uncommitted));
+      idle.takeSnapshotsOf(
+          new ConfirmedBooks(() ->
+              new LedgerImage(
+                  new Ledger(Rig.ledger(Rig.SELLER)).freeze(), Lineage.NONE, uncommitted)));
       idle.save(new Vote(7, 2));
       idle.save(uncommitted, 0);
       for (int term = 0; term < 10_000; term++) {
@@ -123,7 +125,7 @@ class StoreTest {
 
     try (Store store = open(disk, Rig.CSD, Rig.SELLER)) {
       assertThat(store.of(Rig.SELLER).vote()).isEqualTo(new Vote(7, 2));
-      assertThat(store.of(Rig.SELLER).open(() -> null).log().last()).isEqualTo(LAST);
+      assertThat(store.of(Rig.SELLER).open().log().last()).isEqualTo(LAST);
     }
   }
 
@@ -140,8 +142,8 @@ class StoreTest {
 
     try (Store restarted = open(disk, Rig.CSD);
         Store afterPowerCut = open(disk.backup(), Rig.CSD)) {
-      assertThat(restarted.of(Rig.CSD).open(() -> null).log().last())
-          .isEqualTo(afterPowerCut.of(Rig.CSD).open(() -> null).log().last());
+      assertThat(restarted.of(Rig.CSD).open().log().last())
+          .isEqualTo(afterPowerCut.of(Rig.CSD).open().log().last());
     }
   }
 

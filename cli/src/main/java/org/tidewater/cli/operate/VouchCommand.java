@@ -51,7 +51,8 @@ public final class VouchCommand extends LedgerCommand {
     require(
         !awaitsParent || !status.isCaughtUp() || status.isLeader(),
         "the ledger waits for a parent, so vouch at its leader, which `status` names");
-    if (status.isCaughtUp() && !awaitsParent) {
+    // One that has caught up may still be withholding a copy of its books.
+    if (status.isCaughtUp() && !awaitsParent && !confirmed) {
       print(status, replica + " has caught up, and needs nobody to vouch for it");
       return true;
     }

@@ -6,7 +6,9 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.wire.KeptRun;
 
-/** How far a leader that may have gone back in time is with showing that its books are the latest. */
+/**
+ * How far a leader that may have gone back in time is with showing that its books are the latest.
+ */
 public final class StartProof {
   /** It goes through these in order. */
   private enum Stage {

@@ -59,7 +59,12 @@ public final class Turns {
   private boolean vouched;
 
   Turns(
-      GroupMember member, Lines lines, Fence fence, TurnLog log, StartProof start, RandomGenerator tags) {
+      GroupMember member,
+      Lines lines,
+      Fence fence,
+      TurnLog log,
+      StartProof start,
+      RandomGenerator tags) {
     this.member = member;
     this.recovery = member.ledger().recovery();
     this.protection = recovery.protection();
@@ -247,7 +252,8 @@ public final class Turns {
     Feed feed = runs.feed();
     if (feed != null && feed.opens() && feed.isLevel()) {
       turn(feed.run(), true, nowMillis);
-    } else if ((nowMillis >= runs.turnByMillis() || member.keeper() == null) && mayUncover(nowMillis)) {
+    } else if ((nowMillis >= runs.turnByMillis() || member.keeper() == null)
+        && mayUncover(nowMillis)) {
       Obstacle why = runs.obstacle();
       log.warn("goes on without its keeper" + (why == null ? "" : ", since " + why.text()));
       turn(newTag(), false, nowMillis);

@@ -192,7 +192,7 @@ public final class Admission {
   }
 
   /** Returns false if the disk is known to be damaged, old or empty. */
-  public boolean vouch() {
+  boolean vouch() {
     if (rejoin.isVoting()) {
       return true;
     } else if (!start.vouch()) {

@@ -26,6 +26,9 @@ public final class Confirmation {
   /** Before it asks everybody, when those that it asked first have not answered. */
   private static final int RETRY_MILLIS = 100;
 
+  /** Peers that neither confirm nor dispute the books in this time are gone, and not just slow. */
+  static final int GONE_MILLIS = 3_000;
+
   private static final long NONE = -1;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -189,7 +192,7 @@ public final class Confirmation {
     if (wanted > log.applied().index()) {
       log.applyCommitted();
     }
-    long needed = leads ? log.applied().index() : held.lastIndex();
+    long needed = leads ? log.applied().index() : Math.max(held.lastIndex(), unconfirmedSnapshot());
     if (needed > confirmed || wanted != NONE) {
       keep();
       advanceTo(keptByMajority());
@@ -198,6 +201,11 @@ public final class Confirmation {
     answer();
     held.releaseThrough(confirmed);
     expire(nowMillis);
+  }
+
+  private long unconfirmedSnapshot() {
+    long index = context.store().unconfirmedIndex();
+    return index != 0 && hasApplied(index) ? index : NONE;
   }
 
   void expire(long nowMillis) {
@@ -211,6 +219,7 @@ public final class Confirmation {
   private void advanceTo(long index) {
     if (index > confirmed) {
       confirmed = index;
+      context.store().confirmed(index);
       retryMillis = NEVER;
     }
   }

@@ -19,9 +19,6 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /** A replica's trade in copies and pages of history: those that it gives, and those it fetches. */
 final class Copies {
-  /** Peers that neither confirm nor dispute the books in this time are gone, and not just slow. */
-  private static final int CONFIRM_MILLIS = 3_000;
-
   private static final int REST_MILLIS = 2_000;
 
   private final RaftContext context;
@@ -35,6 +32,11 @@ final class Copies {
   private final PageExchange pages;
   private @Nullable CopyFetch fetch;
   private long restUntilMillis;
+
+  /** The last books that it would not give for want of any witness, and those vouched for. */
+  private @Nullable Position withheld;
+
+  private @Nullable Position vouchedFor;
 
   Copies(
       RaftContext context,
@@ -92,6 +94,11 @@ final class Copies {
     return true;
   }
 
+  /** An operator's word stands in for the witnesses of books that have been withheld. */
+  void vouch() {
+    vouchedFor = withheld;
+  }
+
   boolean lacksHistory() {
     return pages.lacksHistory();
   }
@@ -144,7 +151,7 @@ final class Copies {
 
     @Override
     public void clear(Consumer<Boolean> done) {
-      long deadlineMillis = now() + CONFIRM_MILLIS;
+      long deadlineMillis = now() + Confirmation.GONE_MILLIS;
       confirmation.await(
           deadlineMillis,
           confirmed -> {
@@ -168,19 +175,33 @@ final class Copies {
           .replayTo(
               applied,
               replayed -> {
-                boolean differs = replayed.isPresent() && replayed.getAsLong() != digest;
-                if (differs) {
+                if (replayed.isEmpty()) {
+                  done.accept(mayGiveUnwitnessed(applied) && !crossCheck.isDisputed());
+                } else if (replayed.getAsLong() != digest) {
                   crossCheck.contradictedByDisk(applied);
+                  done.accept(false);
                 } else {
-                  observer.warn(
-                      context.ledger()
-                          + ": gives a copy whose newest entries no peer is there to confirm, "
-                          + (replayed.isPresent()
-                              ? "though its own disk does"
-                              : "nor can its damaged disk"));
+                  warn(
+                      "gives a copy whose newest entries no peer is there to confirm, though its own disk does");
+                  done.accept(!crossCheck.isDisputed());
                 }
-                done.accept(!differs && !crossCheck.isDisputed());
               });
+    }
+
+    private boolean mayGiveUnwitnessed(Position applied) {
+      if (applied.equals(vouchedFor)) {
+        warn("gives a copy of books that nothing confirms, on an operator's word");
+        return true;
+      } else if (!applied.equals(withheld)) {
+        withheld = applied;
+        warn(
+            "gives no copy, since neither a peer nor its own disk confirms its books; see docs/operate/diverged.md");
+      }
+      return false;
+    }
+
+    private void warn(String text) {
+      observer.warn(context.ledger() + ": " + text);
     }
   }
 }

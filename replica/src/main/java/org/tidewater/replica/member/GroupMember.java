@@ -17,7 +17,6 @@ import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.kept.Books;
 import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
@@ -85,7 +84,7 @@ public final class GroupMember {
     int size = config.members().size();
     int retained = host.tuning().retainedEntries();
     boolean shared = host.replicas().size() > 1;
-    LogReplay recovered = store.open(this::freeze);
+    LogReplay recovered = store.open();
     long retainedBytes = Math.min(RETAINED_BYTES, recovered.ledger().limits().memoryBytes() / 2);
     context =
         new RaftContext(
@@ -120,10 +119,7 @@ public final class GroupMember {
     fitness = admission.fitness();
     catchUp = new CatchUp(parts, admission, confirmation);
     copies = catchUp.copies();
-  }
-
-  private LedgerImage freeze() {
-    return log.freeze();
+    store.takeSnapshotsOf(new BooksToSave(parts, confirmation, fitness, departure));
   }
 
   public void receive(int peer, Frame.Hello hello) {
@@ -337,6 +333,15 @@ public final class GroupMember {
 
   public CrossCheck crossCheck() {
     return crossCheck;
+  }
+
+  /** Returns false if the disk is known to be damaged, old or empty. */
+  public boolean vouch() {
+    boolean taken = admission.vouch();
+    if (taken) {
+      copies.vouch();
+    }
+    return taken;
   }
 
   public boolean isCopying() {

@@ -83,7 +83,7 @@ public final class DiskSurvey {
       case LogRecord.Needs(Position snapshot, long _) -> reach(ledger, snapshot);
       case LogRecord.Doubt doubt when doubt.doubted() -> doubted.add(ledger);
       case LogRecord.Doubt _ -> doubted.remove(ledger);
-      case LogRecord.Voted _, LogRecord.Time _, LogRecord.Lost _ -> {}
+      case LogRecord.Voted _, LogRecord.Time _, LogRecord.Lost _, LogRecord.Unconfirmed _ -> {}
     }
   }
 

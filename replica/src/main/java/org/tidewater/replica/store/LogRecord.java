@@ -28,6 +28,9 @@ sealed interface LogRecord {
   /** All that starts have found so far. */
   record Lost(Losses losses) implements LogRecord {}
 
+  /** A snapshot up to this entry may be of wrong books. With 0, none may. */
+  record Unconfirmed(long index) implements LogRecord {}
+
   default void write(LedgerName ledger, ByteWriter out) {
     ledger.write(out);
     switch (this) {
@@ -41,6 +44,7 @@ sealed interface LogRecord {
       }
       case Time(long agreedMillis) -> out.writeByte(5).writeLong(agreedMillis);
       case Lost(Losses losses) -> losses.write(out.writeByte(6));
+      case Unconfirmed(long index) -> out.writeByte(7).writeLong(index);
     }
   }
 
@@ -58,6 +62,7 @@ sealed interface LogRecord {
       case 4 -> new Needs(Position.read(in), in.readLong());
       case 5 -> new Time(in.readLong());
       case 6 -> new Lost(Losses.read(in));
+      case 7 -> new Unconfirmed(in.readLong());
       default -> throw new MalformedException("unknown record in the write-ahead log");
     };
   }

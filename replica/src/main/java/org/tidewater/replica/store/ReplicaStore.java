@@ -1,11 +1,9 @@
 package org.tidewater.replica.store;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +35,12 @@ public final class ReplicaStore {
   private final Salt salt;
   private final DiskReplay diskReplay;
 
-  /** The first segment that each replay reads, oldest first. None may go meanwhile. */
-  private final Queue<Long> beingReplayed = new ArrayDeque<>();
-
   private @Nullable LogReplay replay;
-  private @Nullable Supplier<LedgerImage> source;
+  private @Nullable SnapshotSource source;
   private Vote vote = Vote.NONE;
   private Losses losses = Losses.NONE;
   private boolean doubted;
+  private long unconfirmedIndex;
   private int snapshotsUnderWay;
   private long timeMillis;
   private Position snapshot = Position.START;
@@ -114,13 +110,13 @@ public final class ReplicaStore {
     return shelf;
   }
 
-  /**
-   * Hands over what the disk held, once.
-   *
-   * @param source freezes the replica whenever compaction needs a snapshot of it
-   */
-  public LogReplay open(Supplier<LedgerImage> source) {
-    this.source = source;
+  /** Before its first turn. */
+  public void takeSnapshotsOf(SnapshotSource books) {
+    source = books;
+  }
+
+  /** Hands over what the disk held, once. */
+  public LogReplay open() {
     LogReplay recovered = Objects.requireNonNull(replay);
     replay = null;
     return recovered;
@@ -171,6 +167,9 @@ public final class ReplicaStore {
     }
     if (!losses.equals(Losses.NONE)) {
       log(new LogRecord.Lost(losses));
+    }
+    if (unconfirmedIndex != 0) {
+      saveUnconfirmed(unconfirmedIndex);
     }
   }
 
@@ -229,16 +228,18 @@ public final class ReplicaStore {
         });
   }
 
-  /** Gives the digest that a start would have at an applied entry, if the disk reaches it. */
+  /** Gives the digest that a start would have at an applied entry, if the disk is a witness. */
   public void replayTo(Position applied, Consumer<OptionalLong> digest) {
+    snapshots.meanwhile(ended -> replayNow(applied, digest.andThen(_ -> ended.run())));
+  }
+
+  /** Only while no snapshot can be written. */
+  void replayNow(Position applied, Consumer<OptionalLong> digest) {
     long firstSegment = oldestNeeded;
-    beingReplayed.add(firstSegment);
-    snapshots.meanwhile(
-        () -> diskReplay.digestAt(applied, firstSegment),
-        found -> {
-          beingReplayed.remove();
-          digest.accept(found);
-        });
+    boolean isWitness = unconfirmedIndex == 0 || unconfirmedIndex < snapshot.index();
+    diskWork.run(
+        () -> isWitness ? diskReplay.digestAt(applied, firstSegment) : OptionalLong.empty(),
+        digest);
   }
 
   /** Does work that is too long for the loop. {@code done} runs as a later turn opens. */
@@ -258,9 +259,11 @@ public final class ReplicaStore {
   /** The same, and only while none is being written. {@code done} runs once it is durable. */
   public void snapshot(Runnable done) {
     snapshotsUnderWay++;
-    LedgerImage image = Objects.requireNonNull(source).get();
+    SnapshotSource books = Objects.requireNonNull(source);
+    LedgerImage image = books.freeze();
     oldestNeededNext = NO_SEGMENT;
     save(image.tail(), image.position().index());
+    snapshots.meanwhile(new SnapshotCheck(this, books, image.position())::finish);
     snapshots.write(
         config.name(),
         image,
@@ -270,6 +273,23 @@ public final class ReplicaStore {
           noteSnapshot(image, bytes, oldestNeededNext);
           done.run();
         });
+  }
+
+  /** The last entry of any snapshot that may be of wrong books, or 0. */
+  public long unconfirmedIndex() {
+    return unconfirmedIndex;
+  }
+
+  /** A majority has had the same books at that entry, and so at every earlier one. */
+  public void confirmed(long index) {
+    if (unconfirmedIndex != 0 && index >= unconfirmedIndex) {
+      saveUnconfirmed(0);
+    }
+  }
+
+  void saveUnconfirmed(long index) {
+    unconfirmedIndex = index;
+    log(new LogRecord.Unconfirmed(index));
   }
 
   /** Acknowledging the snapshot and letting segments go both wait for the record's sync. */
@@ -295,6 +315,7 @@ public final class ReplicaStore {
       case LogRecord.Voted voted -> vote = voted.vote();
       case LogRecord.Doubt doubt -> doubted = doubt.doubted();
       case LogRecord.Lost lost -> losses = lost.losses();
+      case LogRecord.Unconfirmed(long index) -> unconfirmedIndex = index;
       case LogRecord.Needs needs -> recorded = needs;
       case LogRecord.Time time -> timeMillis = time.agreedMillis();
       case LogRecord.Entries(long committed, EntryRun run) -> {
@@ -321,7 +342,7 @@ public final class ReplicaStore {
   }
 
   long oldestNeededSegment() {
-    return beingReplayed.stream().reduce(oldestNeeded, Math::min);
+    return oldestNeeded;
   }
 
   /** The oldest page of postings that the durable snapshot needs. */

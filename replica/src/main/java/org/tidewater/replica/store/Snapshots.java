@@ -53,8 +53,8 @@ final class Snapshots {
             },
             result -> {
               written++;
-              startNext();
               done.accept(result.prepared(), result.bytes());
+              startNext();
             }));
   }
 
@@ -71,15 +71,11 @@ final class Snapshots {
             _ -> startNext()));
   }
 
-  /** For work that reads the snapshots, of which none is replaced until it has ended. */
-  <T> void meanwhile(BackgroundDiskWork.Work<T> work, Consumer<T> done) {
-    enqueue(() ->
-        diskWork.run(
-            work,
-            result -> {
-              startNext();
-              done.accept(result);
-            }));
+  /**
+   * For work that reads the snapshots, of which none is replaced until it says that it has ended.
+   */
+  void meanwhile(Consumer<Runnable> work) {
+    enqueue(() -> work.accept(this::startNext));
   }
 
   /** None runs ahead of the log, or a restart could find entries that it does not continue. */

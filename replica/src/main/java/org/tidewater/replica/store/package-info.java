@@ -18,9 +18,10 @@
  *       committed index (8) and a run, which replaces any entries from its first on, and may be
  *       empty; or {@code 3} and whether the disk is doubted (1); or {@code 4}, the snapshot's
  *       position and the oldest segment that is needed (8); or {@code 5} and an agreed time (8); or
- *       {@code 6}, a count (4) and for each loss its kind (1) and term (4). A segment's first batch
- *       has {@code 1}, {@code 3} and {@code 4} for every replica, and {@code 5} and {@code 6} for
- *       each that has saved one.
+ *       {@code 6}, a count (4) and for each loss its kind (1) and term (4); or {@code 7} and the
+ *       index of a snapshot that nothing has confirmed (8). A segment's first batch has {@code 1},
+ *       {@code 3} and {@code 4} for every replica, and {@code 5} to {@code 7} for each that has
+ *       saved one.
  *   <li><b>Manifest.</b> {@code TWMF}, version (1), the SHA-256 of the operator's first authority
  *       in hex, or nothing if that is not known yet; a count (4) and, for each ledger that was
  *       restored or upgraded onto the disk, its name, its position and whether it is doubted (1);

@@ -97,13 +97,7 @@ public final class LogEnds {
             new Warnings(host));
     try (Store store = new Store(host, ports)) {
       for (ReplicaConfig replica : host.replicas()) {
-        saveIfFurthest(
-            replica.name(),
-            store
-                .of(replica.name())
-                .open(() -> {
-                  throw new IllegalStateException("nothing is compacted here");
-                }));
+        saveIfFurthest(replica.name(), store.of(replica.name()).open());
       }
     }
   }
