@@ -27,6 +27,7 @@ This is from reading the code. "Open" marks what can still depend on the split.
 | | Tag | Fresh for each purchase, whoever sends it. **Open:** a ledger leaves it out behind a line for funds, or while its guesses fail, and each fund judges that alone |
 | | Cut-off | Taken from the root's message, or from the payer's clock. A bid's is rounded to a second. **Open:** a payment's is not, so it shows a fund's clock and depth |
 | | Proof | A MAC under the pair's key, or noise |
+| | A seller's tag | A MAC under the pair's key, or the bid's noise. All of an institution's ledgers send one once any of them has a card |
 | | Via | An institution gives none |
 | BOX, SHUT | A box's address | Random, and opened by the top ledger for [a trunk](one-trunk.md). Its age shows only a pair of institutions |
 | | A door's address | From the two institutions' keys. It opens when the first of their ledgers adds a card |
@@ -36,7 +37,7 @@ This is from reading the code. "Open" marks what can still depend on the split.
 | | A parcel's kind, pair and tag | Only the other institution sees them. A fund's card has already shown the fund to it. **Open:** a rebuilt ledger sends one call for each card |
 | | An offer, and the answers to it | The trade's summed terms, with no account, reference or reason |
 | PING | Lag | Measured on this link only. Only a fund asks onward |
-| SPEAKS | Levels | The institution's own release |
+| SPEAKS | Levels | The institution's own release. It is sent once a door is open, which the custodian has seen |
 | INSTITUTION, JOIN, PARCEL, CARRIED, BORROW, LENT, RETURNED, KNOCK, INSIDE | | They never leave |
 | RESUMED, ECHO | Asset | They follow the institution's own rebuild, or its parent's restated debit |
 | SEEK, and testimony | Hash, leg | **Open:** [a parent that is rebuilt with it](bugs/rebuilt-together.md) |

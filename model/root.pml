@@ -155,7 +155,7 @@ inline decideReadied() {
 inline onMatched() {
   if
   :: held.until && lockIn(CASH, ROOT, held.until) && vouches -> held.delivered = true; decideBid()
-  :: isReadied -> vouched = cutoff; decideReadied()
+  :: isReadied && !tag -> vouched = cutoff; decideReadied()
   :: else
   fi
 }

@@ -36,6 +36,7 @@
 #define SAME_TAG                141 /* rule 14 */
 #define TAG_STAYS_UP            142
 #define FRESH_TAG               143
+#define ONLY_THE_BID_PAYS       171 /* rule 17; substitute.pml has the rest */
 #define NO_BID_WHILE_BOUND      151 /* rule 15 */
 #define BID_USES_CUTOFF         152
 #define NO_DECLINE_WHILE_BIDDING 161 /* rule 16 */

@@ -57,6 +57,7 @@ active proctype Seller() {
 
 #if among(CAST, BUYER)
 byte bids; /* made so far */
+bool bidIsBack; /* and its EXPECT is still open */
 
 #define newTag (1 + (bids - 1) * rule(FRESH_TAG))
 #define bid(t) \
@@ -75,12 +76,14 @@ inline buyerHearsCustodian(funded) {
   if
   :: kind == LOCKED && !(BIDS && keepsLock) ->
        if
-       :: funded && detail == TRADE && !party(BUYER).expired && !(BIDS && committed) ->
+       :: funded && detail == TRADE && !party(BUYER).expired && !(BIDS && committed) &&
+          (!bidIsBack || without(ONLY_THE_BID_PAYS)) ->
             sendLock(CASH, BUYER, cutoff)
        :: else -> send(up(SECURITIES, BUYER), DECLINE, cutoff, 0)
        fi
   :: else
-  fi
+  fi;
+  bidIsBack = bidIsBack && at(SECURITIES, BUYER).expect
 }
 
 /* A bidder may have been sent LOCKED under another cut-off than its own. */
@@ -92,7 +95,7 @@ inline buyerHearsBank() {
   if
   :: kind == REFUNDED ->
        if
-       :: BIDS -> withdraw(SECURITIES, BUYER)
+       :: BIDS -> bidIsBack = at(SECURITIES, BUYER).expect != NOBODY; withdraw(SECURITIES, BUYER)
        :: else
        fi;
        if

@@ -1,19 +1,21 @@
-# A bank can buy in its client's place
+# A bank could buy in its client's place
 
-Found by an audit of what the manual admits.
+Found by an audit of what the manual admits. The model then showed that a seller's bank could sell in its client's place too.
 
 ## How it showed
 
-In a test, a bank holds back its client's bid, and gives the proof in it to another party. If that party's EXPECT reaches the depository first, it pays the seller and gets the shares. The client keeps its cash, and its purchase expires.
+A bank held back its client's bid, and gave the proof in it to another party. That party paid the seller and got the shares. The client kept its cash, and its purchase expired.
+A seller's bank could likewise let another party lock shares first, and settle them with its client's claim.
 
 ## Cause
 
-A proof covers only the hash and the cut-off. The seller learns that its buyer made a bid, but not whose EXPECT its shares will meet.
+A proof covers only the hash and the cut-off. A bidder locks before it has seen the shares, so neither side learned whose shares met whose EXPECT.
 
 ## Fix
 
-Open, and not tried. The buyer's EXPECT could bear a value made from the pair's key, and the seller's LOCK its hash, for the depository to compare. Banks never see that value. It changes two messages on every hop of the securities tree, so it needs a level that the whole route speaks.
+The seller's lock bears [a tag that only the pair can make](../the-sellers-tag.md), and the cash root pays only if it fits the EXPECT's. A seller that cannot send one declines the bid, and the trade settles after READY.
+A party that still runs 0.4.0 has only that release's checks.
 
 ## Test
 
-`NamedPartyTest.norCanOneWhomTheBuyersBankGivesItsProof` is expected to fail.
+`SubstituteTest`, `NamedPartyTest.norCanOneWhomTheBuyersBankGivesItsProof` and `model/substitute.pml`. The simulator's strangers now bid with the true buyer's proof, and `planted/a-bank-knows-the-sellers-tag.patch` puts the bug back.

@@ -60,7 +60,7 @@ final class Parts {
     context = new Context(config, salt);
     links = new Links(config.neighbours(), digest);
     lag = new Lag(context, links);
-    succession = new Succession(context.levels(), links);
+    succession = new Succession(context.levels(), links, this::tradesByName);
     counterparties = new Counterparties(context, links, () -> lag.millis(Route.TRADE));
     book = new Book(salt, this::changed, this::posted);
     journal = new Journal(context, book, shelf);
@@ -90,6 +90,11 @@ final class Parts {
     precautions = new Precautions(parties, reception, archive);
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
+  }
+
+  /** Whether it, or a ledger below it, has a card's door open and takes work. */
+  private boolean tradesByName() {
+    return counterparties.mailbox().size() > 0 && !context.closures().isDraining();
   }
 
   long usedBytes() {

@@ -40,6 +40,7 @@ record PartsInRebuild(Parts parts) implements Workings {
   @Override
   public void cut(Link link) {
     parts.trees.withdrawExpects(link.neighbour());
+    parts.context.levels().doubt(link.neighbour());
     if (link.neighbour().equals(parts.context.config().otherRoot())) {
       parts.trees.venues().forEach(Venue::otherRootWentBack);
     }

@@ -36,9 +36,18 @@ public final class Levels {
     review();
   }
 
-  /** The least level from this ledger up to both roots. Tickets bear it. */
+  /** The least level from this ledger up to both roots. */
   public int route() {
     return route;
+  }
+
+  /** The level that its tickets bear, as far as an instruction can depend on that. */
+  public int ofTickets() {
+    return dialect.concernsRoutes() ? route : Dialect.FIRST_LEVEL;
+  }
+
+  public boolean carriesSellersTags() {
+    return route >= Dialect.SELLERS_TAG_LEVEL;
   }
 
   /** The level that its notes bear. No hop reads one, so none need speak the private level. */
@@ -87,11 +96,18 @@ public final class Levels {
     review();
   }
 
+  /** That neighbour is being rebuilt, perhaps under an earlier release. */
+  public void doubt(LedgerName neighbour) {
+    heard.computeIfPresent(neighbour, (_, was) -> new Speaks(was.level(), Dialect.FIRST_LEVEL));
+    review();
+  }
+
   private void review() {
     route = dialect.highest();
     for (Tree tree : Tree.values()) {
       Branch branch = config.branch(tree);
-      if (branch != null) {
+      // Level 2 asks nothing of banks.
+      if (branch != null && (tree == Tree.SECURITIES || dialect.concernsRoutes())) {
         LedgerName above = branch.parent() != null ? branch.parent() : config.otherRoot();
         route = Math.min(route, heard.getOrDefault(above, Speaks.FIRST).routeLevel());
       }
@@ -108,12 +124,54 @@ public final class Levels {
   public @Nullable Speaks newsFor(LedgerName neighbour) {
     boolean isInHouse =
         config.role() == Role.INSTITUTION && (config.isFund() || !config.trusts(neighbour));
-    if (!dialect.concernsRoutes() && !isInHouse && !heard.containsKey(neighbour)) {
+    if (!dialect.concernsRoutes() && !isInHouse && !isAsked(neighbour)) {
       return null;
     }
     Speaks now =
         new Speaks(dialect.highest(), config.trusts(neighbour) ? dialect.highest() : route);
     return now.equals(told.getOrDefault(neighbour, Speaks.FIRST)) ? null : now;
+  }
+
+  /**
+   * Outside an institution, only those on the way of some seller by name speak. A child that has no
+   * later level is answered once its route will do.
+   */
+  private boolean isAsked(LedgerName neighbour) {
+    Speaks theirs = heard.get(neighbour);
+    if (theirs == null) {
+      return config.role() != Role.INSTITUTION && hasHeardAny() && neighbour.equals(aboveShares());
+    }
+    return config.trusts(neighbour)
+        || carriesSellersTags()
+        || told.containsKey(neighbour)
+        || theirs.level() > dialect.highest();
+  }
+
+  private @Nullable LedgerName aboveShares() {
+    Branch branch = config.branch(Tree.SECURITIES);
+    if (branch == null) {
+      return null;
+    }
+    return branch.parent() != null ? branch.parent() : config.otherRoot();
+  }
+
+  /** The custodian of an institution that has yet to ask what its route speaks, or null. */
+  public @Nullable LedgerName unasked() {
+    LedgerName custodian = aboveShares();
+    return custodian != null
+            && config.role() == Role.INSTITUTION
+            && dialect.highest() >= Dialect.SELLERS_TAG_LEVEL
+            && !carriesSellersTags()
+            && !told.containsKey(custodian)
+        ? custodian
+        : null;
+  }
+
+  /** Returns what to send it. */
+  public Speaks ask(LedgerName custodian) {
+    Speaks own = new Speaks(dialect.highest(), dialect.highest());
+    told.put(custodian, own);
+    return own;
   }
 
   /** Passes on each neighbour's news, once. */

@@ -173,7 +173,7 @@ public final class CashVenue implements Venue {
 
   private void offerBid(
       OpenRecord offer, OpenRecord payment, Tag tag, Proof proof, long refundMillis) {
-    var _ = decisions.begin(offer, tag, refundMillis);
+    decisions.begin(offer, tag, refundMillis).setProof(proof);
     admission.opening(offer, attemptsCounted());
     matcher.pair(offer, payment, proof);
   }
@@ -285,7 +285,7 @@ public final class CashVenue implements Venue {
     }
   }
 
-  /** Rule 14: only the tag shows that the shares go to the bidder. */
+  /** Rule 14: only the tag shows that the shares go from its seller to the bidder. */
   private void vouch(Message.Matched shares) {
     OpenRecord seller = relay.records().receiver(shares.attempt().hash());
     if (seller == null || seller.cutoffMillis() != shares.attempt().cutoff().epochMillis()) {
@@ -408,7 +408,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public List<Section> marks() {
-    return List.of();
+    return List.of(decisions.proofs(() -> relay.records().freeze()));
   }
 
   @Override

@@ -5,11 +5,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 
@@ -23,6 +25,7 @@ final class Decisions {
   private static final Field REFUND = LAYOUT.moment();
   private static final Field STAGE = LAYOUT.bits(3);
   private static final Field TAG = LAYOUT.word();
+  private static final Field PROOF = LAYOUT.word();
   private static final RowLayout.Wide SECRET = LAYOUT.wide();
 
   // Only the first to come of the secret and the memo is kept.
@@ -42,8 +45,10 @@ final class Decisions {
       return new Tag(get(TAG));
     }
 
-    boolean goesWith(Tag ofExpect) {
-      return !is(TAG) || get(TAG) == ofExpect.bits();
+    /** A seller by ticket on an old route adds no tag. After READY nobody has one. */
+    boolean goesWith(Tag matched) {
+      long difference = get(TAG) ^ matched.bits();
+      return difference == get(PROOF) || difference == 0;
     }
 
     /** When its bid is refunded, if the seller declines. */
@@ -73,6 +78,14 @@ final class Decisions {
       set(MEMO_0, memo.word0());
       set(MEMO_1, memo.word1());
       set(MEMO_2, memo.word2());
+    }
+
+    private Proof proof() {
+      return new Proof(get(PROOF));
+    }
+
+    void setProof(Proof proof) {
+      set(PROOF, proof.bits());
     }
 
     private void fill(Tag tag, long refundMillis) {
@@ -122,12 +135,34 @@ final class Decisions {
   Supplier<Stream<StoredTrade>> freeze(FrozenRecords records) {
     Rows<Void> frozen = rows.freeze();
     return () ->
-        records.oldestFirst(record -> record.decisionSlot() != Rows.NONE).stream()
+        sellers(records)
             .map(seller -> {
               Decision one = new Decision(frozen, seller.decisionSlot());
               return new StoredTrade(
                   seller.attempt(), one.tag(), one.refundMillis(), one.stage(), one.secret());
             });
+  }
+
+  private static Stream<OpenRecord> sellers(FrozenRecords records) {
+    return records.oldestFirst(record -> record.decisionSlot() != Rows.NONE).stream();
+  }
+
+  /** Version 4 had none, so they are stored apart. */
+  Section proofs(Supplier<FrozenRecords> records) {
+    return new Section(
+        "bid-proofs",
+        () -> {
+          Rows<Void> frozen = rows.freeze();
+          FrozenRecords all = records.get();
+          return out ->
+              sellers(all)
+                  .forEach(
+                      seller -> new Decision(frozen, seller.decisionSlot()).proof().write(out));
+        },
+        in ->
+            sellers(records.get())
+                .forEach(
+                    seller -> new Decision(rows, seller.decisionSlot()).setProof(Proof.read(in))));
   }
 
   void restore(OpenRecord seller, StoredTrade stored) {

@@ -22,6 +22,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -63,7 +64,7 @@ public final class SecuritiesVenue implements Venue {
   public void fromRelay(MessageView message, OpenRecord record) {
     switch (message.type()) {
       case EXPECT -> expect(message, record);
-      case LOCK -> lock(record, message.hash(), message.proof());
+      case LOCK -> lock(record, message.hash(), message.tag(), message.proof());
       // A trade is claimed on its cash leg only. Settling it here would deliver one leg.
       case CLAIM -> settle(Kind.TRANSFER, record, message.secret(), null);
       case DECLINE -> matcher.refund(record);
@@ -87,11 +88,11 @@ public final class SecuritiesVenue implements Venue {
       // The bid that this lock answered has ended.
       down.refund(matcher.payment(waiting.attempt()));
     } else if (waiting != null) {
-      lock(matcher.payment(waiting.attempt()), expect.hash(), waiting.proof());
+      lock(matcher.payment(waiting.attempt()), expect.hash(), waiting.tag(), waiting.proof());
     }
   }
 
-  private void lock(OpenRecord payment, HashLock hash, Proof proof) {
+  private void lock(OpenRecord payment, HashLock hash, Tag tag, Proof proof) {
     OpenRecord offer = matcher.offer(hash);
     if (offer != null
         && isCurrent(payment)
@@ -99,10 +100,11 @@ public final class SecuritiesVenue implements Venue {
         && matcher.use(hash, payment.cutoffMillis())) {
       if (offer.kind() == Kind.TRADE) {
         toCash.send(
-            new Message.Matched(payment.attempt(), offer.tag(), down.memoOf(payment, offer)));
+            new Message.Matched(
+                payment.attempt(), offer.tag().xor(tag), down.memoOf(payment, offer)));
       }
       matcher.pair(offer, payment, proof);
-    } else if (offer != null || !waitsForBuyer(payment, proof)) {
+    } else if (offer != null || !waitsForBuyer(payment, tag, proof)) {
       down.refund(payment);
     }
   }
@@ -112,7 +114,7 @@ public final class SecuritiesVenue implements Venue {
    * took together, even where nothing queues. So the lock waits a hop's margin. To wait longer
    * behind a queue kept locks whose buyers had been withdrawn, and slowed recovery from a stall.
    */
-  private boolean waitsForBuyer(OpenRecord lock, Proof proof) {
+  private boolean waitsForBuyer(OpenRecord lock, Tag tag, Proof proof) {
     long lagMillis = context.ladder().hopMillis() / 2;
     long graceMillis =
         context.ladder().graceMillis(context.nowMillis(), lock.deadline(), lagMillis);
@@ -120,7 +122,7 @@ public final class SecuritiesVenue implements Venue {
         && toCash.isRemote()
         && lock.kind() == Kind.TRADE
         && isCurrent(lock)
-        && early.tryHold(lock.attempt(), proof, context.nowMillis() + graceMillis);
+        && early.tryHold(lock.attempt(), tag, proof, context.nowMillis() + graceMillis);
   }
 
   private void settle(
@@ -242,7 +244,7 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public List<Section> marks() {
-    return List.of(matcher.holds());
+    return List.of(matcher.holds(), early.tags());
   }
 
   @Override

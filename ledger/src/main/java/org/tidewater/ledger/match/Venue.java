@@ -45,6 +45,6 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
   /** After its relay. */
   void restore(ByteReader in);
 
-  /** What it keeps for a rebuild, which is restored after the rest. */
+  /** What it stores apart, which is restored after the rest. */
   List<Section> marks();
 }

@@ -1,20 +1,24 @@
 package org.tidewater.ledger.operate;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.value.LedgerName;
 
 /** The ledger's last change of release, and the telling of its neighbours. */
 public final class Succession {
   private final Levels levels;
   private final Links links;
+  private final BooleanSupplier tradesByName;
   private Command.@Nullable Stop last;
 
-  public Succession(Levels levels, Links links) {
+  public Succession(Levels levels, Links links, BooleanSupplier tradesByName) {
+    this.tradesByName = tradesByName;
     this.levels = levels;
     this.links = links;
   }
@@ -37,6 +41,11 @@ public final class Succession {
       levels.tell(
           links.all().stream().map(Link::neighbour).toList(),
           (neighbour, speaks) -> links.get(neighbour).send(speaks));
+    }
+    // Only beside other messages, since a link that has not moved is evidence at a start.
+    LedgerName custodian = tradesByName.getAsBoolean() ? levels.unasked() : null;
+    if (custodian != null && links.get(custodian).backlog() > 0) {
+      links.get(custodian).send(levels.ask(custodian));
     }
   }
 

@@ -9,6 +9,7 @@ import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -68,8 +69,18 @@ final class Ciphers {
     return Address.ofDoor(finish().word0());
   }
 
-  /** Half of the hash and 48 bits of time are as much as fits in one round. */
   Proof proof(Secret key, Attempt attempt) {
+    return new Proof(proofs(key, attempt).word0());
+  }
+
+  /** Its proof is another, since a bidder has not seen its seller's shares. */
+  BidProof bidProof(Secret key, Attempt attempt) {
+    Secret proofs = proofs(key, attempt);
+    return new BidProof(new Proof(proofs.word1()), new Tag(proofs.word2()));
+  }
+
+  /** Half of the hash and 48 bits of time are as much as fits in one round. */
+  private Secret proofs(Secret key, Attempt attempt) {
     long millis = attempt.cutoff().epochMillis();
     begin(key, Purpose.PROOF)
         .writeLong(attempt.hash().word0())
@@ -77,7 +88,7 @@ final class Ciphers {
         .writeInt((int) millis)
         .writeByte((int) (millis >>> 32) & 0xff)
         .writeByte((int) (millis >>> 40) & 0xff);
-    return new Proof(finish().word0());
+    return finish();
   }
 
   /** The text is padded with zeros. */

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.pair;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
@@ -12,6 +13,7 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -132,6 +134,30 @@ public final class Counterparty extends Row {
 
   private boolean proves(Secret key, Attempt attempt, Proof proof) {
     return post.ciphers.proof(key, attempt).bits() == proof.bits();
+  }
+
+  /** As {@link #prove}, for a bid. */
+  public BidProof proveBid(Attempt attempt) {
+    return post.ciphers.bidProof(outwardKey(), attempt);
+  }
+
+  /** The tag that answers a bid, or null if the bid is not its. */
+  public @Nullable Tag answerTo(Attempt bid, Proof proof) {
+    Tag tag = isLive() ? answerWith(inwardKey(), bid, proof) : null;
+    return tag != null
+        ? tag
+        : contact()
+            .keys
+            .all()
+            .map(key -> answerWith(key.inward(), bid, proof))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private @Nullable Tag answerWith(Secret key, Attempt bid, Proof proof) {
+    BidProof right = post.ciphers.bidProof(key, bid);
+    return right.proof().equals(proof) ? right.sellersTag() : null;
   }
 
   /** A secret that both sides can work out. They may differ until a note follows a rotation. */

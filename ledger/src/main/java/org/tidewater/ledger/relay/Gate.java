@@ -6,6 +6,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Tree;
 
 /** Decides whether new work may go up. Only EXPECT and LOCK are ever turned away (rule 7). */
 final class Gate {
@@ -51,6 +52,7 @@ final class Gate {
 
   boolean admitsLock(Holder holder, MessageView lock) {
     return admitsWork(holder, lock.scope())
+        && isSpokenAbove(lock)
         && (holder instanceof Child child
             ? context.memory().hasRoomForLock()
                 && !context.aftermath().mayOwe(child.link.neighbour(), lock.asset())
@@ -60,6 +62,13 @@ final class Gate {
         && context
             .ladder()
             .admits(context.nowMillis(), new Cutoff(lock.cutoffMillis()), lock.deadline());
+  }
+
+  /** An earlier release would drop a seller's tagged lock, and so never end it. */
+  private boolean isSpokenAbove(MessageView lock) {
+    return lock.tree() == Tree.CASH
+        || !lock.tag().isPresent()
+        || context.levels().carriesSellersTags();
   }
 
   /** This ledger's instructions have few records each, and were let in with room for them. */

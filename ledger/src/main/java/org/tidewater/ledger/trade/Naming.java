@@ -27,12 +27,9 @@ import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.trade.NamedRow.Pairing;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.PartyName;
-import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.SettlementDate;
 
@@ -231,18 +228,6 @@ public final class Naming implements Principals {
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
     matching.open(row.number(), row.hash(), requireNonNull(row.order().byName()).allegement());
-  }
-
-  /** By ticket it is noise, so that no ledger on the way can tell the two apart. */
-  Proof prove(PartyRow row, Attempt attempt) {
-    return row.isByName() && !isRevoked(row)
-        ? counterparties.get(row.pair()).prove(attempt)
-        : counterparties.noise(attempt);
-  }
-
-  boolean isFromCounterparty(PartyRow row, Message.Locked locked) {
-    return !row.isByName()
-        || counterparties.get(row.pair()).hasProved(locked.attempt(), locked.proof());
   }
 
   boolean isRevoked(PartyRow row) {

@@ -45,6 +45,7 @@ public final class Parties {
   private final StartGate gate;
   private final OldAskers oldAskers;
   private final Naming naming;
+  private final Proofs proofs;
   private final Days days;
   private final DateDoors dateDoors;
   private final DateNotes dateNotes;
@@ -97,6 +98,7 @@ public final class Parties {
     this.oldAskers = new OldAskers(context, table, gate, wakeups.newSweep());
     this.views = new PartyViews(this, context);
     this.naming = new Naming(context, this, archive, lag, counterparties);
+    this.proofs = new Proofs(counterparties, context.levels());
     this.arrivals = new Arrivals(context, this, timers, wakeups, archive);
     this.departures = new Departures(context, this, table, wakeups, archive);
   }
@@ -237,6 +239,10 @@ public final class Parties {
 
   public Naming naming() {
     return naming;
+  }
+
+  Proofs proofs() {
+    return proofs;
   }
 
   Pacer pacer() {

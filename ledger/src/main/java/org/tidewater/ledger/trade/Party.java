@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.pair.BidProof;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.trade.PartyRow.Course;
 import org.tidewater.ledger.trade.PartyRow.Getting;
@@ -26,6 +27,7 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Tag;
 
 /**
@@ -74,18 +76,27 @@ final class Party implements Holder.Owner {
     Tag tag = mayBid() ? row.tag() : Tag.NONE;
     // Rule 14: under the same tag, shares that were matched for this attempt could pay another.
     row.dropTag();
+    row.setTagged(tag.isPresent());
     row.become(Getting.EXPECTING);
     row.setAnswered(false);
     gate().asks(row);
     parties.dateDoors().asks(row);
-    send(new Message.Expect(hash(), row.terms(IN), tag));
     if (tag.isPresent()) {
-      row.noteBid();
-      lock(context.ladder().bidCutoff(context.nowMillis(), row.deadline()), tag);
+      bid(tag);
       return Phase.LOCKED;
     }
+    send(new Message.Expect(hash(), row.terms(IN)));
     allocator().asks(row);
     return Phase.ASKING;
+  }
+
+  private void bid(Tag tag) {
+    Attempt attempt =
+        new Attempt(hash(), context.ladder().bidCutoff(context.nowMillis(), row.deadline()));
+    BidProof bid = parties.proofs().proveBid(row, attempt);
+    send(new Message.Expect(attempt.hash(), row.terms(IN), bid.ofExpect(tag)));
+    row.noteBid();
+    lock(attempt, tag, bid.proof());
   }
 
   /** The first use of a ticket shows its secret, with which a hop could claim a second lock. */
@@ -138,13 +149,15 @@ final class Party implements Holder.Owner {
       // Rule 16: a buyer whose bid is out, or paid, has nothing to say.
       return;
     }
-    if (!parties.naming().isFromCounterparty(row, locked)) {
+    if (row.holdsSecret() && row.has(OUT) && row.giving() == Giving.OPEN) {
+      answerBid(locked);
+    } else if (!parties.proofs().isFromCounterparty(row, locked)) {
       turnAway(attempt);
     } else if (!row.has(OUT)) {
       noteAttempt(attempt.cutoff());
       claimOrDecline(attempt, row.isWilling());
     } else if (row.holdsSecret()) {
-      sell(attempt);
+      claimIfLocked(attempt);
     } else {
       buy(attempt);
     }
@@ -158,17 +171,23 @@ final class Party implements Holder.Owner {
   }
 
   /** Cash that is locked ahead of the shares is a bid. */
-  private void sell(Attempt attempt) {
-    Cutoff cutoff = attempt.cutoff();
-    if (row.giving() == Giving.OPEN && !cutoff.equals(row.lastCutoff()) && canLock(cutoff)) {
-      lock(cutoff);
+  private void answerBid(Message.Locked bid) {
+    Attempt attempt = bid.attempt();
+    Tag tag = parties.proofs().answerTo(row, bid);
+    if (tag != null && !attempt.cutoff().equals(row.lastCutoff()) && canLock(attempt.cutoff())) {
+      lock(attempt, tag, parties.proofs().prove(row, attempt));
     }
-    // A seller that claimed without its own lock would be paid for nothing.
-    claimOrDecline(attempt, cutoff.equals(row.lockOf(OUT)));
+    claimIfLocked(attempt);
   }
 
+  /** A seller that claimed without its own lock would be paid for nothing. */
+  private void claimIfLocked(Attempt attempt) {
+    claimOrDecline(attempt, attempt.cutoff().equals(row.lockOf(OUT)));
+  }
+
+  /** Rule 17: shares that match a bid's EXPECT are paid for by that bid or not at all. */
   private void buy(Attempt attempt) {
-    if (canLock(attempt.cutoff())) {
+    if (!row.isTagged() && canLock(attempt.cutoff())) {
       lock(attempt.cutoff());
     } else {
       send(new Message.Decline(row.tree(IN), attempt));
@@ -263,15 +282,15 @@ final class Party implements Holder.Owner {
   }
 
   private void lock(Cutoff cutoff) {
-    lock(cutoff, Tag.NONE);
+    Attempt attempt = new Attempt(hash(), cutoff);
+    lock(attempt, Tag.NONE, parties.proofs().prove(row, attempt));
   }
 
-  private void lock(Cutoff cutoff, Tag tag) {
-    row.lock(OUT, cutoff);
-    noteAttempt(cutoff);
+  private void lock(Attempt attempt, Tag tag, Proof proof) {
+    row.lock(OUT, attempt.cutoff());
+    noteAttempt(attempt.cutoff());
     allocator().locked(row);
-    Attempt attempt = new Attempt(hash(), cutoff);
-    send(new Message.Lock(attempt, row.terms(OUT), tag, parties.naming().prove(row, attempt)));
+    send(new Message.Lock(attempt, row.terms(OUT), tag, proof));
   }
 
   private void noteAttempt(Cutoff cutoff) {

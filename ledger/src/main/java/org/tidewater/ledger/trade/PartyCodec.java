@@ -31,6 +31,7 @@ final class PartyCodec {
   private static final Phase[] PHASES = Phase.values();
 
   private static final int DECOY = 0x40;
+  private static final int TAGGED = 0x20;
 
   private PartyCodec() {}
 
@@ -56,6 +57,7 @@ final class PartyCodec {
     // Version 4 had only the lowest bit.
     out.writeByte(
         (row.isDecoy() ? DECOY : 0)
+            | (row.isTagged() ? TAGGED : 0)
             | (row.quarantine().ordinal() << 1)
             | (row.isShadowed() ? 1 : 0));
     row.timeline(ladder.expiryMillis(row.deadline())).write(out.writeByte(row.priority()));
@@ -100,7 +102,8 @@ final class PartyCodec {
     int stops = in.readByte();
     row.setShadowed((stops & 1) == 1);
     row.setDecoy((stops & DECOY) != 0);
-    row.become(Quarantine.values()[(stops & ~DECOY) >> 1]);
+    row.setTagged((stops & TAGGED) != 0);
+    row.become(Quarantine.values()[(stops & ~(DECOY | TAGGED)) >> 1]);
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));

@@ -66,6 +66,7 @@ final class PartyRow extends NamedRow {
   private static final Field FAILURES = LAYOUT.bits(8);
   private static final Field PHASE = LAYOUT.bits(5);
   private static final Field REFUNDS = LAYOUT.bits(2);
+  private static final Field TAGGED = LAYOUT.flag();
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field STALLED = LAYOUT.word();
@@ -190,6 +191,15 @@ final class PartyRow extends NamedRow {
 
   void setShadowed(boolean shadowed) {
     set(SHADOWED, shadowed);
+  }
+
+  /** Whether its latest EXPECT went with a bid. */
+  boolean isTagged() {
+    return is(TAGGED);
+  }
+
+  void setTagged(boolean tagged) {
+    set(TAGGED, tagged);
   }
 
   /** Whether its latest attempt is under a hash that no secret opens. */

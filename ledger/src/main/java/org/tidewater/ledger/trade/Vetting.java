@@ -66,7 +66,7 @@ final class Vetting {
 
   /** An order that has passed, as the ledger keeps it. */
   Order.Settle asTaken(Order.Settle order, @Nullable Secret secret) {
-    Order.Settle taken = names.resolve(order.onRoute(context.levels().route()));
+    Order.Settle taken = names.resolve(order.onRoute(context.levels().ofTickets()));
     return secret != null && mayHearOfADate(order)
         ? taken.named(taken.names().reachedBy(context.seals().replyKey(secret, context.hasher())))
         : taken;

@@ -76,11 +76,12 @@ public sealed interface Message {
   }
 
   /**
-   * The payment is locked below. With a tag it is a bid: cash that is locked ahead of the shares.
+   * The payment is locked below. Cash with a tag is a bid, which is locked ahead of the shares.
+   * Shares with a tag answer a bid, and take level 2.
    */
   record Lock(Attempt attempt, Terms terms, Tag tag, Proof proof, Via via) implements Up {
     public Lock {
-      tag.checkFits(terms.kind(), terms.scope(), terms.tree() == Tree.CASH);
+      tag.checkFits(terms.kind(), terms.scope(), true);
     }
 
     public Lock(Attempt attempt, Terms terms, Tag tag, Proof proof) {
@@ -117,7 +118,7 @@ public sealed interface Message {
     }
   }
 
-  /** From the securities root: shares are locked for the EXPECT that had this tag, and end it. */
+  /** From the securities root: shares are locked for an EXPECT. It has the XOR of their tags. */
   record Matched(Attempt attempt, Tag tag, Memo memo) implements Across {
     public Matched(Attempt attempt, Tag tag) {
       this(attempt, tag, Memo.NONE);

@@ -111,7 +111,7 @@ public final class MessageView {
   private void checkTerms() {
     Leg.checkUnits(new Amount(units()).units());
     var _ = deadline();
-    tag().checkFits(kind(), scope(), tree == (type() == Type.LOCK ? Tree.CASH : Tree.SECURITIES));
+    tag().checkFits(kind(), scope(), type() == Type.LOCK || tree == Tree.SECURITIES);
   }
 
   private static <E> E constant(E[] constants, int index) {

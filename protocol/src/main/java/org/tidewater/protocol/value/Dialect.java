@@ -11,10 +11,11 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
   /** What a neighbour speaks until it has said otherwise. */
   public static final int FIRST_LEVEL = 1;
 
-  /**
-   * It adds only what stays inside an institution or a note's seal, and asks nothing of a route.
-   */
+  /** What it adds for notes stays inside an institution or a seal, and asks nothing of a route. */
   public static final int PRIVATE_LEVEL = 2;
+
+  /** A lock of shares may bear a tag. A route without it still trades, after READY. */
+  public static final int SELLERS_TAG_LEVEL = 2;
 
   /** A level is one byte. */
   public static final int LAST_LEVEL = 127;
@@ -34,7 +35,7 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
     return level;
   }
 
-  /** Whether it has any use for what the ledgers of other institutions speak. */
+  /** Whether it needs to know at once what every ledger on a route speaks. */
   public boolean concernsRoutes() {
     return highest > PRIVATE_LEVEL || Math.max(tradeLevel, transferLevel) > FIRST_LEVEL;
   }

@@ -10,6 +10,11 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record Proof(long bits) {
   public static final Proof NONE = new Proof(0);
 
+  /** What a seller by ticket answers a bid with, and what the cash root looks for. */
+  public Tag asTag() {
+    return new Tag(bits);
+  }
+
   public void write(ByteWriter out) {
     out.writeLong(bits);
   }

@@ -4,8 +4,9 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Random bits that tie a buyer's bid to its own EXPECT. A tag is used once and never goes down a
- * link: whoever knew it could expect the shares in the buyer's place, and be paid for them.
+ * Ties a buyer's bid to its own EXPECT and to its seller's lock, each of which bears one. A tag is
+ * used once and never goes down a link: whoever knew the EXPECT's could expect the shares in the
+ * buyer's place, and be paid for them.
  */
 public record Tag(long bits) {
   public static final Tag NONE = new Tag(0);
@@ -14,10 +15,14 @@ public record Tag(long bits) {
     return bits != 0;
   }
 
-  /** {@code isBuyers} says whether it goes with a LOCK of cash or an EXPECT of shares. */
-  public void checkFits(Kind kind, Scope scope, boolean isBuyers) {
-    if (isPresent() && (kind != Kind.TRADE || scope.isInternal() || !isBuyers)) {
-      throw new IllegalArgumentException("only a buyer on the network has a tag");
+  public Tag xor(Tag other) {
+    return new Tag(bits ^ other.bits);
+  }
+
+  /** {@code isOfABid} is false for an EXPECT of cash, which is sent before any bid is known. */
+  public void checkFits(Kind kind, Scope scope, boolean isOfABid) {
+    if (isPresent() && (kind != Kind.TRADE || scope.isInternal() || !isOfABid)) {
+      throw new IllegalArgumentException("only a bid on the network, or its answer, has a tag");
     }
   }
 

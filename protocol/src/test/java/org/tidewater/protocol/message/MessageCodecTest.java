@@ -175,13 +175,19 @@ class MessageCodecTest {
         List.of(
             terms(Kind.TRANSFER, Scope.NETWORK, "EUR"),
             terms(Kind.TRADE, Scope.internal(0), "EUR"),
-            terms(Kind.TRADE, Scope.NETWORK, "US0378331005"))) {
+            terms(Kind.TRANSFER, Scope.NETWORK, "US0378331005"),
+            terms(Kind.TRADE, Scope.internal(0), "US0378331005"))) {
       byte[] plain = encode(new Message.Lock(real.attempt(), other));
       byte[] forged = encode(real);
       System.arraycopy(plain, 1, forged, 1, plain.length - 1 - Long.BYTES);
       assertThat(catchThrowable(() -> MessageCodec.read(new ByteReader(forged))))
           .isInstanceOf(MalformedException.class);
     }
+    byte[] ofCash = encode(new Message.Expect(real.hash(), real.terms()));
+    byte[] forged = encode(bid.getFirst());
+    System.arraycopy(ofCash, 1, forged, 1, ofCash.length - 1);
+    assertThat(catchThrowable(() -> MessageCodec.read(new ByteReader(forged))))
+        .isInstanceOf(MalformedException.class);
   }
 
   private static byte[] encode(Message message) {

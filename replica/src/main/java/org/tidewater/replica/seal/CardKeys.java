@@ -53,7 +53,7 @@ public final class CardKeys {
     return commands;
   }
 
-  private PairKey pairKey(int generation, CardKey theirs) {
+  public PairKey pairKey(int generation, CardKey theirs) {
     CardKey ours = publicKey(generation);
     if (ours.equals(theirs)) {
       throw new IllegalArgumentException("that is this ledger's own card");

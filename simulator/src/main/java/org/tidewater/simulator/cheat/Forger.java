@@ -71,7 +71,7 @@ final class Forger {
     return switch (dice.nextInt(8)) {
       case 0, 1 ->
           new Message.Expect(knownHash.hash(), terms, tree == Tree.SECURITIES ? tag : Tag.NONE);
-      case 2, 3 -> new Message.Lock(attempt, terms, tree == Tree.CASH ? tag : Tag.NONE);
+      case 2, 3 -> new Message.Lock(attempt, terms, tag);
       case 4, 5 -> new Message.Claim(tree, attempt, secret(knownHash));
       case 6 -> new Message.Withdraw(tree, knownHash.hash());
       default -> new Message.Decline(tree, attempt);

@@ -15,6 +15,7 @@ import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
@@ -132,7 +133,12 @@ public final class Introductions {
             });
   }
 
-  private CardKeys keys(LedgerName ledger) {
+  /** Between their first cards. */
+  public static Secret firstKey(LedgerName from, LedgerName to) {
+    return keys(from).pairKey(1, keys(to).publicKey(1)).outward();
+  }
+
+  private static CardKeys keys(LedgerName ledger) {
     return new CardKeys(Layout.keyOf(ledger));
   }
 }
