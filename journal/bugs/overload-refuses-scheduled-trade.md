@@ -14,8 +14,8 @@ The check before the log went by the opening of the stated date, and not by the 
 
 ## Fix
 
-It is open.
+That check now gives the order its hours first, with the same code as the ledger uses.
 
 ## Test
 
-It has none yet.
+`PacingTest.theScreenPassesASaleWhoseDayIsOverSinceItWaitsForTheNext`.

@@ -408,6 +408,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public boolean paces(Command.Request request, long wallMillis) {
+    return parts.reception.paces(request, Math.max(wallMillis, nowMillis()));
+  }
+
+  @Override
   public BitSet wouldPutOff(
       List<? extends Command.Request> requests, long wallMillis, Pacer.Ahead ahead) {
     return parts.reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()), ahead);

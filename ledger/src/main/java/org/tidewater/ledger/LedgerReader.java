@@ -200,6 +200,9 @@ public interface LedgerReader {
   /** Up to {@code limit} accounts in order: within {@code top}, and past {@code after}. */
   List<AccountPath> accounts(@Nullable AccountPath top, @Nullable AccountPath after, int limit);
 
+  /** Whether this is one side of an outside trade that would start at once. */
+  boolean paces(Command.Request request, long wallMillis);
+
   /** The places of the requests that would be refused as overloaded, if they were sent on now. */
   BitSet wouldPutOff(List<? extends Command.Request> requests, long wallMillis, Pacer.Ahead ahead);
 

@@ -1,5 +1,9 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Until;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -236,6 +240,31 @@ class PacingTest {
 
     assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(300, 0)).stream()).isEmpty();
     assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(600, 0)).stream())
+        .containsExactly(0);
+  }
+
+  @Test
+  void theScreenPassesASaleWhoseDayIsOverSinceItWaitsForTheNext() {
+    BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
+    BusinessCalendar.Hours past = new BusinessCalendar.Hours(0, 60, 60, 60);
+    net.apply(
+        "M",
+        new Command.Publish(
+            new BusinessCalendar("UTC", usual.offsets(), usual.weekdays(), List.of(), past),
+            Revision.ANY));
+    net.pass(1_000);
+    lagAlpha(600);
+    SettlementDate today = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS);
+    Order.Settle undated =
+        sale(2 * SettlementDate.DAY_MILLIS)
+            .named(new PartyNames(null, new PartyName("beta"), new ByName(null, 0, 0, 0)));
+    List<Command.Instruct> batch =
+        List.of(
+            request(new Reference("undated"), undated),
+            request(new Reference("dated"), undated.deferred(today, false).ending(new Until.CutOff(today))));
+    Pacer.Ahead endless = new Pacer.Ahead(1_000_000_000, 0);
+
+    assertThat(net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, endless).stream())
         .containsExactly(0);
   }
 

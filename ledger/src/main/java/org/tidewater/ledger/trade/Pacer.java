@@ -114,12 +114,9 @@ public final class Pacer {
     noteWaits = ofMatching;
   }
 
-  /** Whether this is one side of an outside trade that would start at once. */
-  public static boolean paces(Command.Request request, BusinessCalendar calendar, long nowMillis) {
-    return Access.unsigned(request) instanceof Command.Instruct instruct
-        && instruct.order() instanceof Order.Settle order
-        && order.kind() == Kind.TRADE
-        && mayRefuse(order, calendar, nowMillis);
+  /** Whether a {@link Days#timed} order is one side of an outside trade that would start at once. */
+  boolean paces(Order.Settle order, long nowMillis) {
+    return order.kind() == Kind.TRADE && mayRefuse(order, context.rulebook().calendar(), nowMillis);
   }
 
   private static boolean mayRefuse(Order.Settle order, BusinessCalendar calendar, long nowMillis) {

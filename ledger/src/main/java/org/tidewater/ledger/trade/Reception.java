@@ -242,15 +242,22 @@ public final class Reception implements Clerk {
     return lookUp(client, reference, Abridgement.BRIEF);
   }
 
+  public boolean paces(Command.Request request, long nowMillis) {
+    return Access.unsigned(request) instanceof Command.Instruct instruct
+        && instruct.order() instanceof Order.Settle order
+        && parties.pacer().paces(parties.days().timed(order, nowMillis), nowMillis);
+  }
+
   public BitSet wouldPutOff(
       List<? extends Command.Request> requests, long nowMillis, Pacer.Ahead ahead) {
     BitSet places = new BitSet();
     for (int place = 0;
         place < requests.size() && parties.pacer().isOn(ahead, nowMillis);
         place++) {
-      if (Pacer.paces(requests.get(place), context.rulebook().calendar(), nowMillis)) {
+      if (paces(requests.get(place), nowMillis)) {
         Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
-        if (parties.pacer().admits((Order.Settle) sale.order(), ahead, nowMillis)) {
+        Order.Settle timed = parties.days().timed((Order.Settle) sale.order(), nowMillis);
+ if (parties.pacer().admits(timed, ahead, nowMillis)) {
           ahead = new Pacer.Ahead(ahead.trades() + 1, ahead.queuedMillis());
         } else if (lookUpBriefly(sale.client(), sale.reference()) == null) {
           places.set(place);

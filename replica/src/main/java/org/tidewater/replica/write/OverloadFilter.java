@@ -15,7 +15,6 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -69,9 +68,8 @@ public final class OverloadFilter {
         },
         group::catchUp,
         (rest, answered) -> {
-          BusinessCalendar calendar = group.books().rulebook().calendar();
           int trades =
-              (int) rest.stream().filter(one -> Pacer.paces(one, calendar, wallMillis)).count();
+              (int) rest.stream().filter(one -> group.books().paces(one, wallMillis)).count();
           tradesAhead += trades;
           group.log(
               rest,
@@ -115,7 +113,7 @@ public final class OverloadFilter {
   }
 
   private Command.@Nullable Instruct pacedTrade(Command.Request request, long wallMillis) {
-    return Pacer.paces(request, group.books().rulebook().calendar(), wallMillis)
+    return group.books().paces(request, wallMillis)
         ? (Command.Instruct) Access.unsigned(request)
         : null;
   }
