@@ -14,8 +14,14 @@ The ledger trusted a deadline that lost work had changed.
 
 ## Fix
 
-It is open.
+In a quarantine, an unmatched instruction by name does not expire. It has nothing locked, and says that it waits for the rebuild. Its amendment can replace it until `clear-alarms`, and otherwise it expires then.
+
+Taking the amendment after the expiry was rejected, since an outcome never changes.
+
+## Cost
+
+Such an instruction is told of its expiry after its deadline, by as long as the quarantine lasts.
 
 ## Test
 
-It has none yet.
+`RebuildOpenMatchesTest.anAmendmentGetsItsMatchBackThoughTheBackupsVersionIsTooLate`, and the test after it.

@@ -14,7 +14,7 @@ An amendment needed an open first version, unless it had settled.
 
 ## Fix
 
-In a quarantine an amendment under an unknown reference is taken whole, and held. If the first version is in the backup and expires, the amendment is still refused, since an outcome never changes. The counterparty can then cancel, and both instruct anew.
+In a quarantine an amendment under an unknown reference is taken whole, and held. A first version that is in the backup [waits for it](extended-trade-in-backup-is-lost.md).
 
 ## Test
 

@@ -336,7 +336,7 @@ final class Party implements Holder.Owner {
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!row.isFinished() && !(paid && expecting)) {
-      if (!parties.lostWork().mayEnd(row)) {
+      if (mayHaveBeenExtended() || !parties.lostWork().mayEnd(row)) {
         return;
       }
       parties.dateDoors().close(row, row.isBooked(IN));
@@ -349,6 +349,11 @@ final class Party implements Holder.Owner {
     if (!expecting) {
       parties.departures().forget(row);
     }
+  }
+
+  /** Whether it is about to expire at a deadline that a lost amendment may have put off. */
+  private boolean mayHaveBeenExtended() {
+    return row.quarantine() == Quarantine.IN_FORCE && row.isOpen() && row.isByName() && !row.isMatched();
   }
 
   /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */
