@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Standing;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -133,6 +135,82 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     assertThat(status("beta")).isEqualTo(Status.CANCELLED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "alpha, false, false", "alpha, false, true", "alpha, true, false", "alpha, true, true",
+    "beta, false, false", "beta, false, true", "beta, true, false", "beta, true, true"
+  })
+  void aCancelWaitsForTheSideThatLostTheMatch(
+      String lost, boolean isInTheBackup, boolean cancelsFirst) {
+    String other = otherThan(lost);
+    Command.Instruct own = send(lost, held(side(lost, deadline, 0, 0)));
+    if (isInTheBackup) {
+      backUp();
+    }
+    send(other, side(other, deadline, 0, 0));
+    if (cancelsFirst) {
+      cancel(other);
+    }
+    rebuildTogether(List.of(lost));
+    net.pass(10_000);
+    cancel(other);
+    assertThat(status(other)).isNotEqualTo(Status.CANCELLED);
+
+    net.apply(lost, own);
+    net.restoreTwin(lost);
+    goOn(lost);
+    assertThat(status(other)).isNotEqualTo(Status.CANCELLED);
+    assertThat(net.ledgers.get(lost).lookUp(CLIENT, TRADE).match())
+        .matches(match -> match.isMatched() && match.counterpartyCancels());
+
+    cancel(lost);
+    assertThat(List.of(status(lost), status(other))).containsOnly(Status.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void itEndsWithTheQuarantineIfThatSideIsNotSentAgain(String lost) {
+    String other = otherThan(lost);
+    send(lost, held(side(lost, deadline, 0, 0)));
+    send(other, side(other, deadline, 0, 0));
+    rebuildTogether(List.of(lost));
+    net.pass(10_000);
+    cancel(other);
+    assertThat(status(other)).isNotEqualTo(Status.CANCELLED);
+    net.restoreTwin(lost);
+    goOn(lost);
+    assertThat(status(other)).isEqualTo(Status.CANCELLED);
+    assertThat(net.ledgers.get(lost).allegements(0, 1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void anAmendmentGetsItsMatchBackThoughTheBackupsVersionIsTooLate(String lost) {
+    send(lost, side(lost, net.in(30_000), 0, 0));
+    backUp();
+    Command.Instruct amended = send(lost, side(lost, deadline, 1, 0));
+    send(otherThan(lost), held(side(otherThan(lost), deadline, 0, 0)));
+    rebuildTogether(List.of(lost));
+    net.pass(30_000);
+    net.restoreTwin(lost);
+
+    assertThat(net.apply(lost, amended)).isInstanceOf(Result.Accepted.class);
+    assertItSettlesOnceReleased(lost);
+  }
+
+  @Test
+  void thatVersionExpiresWithTheQuarantineIfNoAmendmentComes() {
+    send("alpha", side("alpha", net.in(30_000), 0, 0));
+    backUp();
+    net.pass(30_000);
+    rebuildTogether(List.of("alpha"));
+    assertThat(net.ledgers.get("alpha").lookUp(CLIENT, TRADE))
+        .extracting("standing.cause")
+        .isEqualTo(Standing.Cause.REBUILD);
+    goOn("alpha");
+    assertThat(status("alpha")).isEqualTo(Status.EXPIRED);
+  }
+
   @Test
   void aSaleClaimsItsLegsThoughItsBuyerWasRevokedAfterwards() {
     Command.Instruct sale = send("alpha", side("alpha", deadline, 0, 0));
@@ -188,6 +266,15 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     goOn(lost);
     net.pass(10_000);
     assertThat(List.of(status("alpha"), status("beta"))).containsOnly(Status.SETTLED);
+  }
+
+  private void cancel(String ledger) {
+    net.apply(ledger, new Command.Cancel(CLIENT, TRADE));
+    net.pass(5_000);
+  }
+
+  private static String otherThan(String ledger) {
+    return ledger.equals("beta") ? "alpha" : "beta";
   }
 
   private Status status(String ledger) {

@@ -75,7 +75,7 @@ final class Epochs {
       current.clear();
       putOff.clear();
       IntStream.of(pairs).forEach(outgoing::send);
-      notes.forEach(this::hearLate);
+      notes.forEach(heard -> hear.accept(heard.note, heard.pair));
     }
   }
 
@@ -90,16 +90,6 @@ final class Epochs {
         case MATCHED -> matching.remind(listing);
         case CLOSED, GUESSING, WAITING -> {}
       }
-    }
-  }
-
-  private void hearLate(Heard heard) {
-    try {
-      if (!putsOff(heard.pair, heard.note)) {
-        hear.accept(heard.note, heard.pair);
-      }
-    } catch (MalformedException _) {
-      context.raise(Alarm.NOTE_UNREADABLE);
     }
   }
 

@@ -38,7 +38,19 @@ final class Incoming implements Counterparties.Listener {
     }
   }
 
-  void hear(Counterparty from, Note note) {
+  /** For a note that was put off. */
+  void hearLate(Counterparty from, Note note) {
+    try {
+      if (!matching.epochs.putsOff(from.number(), note)) {
+        hear(from, note);
+      }
+    } catch (MalformedException _) {
+      context.raise(Alarm.NOTE_UNREADABLE);
+    }
+  }
+
+  private void hear(Counterparty from, Note note) {
+    matching.unanswered.forget(from.number(), note);
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
       onStrayConfirm(from.number(), known, confirm);
@@ -89,7 +101,9 @@ final class Incoming implements Counterparties.Listener {
         listings.reserve(known, confirm.taker());
       }
     }
+    if (!matching.unanswered.putsOff(pair, confirm)) {
     outgoing.answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
+    }
   }
 
   /** A taker waits for an answer, and the first may have been lost in a restart. */
@@ -103,7 +117,7 @@ final class Incoming implements Counterparties.Listener {
       } else {
         allege(from, offer);
       }
-    } else if (note instanceof Note.Take) {
+    } else if (note instanceof Note.Take && !matching.unanswered.putsOff(from.number(), note)) {
       outgoing.answerStray(from.number(), note.hash(), Owed.WITHDRAW, 0);
     }
   }
@@ -157,7 +171,7 @@ final class Incoming implements Counterparties.Listener {
     } else if (note instanceof Note.Replace replace) {
       matching.heirs.expect(theirs, replace.heir());
       listings.remove(theirs);
-    } else if (note instanceof Note.Cancel) {
+    } else if (note instanceof Note.Cancel && !matching.unanswered.mayYetOpen(theirs.pair(), theirs.taker())) {
       listings.change(theirs, State.CLOSED, theirs.hash());
       outgoing.owe(theirs, Owed.CANCEL);
     }
@@ -282,6 +296,7 @@ final class Incoming implements Counterparties.Listener {
     if (context.isInQuarantine()) {
       listings.skipLostNumbers();
     }
+    matching.unanswered.outdate(with.number());
     matching.epochs.begin(with.number());
   }
 

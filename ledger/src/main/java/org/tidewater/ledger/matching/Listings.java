@@ -141,7 +141,7 @@ final class Listings {
     } else if (listing.isReserved()) {
       reserved.add(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
-    if (listing.state().hasHash()) {
+    if (listing.state().hasHash() || isAboutToOpen(listing)) {
       byHash.add(digestOf(listing), listing.slot());
     }
     if (listing.state() == State.ALLEGED) {
@@ -195,7 +195,7 @@ final class Listings {
     } else if (listing.isReserved()) {
       reserved.remove(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
-    if (listing.state().hasHash()) {
+    if (listing.state().hasHash() || isAboutToOpen(listing)) {
       byHash.remove(digestOf(listing), listing.slot());
     }
     if (listing.state() == State.ALLEGED) {
@@ -218,7 +218,7 @@ final class Listings {
   }
 
   private long digestOf(Listing listing) {
-    return isOpenTaker(listing)
+    return isOpenTaker(listing) || isAboutToOpen(listing)
         ? digestOfTaker(listing.pair(), listing.hash().word0())
         : context.salt().of(listing.hash(), listing.pair());
   }
@@ -239,6 +239,7 @@ final class Listings {
         one ->
             one.pair() == pair
                 && one.has(hash)
+                && one.state().hasHash()
                 && one.state() != State.CLOSED
                 && !isOpenTaker(one));
   }
@@ -248,6 +249,18 @@ final class Listings {
         byHash,
         digestOfTaker(pair, firstWord),
         one -> one.pair() == pair && one.hash().word0() == firstWord && isOpenTaker(one));
+  }
+
+  /** Only one that came in a quarantine has its offer's hash before it is open. */
+  private static boolean isAboutToOpen(Listing listing) {
+    return !listing.state().hasHash() && !listing.has(Note.NO_HASH);
+  }
+
+  boolean isAboutToOpen(int pair, long firstWord) {
+    return youngest(
+        byHash,
+        digestOfTaker(pair, firstWord),
+        one -> one.pair() == pair && one.hash().word0() == firstWord && isAboutToOpen(one)) != null;
   }
 
   boolean isOpen(long party) {

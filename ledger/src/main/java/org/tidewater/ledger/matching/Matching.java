@@ -38,6 +38,7 @@ public final class Matching {
   final Choices choices;
   final Room room;
   final Epochs epochs;
+  final Unanswered unanswered;
   final Crossings crossings;
   final Heirs heirs = new Heirs();
 
@@ -59,7 +60,9 @@ public final class Matching {
     choices = new Choices(context, listings, fit, crossings);
     Incoming incoming = new Incoming(context, this, principals);
     epochs =
-        new Epochs(context, this, (note, pair) -> incoming.hear(counterparties.get(pair), note));
+        new Epochs(context, this, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
+    unanswered =
+        new Unanswered(context, listings, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
     allegements = new Allegements(counterparties, listings, fit, epochs);
     counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -78,6 +81,17 @@ public final class Matching {
     own.setAge(age == NEW ? own.number() : age);
     own.setOrphan(crossings.isOrphan(own));
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
+  }
+
+  /** It may have matched under this hash in books that were lost, so no note of it is denied. */
+  public void mayHaveOffered(long party, HashLock offer) {
+    Listing own = listings.ofParty(party);
+    listings.change(own, own.state(), offer);
+  }
+
+  /** A rebuild's new epoch ends its offer. A WITHDRAW would also deny any match that was lost. */
+  public void forgetOffer(long party) {
+    outgoing.setOffered(listings.ofParty(party), false);
   }
 
   public boolean knows(long party) {
@@ -146,7 +160,9 @@ public final class Matching {
   private void takeOrOffer(Listing own) {
     Listing reserved = listings.reservedFor(own);
     if (own.isIssuer()) {
-      outgoing.owe(own, Owed.OFFER);
+      if (!unanswered.hasTakeOf(own)) {
+        outgoing.owe(own, Owed.OFFER);
+      }
     } else if (reserved != null && choices.mayTake(own, reserved)) {
       take(own, reserved);
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
@@ -389,6 +405,7 @@ public final class Matching {
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
     epochs.runTimers();
+    unanswered.runTimers();
     room.runTimers();
     sweep();
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
@@ -405,12 +422,12 @@ public final class Matching {
     return Math.min(
         Math.min(
             Math.min(room.nextTimerMillis(), epochs.nextTimerMillis()),
-            listings.sweep().nextMillis()),
+            Math.min(unanswered.nextTimerMillis(), listings.sweep().nextMillis())),
         pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
   }
 
   public long heapBytes() {
-    return listings.heapBytes() + crossings.heapBytes() + heirs.heapBytes();
+    return listings.heapBytes() + crossings.heapBytes() + heirs.heapBytes() + unanswered.heapBytes();
   }
 
   /** How long a new instruction's first note would wait for those before it. */
@@ -430,6 +447,7 @@ public final class Matching {
         crossings.section(),
         heirs.section(),
         epochs.section(),
+        unanswered.section(),
         Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }
 

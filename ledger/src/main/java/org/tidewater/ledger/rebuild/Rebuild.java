@@ -154,7 +154,7 @@ public final class Rebuild {
     return isRebuilding() || recovery.awaitsParent();
   }
 
-  private boolean isRebuilding() {
+  public boolean isRebuilding() {
     return recovery.stage() == Recovery.Stage.REBUILDING;
   }
 

@@ -55,6 +55,10 @@ public final class LostWork {
     return new Quarantines(context, parties, this, rivals, suspense.moves());
   }
 
+  boolean isRebuilding() {
+    return rebuild.isRebuilding();
+  }
+
   boolean mayHaveLegsAbove() {
     return context.isInQuarantine() && searches.areNeeded();
   }

@@ -166,6 +166,9 @@ public final class Naming implements Principals {
         row.isGuessing(),
         requireNonNull(order.byName()).allegement() != 0,
         age);
+    if (context.isInQuarantine() || row.quarantine() != Quarantine.NONE) {
+      matching.mayHaveOffered(row.number(), offerOf(row));
+    }
   }
 
   /** It settled under this hash, and for this much, in books that were lost. */

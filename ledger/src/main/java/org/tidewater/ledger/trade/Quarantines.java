@@ -39,6 +39,9 @@ public final class Quarantines {
         row.become(Quarantine.IN_FORCE);
         moves.note(row.order());
         if (row.hasListing() && !parties.naming().matching().isBound(row.number())) {
+          if (lostWork.isRebuilding()) {
+            parties.naming().matching().forgetOffer(row.number());
+          }
           parties.naming().enterAgain(row);
         }
       }
