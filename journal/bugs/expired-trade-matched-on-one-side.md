@@ -16,6 +16,9 @@ The buyer is matched by the seller's CONFIRM, and the seller by the answer to th
 
 A seller that awaits that answer expires up to 1.75 s later, which is still 5 s before its deadline. If the answer takes longer, the two still differ: the seller must report by its deadline, and cannot tell a lost yes from a lost no.
 
+**The rest has no fix that keeps the deadline.** Take two runs in which nothing reaches the seller after the TAKE. In one the buyer hears the CONFIRM, and tells its desk `matched`. In the other it has cancelled just before. The seller's log is the same in both, so whichever it reports is wrong in one.
+One more note only moves the doubt to the buyer. Waiting for the answer would let a counterparty that is down keep the seller from its outcome. Both sides do agree that the trade expired, and nothing moves.
+
 ## Test
 
-`MatchedControlsTest.aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo`.
+`MatchedControlsTest.aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo`. The test after it is expected to fail.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ApprovalRule;
@@ -378,11 +379,23 @@ class MatchedControlsTest extends NamedDesks {
 
   @Test
   void aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo() {
+    assertBothEndAsMatchedIfTheLastAnswerIsLateBy(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "expired-trade-matched-on-one-side",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseLastAnswerComesAfterItsDeadline() {
+    assertBothEndAsMatchedIfTheLastAnswerIsLateBy(10_000);
+  }
+
+  private void assertBothEndAsMatchedIfTheLastAnswerIsLateBy(long millis) {
     Handle sale = sale().held().send();
     talk();
     Handle purchase = purchase().send();
     net.hold(hop -> hop.from().equals("beta") && isMatched(purchase));
-    net.pass(sale.now().timeline().expiryMillis() + 1_000 - net.nowMillis);
+    net.pass(sale.now().timeline().expiryMillis() + millis - net.nowMillis);
     net.release();
     assertAll(Status.EXPIRED, sale, purchase);
     assertThat(List.of(sale, purchase)).allMatch(NamedDesks::isMatched);

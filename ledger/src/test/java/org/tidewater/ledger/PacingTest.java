@@ -1,9 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Until;
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.rulebook.BusinessCalendar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -32,14 +28,18 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 
 /** What a ledger does about lag. {@link OverloadTest} has what that comes to under load. */
 class PacingTest {
@@ -261,7 +261,9 @@ class PacingTest {
     List<Command.Instruct> batch =
         List.of(
             request(new Reference("undated"), undated),
-            request(new Reference("dated"), undated.deferred(today, false).ending(new Until.CutOff(today))));
+            request(
+                new Reference("dated"),
+                undated.deferred(today, false).ending(new Until.CutOff(today))));
     Pacer.Ahead endless = new Pacer.Ahead(1_000_000_000, 0);
 
     assertThat(net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, endless).stream())

@@ -9,9 +9,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.MalformedException;
 
 /**
  * In a channel's new epoch, its allegements go and all that is open is said again. With many

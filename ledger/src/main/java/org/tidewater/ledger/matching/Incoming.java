@@ -102,7 +102,7 @@ final class Incoming implements Counterparties.Listener {
       }
     }
     if (!matching.unanswered.putsOff(pair, confirm)) {
-    outgoing.answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
+      outgoing.answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
     }
   }
 
@@ -171,7 +171,8 @@ final class Incoming implements Counterparties.Listener {
     } else if (note instanceof Note.Replace replace) {
       matching.heirs.expect(theirs, replace.heir());
       listings.remove(theirs);
-    } else if (note instanceof Note.Cancel && !matching.unanswered.mayYetOpen(theirs.pair(), theirs.taker())) {
+    } else if (note instanceof Note.Cancel
+        && !matching.unanswered.mayYetOpen(theirs.pair(), theirs.taker())) {
       listings.change(theirs, State.CLOSED, theirs.hash());
       outgoing.owe(theirs, Owed.CANCEL);
     }

@@ -258,9 +258,10 @@ final class Listings {
 
   boolean isAboutToOpen(int pair, long firstWord) {
     return youngest(
-        byHash,
-        digestOfTaker(pair, firstWord),
-        one -> one.pair() == pair && one.hash().word0() == firstWord && isAboutToOpen(one)) != null;
+            byHash,
+            digestOfTaker(pair, firstWord),
+            one -> one.pair() == pair && one.hash().word0() == firstWord && isAboutToOpen(one))
+        != null;
   }
 
   boolean isOpen(long party) {

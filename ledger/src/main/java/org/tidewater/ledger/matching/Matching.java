@@ -60,9 +60,11 @@ public final class Matching {
     choices = new Choices(context, listings, fit, crossings);
     Incoming incoming = new Incoming(context, this, principals);
     epochs =
-        new Epochs(context, this, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
+        new Epochs(
+            context, this, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
     unanswered =
-        new Unanswered(context, listings, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
+        new Unanswered(
+            context, listings, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
     allegements = new Allegements(counterparties, listings, fit, epochs);
     counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -427,7 +429,10 @@ public final class Matching {
   }
 
   public long heapBytes() {
-    return listings.heapBytes() + crossings.heapBytes() + heirs.heapBytes() + unanswered.heapBytes();
+    return listings.heapBytes()
+        + crossings.heapBytes()
+        + heirs.heapBytes()
+        + unanswered.heapBytes();
   }
 
   /** How long a new instruction's first note would wait for those before it. */

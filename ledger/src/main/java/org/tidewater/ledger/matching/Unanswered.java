@@ -72,8 +72,8 @@ final class Unanswered {
   }
 
   /**
-   * For a note that no listing is for. With no room it is dropped, and its sender asks again when it
-   * cancels or sees the offer.
+   * For a note that no listing is for. With no room it is dropped, and its sender asks again when
+   * it cancels or sees the offer.
    */
   boolean putsOff(int pair, Note note) {
     Subject subject = Subject.of(pair, note);
@@ -125,7 +125,9 @@ final class Unanswered {
   }
 
   private long dueMillis() {
-    return kept.isEmpty() || mayLackMatches() ? Timers.NEVER : kept.firstEntry().getValue().dueMillis;
+    return kept.isEmpty() || mayLackMatches()
+        ? Timers.NEVER
+        : kept.firstEntry().getValue().dueMillis;
   }
 
   long nextTimerMillis() {

@@ -4,9 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ByName;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
@@ -114,7 +112,9 @@ public final class Pacer {
     noteWaits = ofMatching;
   }
 
-  /** Whether a {@link Days#timed} order is one side of an outside trade that would start at once. */
+  /**
+   * Whether a {@link Days#timed} order is one side of an outside trade that would start at once.
+   */
   boolean paces(Order.Settle order, long nowMillis) {
     return order.kind() == Kind.TRADE && mayRefuse(order, context.rulebook().calendar(), nowMillis);
   }

@@ -353,7 +353,10 @@ final class Party implements Holder.Owner {
 
   /** Whether it is about to expire at a deadline that a lost amendment may have put off. */
   private boolean mayHaveBeenExtended() {
-    return row.quarantine() == Quarantine.IN_FORCE && row.isOpen() && row.isByName() && !row.isMatched();
+    return row.quarantine() == Quarantine.IN_FORCE
+        && row.isOpen()
+        && row.isByName()
+        && !row.isMatched();
   }
 
   /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */

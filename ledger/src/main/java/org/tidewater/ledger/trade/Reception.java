@@ -257,7 +257,7 @@ public final class Reception implements Clerk {
       if (paces(requests.get(place), nowMillis)) {
         Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
         Order.Settle timed = parties.days().timed((Order.Settle) sale.order(), nowMillis);
- if (parties.pacer().admits(timed, ahead, nowMillis)) {
+        if (parties.pacer().admits(timed, ahead, nowMillis)) {
           ahead = new Pacer.Ahead(ahead.trades() + 1, ahead.queuedMillis());
         } else if (lookUpBriefly(sale.client(), sale.reference()) == null) {
           places.set(place);
