@@ -21,9 +21,11 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.client.ClientHistory;
@@ -200,8 +202,21 @@ final class MatchJudge {
     }
     LedgerName parent = requireNonNull(requireNonNull(books.config().securities()).parent());
     return !cluster.replicas(parent).isEmpty()
-        && cluster.books(parent).links().get(ledger).sent() == books.links().get(parent).received()
+        && hasDeliveredItsMail(
+            cluster.books(parent).links().find(ledger), books.links().find(parent))
         && hasHeardItsInstitution(parent);
+  }
+
+  /** Books that are wiped have no links, and those of a follower may be behind. */
+  private static boolean hasDeliveredItsMail(@Nullable Link sender, @Nullable Link receiver) {
+    if (sender == null || receiver == null) {
+      return false;
+    }
+    long received = receiver.received();
+    return sender.acknowledged() <= received
+        && received <= sender.sent()
+        && sender.after(received, (int) (sender.sent() - received)).stream()
+            .noneMatch(Message.Mail.class::isInstance);
   }
 
   private boolean isQuiet(LedgerName ledger, LedgerName other) {
