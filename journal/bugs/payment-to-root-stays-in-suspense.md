@@ -10,12 +10,13 @@ The cash root and an institution were rebuilt together. A payment of 29 cents en
 
 ## Cause
 
-Not traced. It may be in the product or in the simulator's clients.
+The root had paid a fund, which was excused and then answered while its institution still waited for a parent. The institution sought that leg before it passed the fund's word up.
+The root knew nothing of it yet and answered `UNSEEN`, and an answered search was never made again.
 
 ## Fix
 
-**Open.** The search for `claim-the-securities-leg` stopped at this seed, so `planted/seeds.txt` now names a later one for that bug.
+A late child's word goes up ahead of every search, and makes any earlier answer for that leg void.
 
 ## Test
 
-`SeedsTest.aPaymentToTheCashRootIsClaimedAfterBothEndsAreRebuilt` is expected to fail. A seed drifts, so trace it on that commit.
+`RebuildPaidFundTest.anExcusedFundsWordGoesUpAheadOfTheSearchForItsLeg`.

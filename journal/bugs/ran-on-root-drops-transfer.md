@@ -14,8 +14,17 @@ A word with no seal counts only if its cut-off is later than the books' time, or
 
 ## Fix
 
-**Open.** Nothing records [when such books went back](old-directories-unnoticed.md). The root would have to search its own journal for each such word. The simulator no longer draws this case.
+The leader searches its own journal, beside the loop, for each attempt that a neighbour names with an earlier cut-off, and logs which it found (`Recollection`). Nothing is concluded about such an attempt until then. That covers open locks and the other root's word too.
+An attempt that is older than the journal still counts as booked.
+
+| Option | Why not |
+|---|---|
+| Keep the used attempts across each gap in the log | Every restart is such a gap, and nothing says which to keep |
+| The latest cut-off that each link has settled | It leaves ten seconds in doubt, around the very moment of the loss |
+| Search the journal in the entry | It may be a day long, and a rotten page would halt the replica |
+
+A ledger also notes when each link last brought a message. If it was serving when its rebuild began, the lost span begins when it last heard a child that is ahead.
 
 ## Test
 
-`RebuildLateWordsTest.aRootWhoseOldBooksRanOnTakesALostCustodiansWordOfADelivery` is expected to fail.
+In `RebuildLateWordsTest`: `aRootWhoseOldBooksRanOnTakesALostCustodiansWordOfADelivery`, `butNotOfOneThatThoseBooksHave` and `theLostSpanOfBooksThatRanOnBeginsWhereTheyWentBackTo`. `LostBooks` draws the case again.

@@ -14,8 +14,8 @@ The revision leapt by a fixed step, so both rebuilds gave the same one.
 
 ## Fix
 
-It leaps to a number taken from the clock. That costs nothing. **Still open, by reading:** two restores that need no rebuild can share a number, since the entry that confirms one bears the old time.
+It leaps to a number taken from the clock. That costs nothing. The entry that confirms a restore bears the old time, so the leader logs its own clock with `Restored`.
 
 ## Test
 
-`QuarantineTest.norDoesTheReleaseThatFollowedAnEarlierLossOfTheSameBooks`.
+In `QuarantineTest`: `norDoesTheReleaseThatFollowedAnEarlierLossOfTheSameBooks` and `aReleaseFromBetweenTwoRestoresOfOneBackupLiftsNoHold`.

@@ -103,7 +103,7 @@ final class Applier {
     }
     if (wasConfirming && parts.recovery.isServing()) {
       parts.journal.noteLoss();
-      parts.precautions.outdateReleases(timeMillis);
+      parts.precautions.outdateReleases(Math.max(timeMillis, parts.recovery.restoredMillis()));
     }
     if (awaited && !parts.recovery.awaitsParent()) {
       parts.reception.lostWork().endWhatWaited();
@@ -120,6 +120,7 @@ final class Applier {
     int count = delivery.messages().size();
     for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
       parts.context.setMessagePosition(++position);
+      parts.rebuild.noteHeard(link);
       MessageView relayed = inputs.relayed(first + i);
       if (relayed != null) {
         parts.trees.receive(link, relayed);

@@ -55,8 +55,8 @@ record PartsInRebuild(Parts parts) implements Workings {
   }
 
   @Override
-  public void startAfresh(long timeMillis) {
-    parts.journal.noteLossUntil(timeMillis);
+  public void startAfresh(long lostFromMillis, long timeMillis) {
+    parts.journal.noteLoss(lostFromMillis, timeMillis);
     parts.precautions.take();
     parts.precautions.outdateReleases(timeMillis);
     parts.advanceTo(timeMillis);

@@ -43,6 +43,7 @@ import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
@@ -316,6 +317,73 @@ class QuarantineTest extends RebuildFixture {
 
     assertThat(net.apply("beta", request(sale, order(Side.DELIVER, MAIN, net.in(300_000)))))
         .isEqualTo(new Result.Refused(Refusal.SETTLED_OTHERWISE, Field.NONE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUnmarkedCopyIsHeldThoughItComesAfterTheQuarantine(boolean isAllocated) {
+    net.fund("beta", SHARE, 100);
+    net.goBack("beta", withoutTicketMarks(net.ledgers.get("beta").snapshot()));
+    backUp();
+    Reference sale = instruct("sale", order(Side.DELIVER, MAIN, deadline));
+    HashLock hash = lookUp(sale).hash();
+    sellToGamma(sale);
+    rebuild("beta");
+    goOn("beta");
+    if (isAllocated) {
+      assertThat(net.apply("beta", new Clearing.Allocate(hash, null, null, MAIN)))
+          .isEqualTo(Result.DONE);
+    }
+
+    send(request(sale, order(Side.DELIVER, MAIN, net.in(300_000))));
+
+    assertThat(lookUp(sale).standing().cause()).isEqualTo(Standing.Cause.LOOK_ALIKE);
+  }
+
+  @Test
+  void aTicketsSecondUseIsLetInThoughAnothersCancelOfTheFirstComesLater() {
+    Handle sale = net.sell("alpha", 40, 400);
+    Order.Settle order = TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0);
+    Reference wrong = instruct("wrong", order.deferred(SettlementDate.NONE, true));
+    net.apply("beta", new Command.Cancel(CLIENT, wrong));
+    Reference right = instruct("right", order);
+    net.run();
+
+    rebuild("beta");
+    List.copyOf(sent).forEach(request -> net.apply("beta", request));
+    net.apply("beta", new Command.Cancel(CLIENT, wrong));
+    goOn("beta");
+
+    assertThat(lookUp(wrong).status()).isEqualTo(Status.CANCELLED);
+    assertThat(lookUp(right).status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void aReleaseFromBetweenTwoRestoresOfOneBackupLiftsNoHold() {
+    Reference purchase = instruct("one", byName(Side.RECEIVE, MAIN, null));
+    backUp();
+    restoreWithItsTimeStandingStill("beta");
+    Control release =
+        new Control.Hold(CLIENT, purchase, false, lookUp(purchase).standing().holdRevision());
+    net.nowMillis += 5_000;
+    restoreWithItsTimeStandingStill("beta");
+
+    net.apply("beta", release);
+
+    assertThat(lookUp(purchase).standing().held()).isTrue();
+  }
+
+  private void restoreWithItsTimeStandingStill(String ledger) {
+    long wallMillis = net.nowMillis;
+    net.goBack(ledger, backups.get(ledger));
+    net.nowMillis = net.ledgers.get(ledger).nowMillis();
+    net.apply(ledger, new Command.Restored(List.of(), wallMillis));
+    net.ledgers
+        .get(ledger)
+        .config()
+        .neighbours()
+        .forEach(one -> net.apply(ledger, new Command.Compared(one, 0, 0)));
+    net.nowMillis = wallMillis;
   }
 
   @Test

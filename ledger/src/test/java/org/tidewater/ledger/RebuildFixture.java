@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
@@ -28,6 +30,7 @@ import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Deposition;
+import org.tidewater.ledger.rebuild.OwnJournalSearch;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -164,6 +167,7 @@ abstract class RebuildFixture {
         net.ledgers.get(one).rebuild().absent().stream()
             .filter(witness -> !List.of(gone).contains(witness.value()))
             .forEach(witness -> hearIfReady(one, witness));
+        workOn(one);
       }
       net.pass(1_000);
     }
@@ -183,7 +187,18 @@ abstract class RebuildFixture {
     if (deposition != null) {
       net.apply(
           lost, new Rebuilding.Heard(witness, request.id(), saidBy(witness.value(), deposition)));
+      workOn(lost);
     }
+  }
+
+  /** What a leader does between the answers. */
+  void workOn(String lost) {
+    Ledger books = net.ledgers.get(lost);
+    OwnJournalSearch search = books.rebuild().recollection().search(books.postings());
+    search.read();
+    Stream.generate(search::nextPage)
+        .takeWhile(Objects::nonNull)
+        .forEach(page -> net.apply(lost, page));
   }
 
   void hear(String lost, String witness) {
@@ -197,6 +212,7 @@ abstract class RebuildFixture {
     net.apply(
         lost,
         new Rebuilding.Heard(new LedgerName(witness), request.id(), saidBy(witness, deposition)));
+    workOn(lost);
   }
 
   private Testimony saidBy(String witness, Deposition deposition) {

@@ -7,14 +7,15 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.LedgerName;
 
 /** Both roots are lost, and what is left of a trade reaches one of them late. */
 class RebuildLateWordsTest extends RebuildFixture {
@@ -80,20 +81,48 @@ class RebuildLateWordsTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "ran-on-root-drops-transfer", withExceptions = AssertionError.class)
   void aRootWhoseOldBooksRanOnTakesALostCustodiansWordOfADelivery() {
     Handle receipt = net.expect("gamma", SHARE, 10);
     net.run();
     net.buy("alpha", receipt);
     net.run();
-    net.goBack("M", backups.get("M"));
-    net.nowMillis += 20_000;
-    net.apply("M", new Command.Tick());
-    backups.put("M", net.ledgers.get("M").snapshot());
+    goBackAndRunOn("M");
 
     rebuildAsFarAsPossible(List.of("M", "top", "gamma"));
 
     assertThat(omnibus("M", "top", SHARE)).isEqualTo(90);
+  }
+
+  @Test
+  void butNotOfOneThatThoseBooksHave() {
+    Handle receipt = net.expect("gamma", SHARE, 10);
+    net.run();
+    net.buy("alpha", receipt);
+    net.acknowledgeAll();
+    backups.put("M", net.ledgers.get("M").snapshot());
+    goBackAndRunOn("M");
+
+    rebuildTogether(List.of("M", "top", "gamma"));
+
+    assertThat(omnibus("M", "top", SHARE)).isEqualTo(90);
+  }
+
+  @Test
+  void theLostSpanOfBooksThatRanOnBeginsWhereTheyWentBackTo() {
+    long wentBackToMillis = net.ledgers.get("M").nowMillis();
+    goBackAndRunOn("M");
+
+    net.apply("M", new Command.Compared(new LedgerName("top"), 2, 2));
+    net.apply("M", new Rebuilding.Begin(net.nowMillis, List.of()));
+
+    assertThat(net.ledgers.get("M").rebuild().lostFromMillis()).isEqualTo(wentBackToMillis);
+  }
+
+  private void goBackAndRunOn(String ledger) {
+    net.goBack(ledger, backups.get(ledger));
+    net.nowMillis += 20_000;
+    net.apply(ledger, new Command.Tick());
+    backups.put(ledger, net.ledgers.get(ledger).snapshot());
   }
 
   private void assertThatItsBuyerPays(Handle purchase) {

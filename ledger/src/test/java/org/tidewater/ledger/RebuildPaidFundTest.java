@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
 
@@ -55,5 +56,22 @@ class RebuildPaidFundTest extends RebuildFixture {
     assertThat(List.of(omnibus("C", "bank2", EURO), omnibus("M", "cust2", SHARE)))
         .containsExactly(600L, 40L);
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void anExcusedFundsWordGoesUpAheadOfTheSearchForItsLeg() {
+    net.instruct("C", new Order.Issue(TestNetwork.MAIN, TestNetwork.split(EURO, 50).leg()));
+    backUp();
+    Handle payment = pay("C", "fund1");
+
+    List<String> lost = List.of("C", "bank1", "alpha");
+    rebuildAsFarAsPossible(lost, "fund1", "cust1");
+    askAgain(lost, "cust1");
+    askAgain(lost);
+    net.apply("C", new Clearing.Decide(payment.first.hash(), true));
+    net.run();
+
+    assertThat(omnibus("bank1", "alpha", EURO)).isEqualTo(50);
+    assertThat(net.ledgers.get("alpha").rebuild().suspense().size()).isZero();
   }
 }

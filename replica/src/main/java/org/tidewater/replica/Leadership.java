@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
@@ -57,6 +58,7 @@ final class Leadership {
   private final Referee referee;
   private final ChildBookmarks childBookmarks;
   private final Hearing hearing;
+  private final LongSupplier wallMillis;
   private final WitnessStand stand;
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
@@ -117,7 +119,8 @@ final class Leadership {
     this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
     this.referee = new Referee(member, barriers, entries::log);
     this.childBookmarks = new ChildBookmarks(member, entries::log);
-    this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports().observer());
+    this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports(), wake);
+    this.wallMillis = loop.ports().clock()::wallMillis;
     this.stand = new WitnessStand(member, links, uplink, entries::log, loop.ports(), wake);
     uplink.carriers().keySet().forEach(this::watch);
     open();
@@ -353,7 +356,9 @@ final class Leadership {
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
     if (guard.needsEntry() && !entries.isStopping() && isIdle() && confirmation.isWhole()) {
       findingsIndex =
-          entries.logAll(body -> guard.contribute(body, uplink::admitted, this::hasItsControls));
+          entries.logAll(body ->
+              guard.contribute(
+                  body, uplink::admitted, this::hasItsControls, wallMillis.getAsLong()));
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
     if (ledger.recovery().isServing() || hearing.needsTime()) {

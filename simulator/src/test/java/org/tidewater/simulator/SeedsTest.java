@@ -1,7 +1,6 @@
 package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -11,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Campaign;
 import org.tidewater.simulator.seed.LostBooks;
@@ -46,14 +44,6 @@ class SeedsTest {
   @Test
   void anUnmatchedInstructionStandsBehindEveryAllegement() {
     assertThat(new SeedRun(70288).run().settlements()).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "payment-to-root-stays-in-suspense",
-      withExceptions = AssertionError.class)
-  void aPaymentToTheCashRootIsClaimedAfterBothEndsAreRebuilt() {
-    assertThatCode(new SeedRun(207)::run).doesNotThrowAnyException();
   }
 
   /** Too rare to count on in a hundred seeds. */

@@ -193,8 +193,13 @@ public sealed interface Command {
    * The leader was read from a backup, so the ledger must wait for its neighbours.
    *
    * @param forgotten the children that were admitted after the backup, which must answer too
+   * @param wallMillis by the leader's clock, or 0. It tells two restores of one backup apart
    */
-  record Restored(List<Newcomer> forgotten) implements Recovering {
+  record Restored(List<Newcomer> forgotten, long wallMillis) implements Recovering {
+    public Restored(List<Newcomer> forgotten) {
+      this(forgotten, 0);
+    }
+
     public Restored() {
       this(List.of());
     }

@@ -92,8 +92,12 @@ public final class CommandCodec {
       case Rebuilding step -> step.write(out.writeByte(62));
       case Clearing word -> word.write(out.writeByte(63));
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
-      case Command.Restored restored ->
+      case Command.Restored restored when restored.wallMillis() == 0 ->
           out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
+      case Command.Restored restored ->
+          out.writeByte(39)
+              .writeList(restored.forgotten(), Newcomer::write)
+              .writeLong(restored.wallMillis());
       case Command.Unwitnessed answer -> answer.neighbour().write(out.writeByte(35));
       case Command.Unheard unheard -> unheard.neighbour().write(out.writeByte(33));
       case Command.Compared comparison -> comparison.write(out.writeByte(32));
@@ -172,6 +176,7 @@ public final class CommandCodec {
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
+      case 39 -> new Command.Restored(in.readList(Newcomer::read), in.readLong());
       case 40 -> new Command.Widen(in.readLong(), in.readLong());
       case 41 -> new Command.SyncTime(in.readVarint());
       case 36 -> Protecting.read(in);

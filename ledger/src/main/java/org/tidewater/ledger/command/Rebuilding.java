@@ -2,6 +2,7 @@ package org.tidewater.ledger.command;
 
 import java.util.List;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -25,6 +26,9 @@ public sealed interface Rebuilding extends Command.Recovering {
   /** A custodian or a bank waits no longer for its children. */
   record GoOn() implements Rebuilding {}
 
+  /** What this ledger's own journal says of attempts that its neighbours have named. */
+  record Recalled(List<Attempt> attempts, boolean areBooked) implements Rebuilding {}
+
   default void write(ByteWriter out) {
     switch (this) {
       case Begin(long timeMillis, List<Newcomer> forgotten) ->
@@ -38,6 +42,8 @@ public sealed interface Rebuilding extends Command.Recovering {
         page.write(out.writeLong(id));
       }
       case GoOn() -> out.writeByte(4);
+      case Recalled(List<Attempt> attempts, boolean areBooked) ->
+          out.writeByte(5).writeList(attempts, Attempt::write).writeBoolean(areBooked);
     }
   }
 
@@ -47,6 +53,7 @@ public sealed interface Rebuilding extends Command.Recovering {
       case 2 -> new Cut(LedgerName.read(in), Testimony.Request.read(in));
       case 3 -> new Heard(LedgerName.read(in), in.readLong(), Testimony.read(in));
       case 4 -> new GoOn();
+      case 5 -> new Recalled(in.readList(Attempt::read), in.readBoolean());
       default -> throw new MalformedException("no such step of a rebuild");
     };
   }

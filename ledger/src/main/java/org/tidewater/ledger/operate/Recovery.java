@@ -79,6 +79,7 @@ public final class Recovery {
   private List<Newcomer> forgotten = List.of();
 
   private Stage stage = Stage.SERVING;
+  private long restoredMillis;
 
   public Recovery(
       Context context, Links links, Children children, Roster roster, Runnable onConfirmed) {
@@ -100,6 +101,11 @@ public final class Recovery {
 
   public Stage stage() {
     return stage;
+  }
+
+  /** When it was last restored, by its leader's clock. The log's time stands still meanwhile. */
+  public long restoredMillis() {
+    return restoredMillis;
   }
 
   public boolean isServing() {
@@ -265,7 +271,8 @@ public final class Recovery {
 
   public void apply(Command.Recovering command) {
     switch (command) {
-      case Command.Restored(List<Newcomer> admitted) -> {
+      case Command.Restored(List<Newcomer> admitted, long wallMillis) -> {
+        restoredMillis = wallMillis == 0 ? restoredMillis : wallMillis;
         if (isServing() || stage == Stage.HALTED) {
           if (stage == Stage.HALTED) {
             // These books are known to lack work, so a child that is ahead of them is right.
@@ -411,7 +418,8 @@ public final class Recovery {
       List<LedgerName> excused,
       List<LedgerName> unwitnessed,
       List<LedgerName> disputed,
-      List<Newcomer> forgotten) {}
+      List<Newcomer> forgotten,
+      long restoredMillis) {}
 
   public List<Section> sections() {
     return List.of(
@@ -427,7 +435,8 @@ public final class Recovery {
         List.copyOf(excused),
         List.copyOf(unwitnessed),
         List.copyOf(disputed),
-        List.copyOf(forgotten));
+        List.copyOf(forgotten),
+        restoredMillis);
   }
 
   private void restore(Stored stored) {
@@ -438,6 +447,7 @@ public final class Recovery {
     unwitnessed.addAll(stored.unwitnessed());
     disputed.addAll(stored.disputed());
     forgotten = stored.forgotten();
+    restoredMillis = stored.restoredMillis();
     context.setAwaitingParent(awaitsParent());
   }
 }

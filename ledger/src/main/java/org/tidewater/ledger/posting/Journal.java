@@ -186,13 +186,13 @@ public final class Journal {
   }
 
   /** What was posted between the books' present time and this one is lost. */
-  public void noteLossUntil(long timeMillis) {
-    lost = lost.with(new LostSpans.Span(context.nowMillis(), timeMillis));
+  public void noteLoss(long fromMillis, long untilMillis) {
+    lost = lost.with(new LostSpans.Span(fromMillis, untilMillis));
   }
 
   /** The time of frozen books stands still, so this span ends when it next moves. */
   public void noteLoss() {
-    noteLossUntil(LostSpans.OPEN);
+    noteLoss(context.nowMillis(), LostSpans.OPEN);
   }
 
   public void followClock() {

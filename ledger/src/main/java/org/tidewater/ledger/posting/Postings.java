@@ -28,7 +28,7 @@ public record Postings(FrozenTape tape, List<Checkpoint> checkpoints) {
   }
 
   /** The newest checkpoint from which a statement can open at this time, which must be kept. */
-  Checkpoint checkpointFor(long fromMillis) {
+  public Checkpoint checkpointFor(long fromMillis) {
     return checkpoints.reversed().stream()
         .filter(checkpoint -> checkpoint.fromMillis() <= fromMillis)
         .findFirst()

@@ -124,7 +124,7 @@ final class Deposer {
     Set<Testimony.Item> below = new LinkedHashSet<>();
     below.addAll(awaited(workings, evidence));
     if (config.role() != Role.INSTITUTION || config.isFund() || request.rootIsLost()) {
-      addFromChildren(evidence, below, hasNoOutcomeIn(workings));
+      addFromChildren(evidence, below, hasNoOutcomeIn(workings, evidence.recollection));
     }
     return depose(
         postings,
@@ -169,10 +169,10 @@ final class Deposer {
   }
 
   /** The cash root would decide any other a second time, and the depository book it twice. */
-  private Predicate<Attempt> hasNoOutcomeIn(Workings oldBooks) {
+  private Predicate<Attempt> hasNoOutcomeIn(Workings oldBooks, Recollection recollection) {
     Set<Attempt> ended = new TreeSet<>(oldBooks.endedAttempts().toList());
     return attempt ->
-        attempt.cutoff().epochMillis() > context.nowMillis()
+        recollection.isUnbooked(attempt, context.nowMillis())
             ? !ended.contains(attempt)
             : oldBooks.relays().stream()
                 .anyMatch(relay -> relay.records().lock(attempt, Direction.OUT) != null);

@@ -13,7 +13,7 @@ public final class Deposition {
   /** Every page but the last is full, so that none shows how much else the journal holds. */
   public static final int PAGE_ITEMS = 2_000;
 
-  private static final int LINES_A_STEP = 200_000;
+  static final int LINES_A_STEP = 200_000;
 
   private final Deque<Testimony.Item> items;
   private final JournalSearch search;

@@ -51,6 +51,9 @@ final class Evidence {
           .thenComparing(Testimony.Awaited::tree)
           .thenComparing(Testimony.Awaited::direction);
 
+  static final Comparator<Attempt> BY_HASH =
+      Comparator.comparing(Attempt::hash).thenComparing(Comparator.naturalOrder());
+
   private static final int MOST_AWAITED = 1_000_000;
 
   private final Context context;
@@ -64,8 +67,9 @@ final class Evidence {
   final NavigableMap<Attempt, Testimony.Decided> decided = new TreeMap<>();
 
   /** Trades whose shares are locked, and whose outcome the cash root has yet to give. */
-  final NavigableSet<Attempt> undecided =
-      new TreeSet<>(Comparator.comparing(Attempt::hash).thenComparing(Comparator.naturalOrder()));
+  final NavigableSet<Attempt> undecided = new TreeSet<>(BY_HASH);
+
+  final Recollection recollection = new Recollection();
 
   /** Settled trades whose leg no child has shown either. It waits for its payer to seek it. */
   final Map<HashLock, Testimony.Decided> legless = new TreeMap<>();
@@ -93,6 +97,7 @@ final class Evidence {
     rulings.clear();
     hearsay.clear();
     undecided.clear();
+    recollection.clear();
     for (Witness witness : witnesses.all()) {
       long position = witness.link.acknowledged();
       for (Message message :
@@ -145,12 +150,20 @@ final class Evidence {
         // The cash root's old books have booked those in their outbox.
         if (context.config().role() != Role.CENTRAL_BANK
             || !decided.containsKey(one.decision().attempt())) {
-          take(one);
+          takeFromOtherRoot(one);
         }
       }
       case Testimony.Undecided(Attempt attempt) when across -> undecided.add(attempt);
       default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
+  }
+
+  void takeFromOtherRoot(Testimony.Decided one) {
+    if (one.position() == 0) {
+      Witness root = requireNonNull(witnesses.find(context.config().otherRoot()));
+      recollection.ask(one.decision().attempt(), root.request.booksMillis());
+    }
+    take(one);
   }
 
   void take(Testimony.Decided one) {
@@ -258,6 +271,9 @@ final class Evidence {
   }
 
   private void add(Assertion assertion) {
+    if (assertion.key().local() && !assertion.isExpect()) {
+      recollection.ask(assertion.attempt(), witnesses.of(assertion).request.booksMillis());
+    }
     NavigableSet<Assertion> same =
         assertions.computeIfAbsent(assertion.key().hash(), _ -> new TreeSet<>(Assertion.ORDER));
     if (same.add(assertion)) {
@@ -299,7 +315,7 @@ final class Evidence {
   }
 
   private boolean counts(Assertion assertion) {
-    return !witnesses.of(assertion).isAbsent();
+    return !witnesses.of(assertion).isAbsent() && !recollection.isAwaitedFor(assertion.attempt());
   }
 
   Collection<Due> duesOf(HashLock hash) {
@@ -317,12 +333,19 @@ final class Evidence {
 
   /** Whether an attempt under this hash has no outcome yet. */
   boolean holds(HashLock hash) {
-    Attempt next = undecided.ceiling(new Attempt(hash, new Cutoff(0)));
-    return !assertedOf(hash).isEmpty() || (next != null && next.hash().equals(hash));
+    return !assertedOf(hash).isEmpty()
+        || hasOneUnder(undecided, hash)
+        || recollection.isAwaitedFor(hash);
+  }
+
+  /** Of a set that is sorted {@link #BY_HASH}. */
+  static boolean hasOneUnder(NavigableSet<Attempt> attempts, HashLock hash) {
+    Attempt next = attempts.ceiling(new Attempt(hash, new Cutoff(0)));
+    return next != null && next.hash().equals(hash);
   }
 
   boolean holdsAny() {
-    return !assertions.isEmpty() || !undecided.isEmpty();
+    return !assertions.isEmpty() || !undecided.isEmpty() || recollection.isAwaited();
   }
 
   /** What is left once a {@link Restatement} has run. */

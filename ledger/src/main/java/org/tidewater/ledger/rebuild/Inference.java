@@ -86,7 +86,7 @@ final class Inference {
       if (hasLeg(trade)) {
         evidence.ended.add(attempt);
       } else if (!evidence.ended.contains(attempt)
-          && (trade.position() != 0 || attempt.cutoff().epochMillis() > booksMillis)) {
+          && (trade.position() != 0 || evidence.recollection.isUnbooked(attempt, booksMillis))) {
         evidence.legless.put(attempt.hash(), trade);
       }
     }
@@ -212,7 +212,8 @@ final class Inference {
 
   /** A child may show a lock as open, with its real seal, though the old books have settled it. */
   private boolean isUnbooked(Assertion lock) {
-    return lock.key().cutoffMillis() > witnesses.of(lock).request.booksMillis()
+    return evidence.recollection.isUnbooked(
+            lock.attempt(), witnesses.of(lock).request.booksMillis())
         && !evidence.ended.contains(lock.attempt());
   }
 

@@ -100,6 +100,12 @@ final class LooseEnds {
     hearOutLateChildren();
   }
 
+  /** The journal has answered what a late word had asked of it. */
+  void recalled() {
+    hearOutLateChildren();
+    restate(List.of(), false);
+  }
+
   void hearLate(Witness child) {
     passUpWordOf(child);
     tellIfWhole();
@@ -133,6 +139,8 @@ final class LooseEnds {
       }
     }
     if (isFirst) {
+      // Before any search, which a parent that lacks the word would answer with UNSEEN.
+      witnesses.children().filter(child -> child.unsettledEnd != null).forEach(this::passUpWordOf);
       workings.restateInstructions();
     } else {
       workings.offerToAll();
@@ -148,9 +156,6 @@ final class LooseEnds {
       searches.seekForChild(leg.attempt().hash(), leg.direction(), leg.leg(), scope);
     }
     evidence.asserted().forEach(this::seekAbove);
-    if (isFirst) {
-      witnesses.children().filter(child -> child.unsettledEnd != null).forEach(this::passUpWordOf);
-    }
     searches.reviewAll();
     suspense.park();
     tellIfWhole();
@@ -230,7 +235,9 @@ final class LooseEnds {
 
   private void hearOutLateChildren() {
     for (Witness late : witnesses.all()) {
-      if (late.unsettledEnd != null && evidence.unmatched(late).noneMatch(searches::awaitsParent)) {
+      if (late.unsettledEnd != null
+          && !evidence.recollection.isAwaited()
+          && evidence.unmatched(late).noneMatch(searches::awaitsParent)) {
         late.end = late.unsettledEnd;
         late.unsettledEnd = null;
         restate(List.of(late), false);
@@ -267,7 +274,7 @@ final class LooseEnds {
     } else if (message instanceof Message.Decided proof && isLateNews(sender, proof.attempt())) {
       if (!evidence.decided.containsKey(proof.attempt())
           && !evidence.ended.contains(proof.attempt())) {
-        evidence.take(new Testimony.Decided(0, proof));
+        evidence.takeFromOtherRoot(new Testimony.Decided(0, proof));
         restate(List.of(), false);
       }
       return true;

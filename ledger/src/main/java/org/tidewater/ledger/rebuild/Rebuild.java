@@ -79,6 +79,7 @@ public final class Rebuild {
   private final LooseEnds looseEnds;
   private final Doubts doubts;
   private final Agreement agreement;
+  private final LastHeard lastHeard;
   private final Renumbering renumbering = new Renumbering();
 
   // The span in which changes that no neighbour saw are lost.
@@ -104,6 +105,7 @@ public final class Rebuild {
     this.looseEnds =
         new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
     this.agreement = looseEnds.agreement;
+    this.lastHeard = new LastHeard(context, links);
     this.doubts = new Doubts(context, witnesses, evidence, looseEnds.searches, suspense, agreement);
   }
 
@@ -130,6 +132,7 @@ public final class Rebuild {
         }
       }
       case Rebuilding.Heard heard -> hear(heard);
+      case Rebuilding.Recalled page -> recall(page);
       case Rebuilding.GoOn() -> waitsForChildren &= !context.config().role().isHub();
     }
     concludeIfDue();
@@ -139,11 +142,11 @@ public final class Rebuild {
     if (whyNot() != null) {
       return;
     }
+    lostFromMillis = lastHeard.wentBackToMillis(recovery);
     recovery.beginRebuild(begin.forgotten());
-    lostFromMillis = context.nowMillis();
-    lostUntilMillis = Math.max(begin.timeMillis(), lostFromMillis);
+    lostUntilMillis = Math.max(begin.timeMillis(), context.nowMillis());
     waitsForChildren = true;
-    witnesses.askAll(lostUntilMillis, lostFromMillis);
+    witnesses.askAll(lostUntilMillis, context.nowMillis());
     evidence.begin();
     agreement.begin();
     workings.awaitedLegs().forEach(leg -> evidence.await(leg, HolderCode.OWN));
@@ -214,6 +217,18 @@ public final class Rebuild {
     }
   }
 
+  public Recollection recollection() {
+    return evidence.recollection;
+  }
+
+  private void recall(Rebuilding.Recalled page) {
+    boolean wasAwaited = recollection().isAwaited();
+    recollection().take(page);
+    if (wasAwaited && !recollection().isAwaited() && recovery.isServing()) {
+      looseEnds.recalled();
+    }
+  }
+
   private boolean hasHeardChildren() {
     return !waitsForChildren
         || witnesses
@@ -229,12 +244,13 @@ public final class Rebuild {
   public void concludeIfDue() {
     if (!isRebuilding()
         || !hasHeardChildren()
+        || recollection().isAwaited()
         || witnesses.all().stream().anyMatch(one -> !one.isChild && one.isAbsent())) {
       return;
     }
     links.all().forEach(link -> link.become(Link.State.SHUT));
     workings.endedAttempts().forEach(evidence.ended::add);
-    workings.startAfresh(lostUntilMillis);
+    workings.startAfresh(lostFromMillis, lostUntilMillis);
     spendCutoffs();
     recovery.endRebuild();
     looseEnds.conclude();
@@ -335,7 +351,7 @@ public final class Rebuild {
   public @Nullable Deposition answer(
       LedgerName asker, Testimony.Request request, Supplier<Postings> postings) {
     Link link = links.get(asker);
-    if (link.cutBy() != request.id()) {
+    if (link.cutBy() != request.id() || recollection().isAwaited()) {
       return null;
     }
     Deposer deposer = new Deposer(context, link, request, suspense, renumbering);
@@ -382,6 +398,11 @@ public final class Rebuild {
   /** Takes a message that ends a cut or a doubt, and says whether it was one. */
   public boolean receive(Link sender, @Nullable Message message) {
     return looseEnds.receive(sender, message);
+  }
+
+  /** New messages have come over this link. */
+  public void noteHeard(Link link) {
+    lastHeard.note(link);
   }
 
   public Result clear(Clearing request) {
@@ -464,7 +485,7 @@ public final class Rebuild {
         : null;
   }
 
-  /** The time of the books that it was last rebuilt from. */
+  /** The time to which its books had gone back, before its last rebuild. */
   public long lostFromMillis() {
     return lostFromMillis;
   }
@@ -477,6 +498,8 @@ public final class Rebuild {
   public List<Section> sections() {
     return List.of(
         Section.flat("rebuild", this::write, this::restore),
+        recollection().section(),
+        lastHeard.section(),
         agreement.section(),
         suspense.moves().section());
   }

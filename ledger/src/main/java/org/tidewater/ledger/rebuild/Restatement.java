@@ -388,7 +388,7 @@ final class Restatement {
   }
 
   private void forgetWhatIsDone() {
-    boolean awaitsSome = witnesses.lacksSome();
+    boolean awaitsSome = witnesses.lacksSome() || evidence.recollection.isAwaited();
     evidence.legless.values().removeIf(inference::hasLeg);
     evidence
         .dues
@@ -415,6 +415,7 @@ final class Restatement {
     }
     if (!awaitsSome && evidence.assertions.isEmpty()) {
       evidence.awaited.clear();
+      evidence.recollection.clear();
     }
   }
 }

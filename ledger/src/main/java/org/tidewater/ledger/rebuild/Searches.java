@@ -124,6 +124,8 @@ public final class Searches {
   /** Passes up a late word that this leg was booked, which a search for it then follows. */
   void report(Settlement leg, @Nullable Scope scope) {
     doubted.add(leg.leg().tree());
+    // An answer from before this word no longer holds.
+    answered.remove(new Testimony.Awaited(leg.attempt().hash(), leg.leg().tree(), leg.direction()));
     LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
     sendIfOpen(
         parent,

@@ -30,7 +30,7 @@ public interface Workings {
   void reopened(Link link);
 
   /** Holds every instruction, drops every record, and goes on to this time. */
-  void startAfresh(long timeMillis);
+  void startAfresh(long lostFromMillis, long timeMillis);
 
   /** The legs of this ledger's open instructions that a parent is to settle. */
   Stream<Testimony.Awaited> awaitedLegs();

@@ -69,7 +69,11 @@ final class Allocations {
 
   Stream<HashLock> like(Kind kind, Leg leg, long sinceMillis) {
     return byLikeness.getOrDefault(Likeness.of(kind, leg), Set.of()).stream()
-        .filter(hash -> under(hash).stream().anyMatch(said -> said.timeMillis() >= sinceMillis));
+        .filter(hash -> isSince(hash, sinceMillis));
+  }
+
+  boolean isSince(HashLock hash, long millis) {
+    return under(hash).stream().anyMatch(said -> said.timeMillis() >= millis);
   }
 
   void write(ByteWriter out) {

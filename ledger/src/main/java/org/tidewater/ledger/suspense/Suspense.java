@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -57,6 +58,12 @@ public final class Suspense {
 
   private final Allocations allocated = new Allocations();
   private final MarkIndex marks;
+
+  /** The hashes of the entries with each leg, and of such legs that operators have booked. */
+  private final Map<Leg, NavigableSet<HashLock>> byLeg =
+      new TreeMap<>(
+          Comparator.comparing(Leg::asset).thenComparingLong(leg -> leg.amount().units()));
+
   private final DoubtfulMoves moves;
 
   /** How many debits each child has been handed and has yet to echo. */
@@ -112,7 +119,7 @@ public final class Suspense {
   public void add(SuspenseEntry entry) {
     entries.computeIfAbsent(entry.hash(), _ -> new ArrayList<>(2)).add(entry);
     count(entry, 1);
-    marks.add(entry.settlement());
+    index(entry.settlement());
     pocketsOf(entry)
         .forEach(pocket -> waiting.computeIfAbsent(pocket, _ -> new TreeSet<>()).add(entry.hash()));
   }
@@ -125,8 +132,8 @@ public final class Suspense {
     }
     count(entry, -1);
     onRemoval.accept(entry.settlement());
-    marks.remove(entry.settlement());
-    legsUnder(entry.hash()).forEach(marks::add);
+    unindex(entry.settlement());
+    legsUnder(entry.hash()).forEach(this::index);
     for (Pocket pocket : pocketsOf(entry)) {
       NavigableSet<HashLock> hashes = waiting.get(pocket);
       boolean isShared = same.stream().anyMatch(other -> pocketsOf(other).contains(pocket));
@@ -373,7 +380,28 @@ public final class Suspense {
 
   private void remember(Allocated word) {
     allocated.add(word);
-    marks.add(word.leg());
+    index(word.leg());
+  }
+
+  private void index(Settlement one) {
+    marks.add(one);
+    byLeg.computeIfAbsent(one.leg(), _ -> new TreeSet<>()).add(one.attempt().hash());
+  }
+
+  private void unindex(Settlement one) {
+    marks.remove(one);
+    byLeg.computeIfPresent(
+        one.leg(),
+        (_, hashes) -> hashes.remove(one.attempt().hash()) && hashes.isEmpty() ? null : hashes);
+  }
+
+  /**
+   * The settlements with this leg that wait here, or that an operator booked in the keeping time.
+   */
+  public Stream<HashLock> withLeg(Leg leg) {
+    long sinceMillis = context.nowMillis() - context.limits().keepMillis();
+    return byLeg.getOrDefault(leg, Collections.emptyNavigableSet()).stream()
+        .filter(hash -> holds(hash) || allocated.isSince(hash, sinceMillis));
   }
 
   /** Books a leg to the omnibus of a child that has sought it, and tells that child. */

@@ -330,7 +330,21 @@ public final class LostWork {
 
   /** Whether a person must say if it is new, or has settled and lost its trace. */
   boolean isLookAlike(PartyRow row) {
-    return suspense.wasEverUsed() && mayLackItsMark(row) && traces.looksLikeAllocated(row.order());
+    return suspense.wasEverUsed()
+        && ((mayLackItsMark(row) && traces.looksLikeAllocated(row.order())) || mayBeALateCopy(row));
+  }
+
+  boolean mayBeAnUnmarkedCopy(PartyRow row) {
+    return (row.awaitsMatch() || !row.isByName())
+        && traces.isLikeAnUnclaimedSettlement(row.order());
+  }
+
+  /** One that is in quarantine is judged at the end, when the others have claimed their legs. */
+  private boolean mayBeALateCopy(PartyRow row) {
+    return !row.quarantine().stops()
+        && lacksALeg(row)
+        && !isHalfFound(row)
+        && mayBeAnUnmarkedCopy(row);
   }
 
   /** Only the issuer can put a taker's mark in the secret, so the lack of one proves nothing. */
@@ -344,7 +358,9 @@ public final class LostWork {
   /** An operator has booked these legs, so their debit no longer stops a copy that was released. */
   public void holdLookAlikes(HashLock hash) {
     parties.holdAll(
-        row -> mayLackItsMark(row) && traces.looksLike(hash, row.order()),
+        row ->
+            (mayLackItsMark(row) && traces.looksLike(hash, row.order()))
+                || (traces.under(hash, row.order()) != null && mayBeALateCopy(row)),
         (hold, _) -> hold.asLookAlike());
   }
 

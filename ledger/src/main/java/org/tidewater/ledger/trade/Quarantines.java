@@ -71,12 +71,11 @@ public final class Quarantines {
     List<PartyRow> rows =
         PartyTable.oldestFirst(
             parties.table().rows(), row -> row.quarantine() == Quarantine.IN_FORCE);
-    Predicate<Order.Settle> mayBeACopy = lostWork.traces().likeAnUnclaimedSettlement();
     Set<Long> lifted = new TreeSet<>();
     for (PartyRow row : rows) {
       if (lostWork.isHalfFound(row) && !row.hold().isHeld()) {
         row.setHold(row.hold().heldBy(Subtree.WHOLE));
-      } else if ((row.awaitsMatch() || !row.isByName()) && mayBeACopy.test(row.order())) {
+      } else if (lostWork.mayBeAnUnmarkedCopy(row)) {
         row.setHold(row.hold().asLookAlike());
       } else if (!row.hold().isHeld() && competesWithAMove.test(row.order())) {
         row.setHold(row.hold().doubtedBy(Subtree.WHOLE));

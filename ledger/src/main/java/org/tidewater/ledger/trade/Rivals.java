@@ -77,8 +77,13 @@ record Rivals(Parties parties, Archive archive) {
     }
   }
 
-  /** Its cancel is only recorded, and may have freed its ticket in the books that were lost. */
-  static boolean mayHaveGivenWay(PartyRow row) {
-    return row.quarantine().stops() && row.isCancelRequested();
+  /**
+   * Whether a cancel may have freed its ticket in the books that were lost. An approver's or an
+   * operator's may be sent again after the desk's next use of the ticket.
+   */
+  boolean mayHaveGivenWay(PartyRow row) {
+    LostWork lostWork = parties.lostWork();
+    return row.quarantine().stops()
+        && (row.isCancelRequested() || lostWork.isHalfFound(row) || lostWork.mayHaveLegsAbove());
   }
 }

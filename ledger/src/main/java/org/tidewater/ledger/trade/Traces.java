@@ -1,10 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -14,11 +11,9 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.suspense.Suspense;
-import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 
@@ -85,24 +80,15 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
    * A hash changes with the deadline. So an order whose secret bears no mark may be the copy of a
    * settlement that nothing has claimed, if only their legs are alike.
    */
-  Predicate<Order.Settle> likeAnUnclaimedSettlement() {
-    Map<Leg, List<Settlement>> byLeg =
-        suspense
-            .after(null)
-            .map(SuspenseEntry::settlement)
-            .collect(Collectors.groupingBy(Settlement::leg));
-    return order ->
-        lacksAMark(order)
-            && byLeg
-                .getOrDefault(
-                    Objects.requireNonNull(
-                            order.securities() != null ? order.securities() : order.cash())
-                        .leg(),
-                    List.of())
-                .stream()
-                .map(leg -> leg.attempt().hash())
-                .anyMatch(hash ->
-                    under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
+  boolean isLikeAnUnclaimedSettlement(Order.Settle order) {
+    Split first =
+        Objects.requireNonNull(order.securities() != null ? order.securities() : order.cash());
+    return suspense.withLeg(first.leg()).findAny().isPresent()
+        && lacksAMark(order)
+        && suspense
+            .withLeg(first.leg())
+            .anyMatch(
+                hash -> under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
   }
 
   private boolean lacksAMark(Order.Settle order) {

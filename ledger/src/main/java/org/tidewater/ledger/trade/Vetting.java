@@ -380,7 +380,9 @@ final class Vetting {
                 .firstPlayer(
                     hash,
                     false,
-                    row -> (seesAll || row.client().equals(client)) && !Rivals.mayHaveGivenWay(row))
+                    row ->
+                        (seesAll || row.client().equals(client))
+                            && !new Rivals(parties, archive).mayHaveGivenWay(row))
             != null
         || (seesAll ? archive.hasPlayed(hash, false) : archive.hasPlayed(client, hash, false));
   }

@@ -16,6 +16,7 @@ import org.tidewater.replica.link.LinkEnds;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
@@ -52,18 +53,25 @@ public final class Hearing {
   private final Uplink uplink;
   private final Proposer proposer;
   private final Observer observer;
+  private final Recalling recalling;
   private final Map<LedgerName, Place> places = new TreeMap<>();
   private long goOnAtMillis = NEVER;
   private boolean isToBegin;
 
   public Hearing(
-      GroupMember member, LinkEnds links, Uplink uplink, Proposer proposer, Observer observer) {
+      GroupMember member,
+      LinkEnds links,
+      Uplink uplink,
+      Proposer proposer,
+      Ports ports,
+      Runnable wake) {
     this.member = member;
     this.rebuild = member.ledger().rebuild();
     this.links = links;
     this.uplink = uplink;
     this.proposer = proposer;
-    this.observer = observer;
+    this.observer = ports.observer();
+    this.recalling = new Recalling(member, proposer, ports, wake);
   }
 
   /** Tries once to log that a rebuild begins, as soon as the group has an agreed time. */
@@ -118,7 +126,7 @@ public final class Hearing {
       isToBegin = false;
       proposer.propose(new Rebuilding.Begin(agreed.getAsLong(), uplink.admitted()));
     }
-    long due = NEVER;
+    long due = recalling.step(nowMillis);
     for (LedgerName neighbour : rebuild.absent()) {
       Testimony.Request request = rebuild.requestTo(neighbour);
       if (request != null && uplink.hostsOf(neighbour) != null) {

@@ -457,7 +457,10 @@ public final class RollbackGuard {
   }
 
   public void contribute(
-      EntryBody body, Supplier<List<Newcomer>> admitted, BooleanSupplier hasItsControls) {
+      EntryBody body,
+      Supplier<List<Newcomer>> admitted,
+      BooleanSupplier hasItsControls,
+      long wallMillis) {
     if (lossAccepted) {
       // What the neighbours said before was not said to a restored ledger.
       findings.clear();
@@ -469,7 +472,7 @@ public final class RollbackGuard {
       Set<Newcomer> forgotten = new LinkedHashSet<>(recovery.forgotten());
       forgotten.addAll(admitted.get());
       forgotten.removeIf(child -> ledger.links().find(child.name()) != null);
-      body.add(new Command.Restored(List.copyOf(forgotten)));
+      body.add(new Command.Restored(List.copyOf(forgotten), wallMillis));
       if (!hasItsControls.getAsBoolean()) {
         body.add(new Protecting.ControlsLost());
       }

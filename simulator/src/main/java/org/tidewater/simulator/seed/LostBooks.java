@@ -262,8 +262,6 @@ public final class LostBooks {
 
   /**
    * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old.
-   * Nor can a lost child tell a ledger that decides: see
-   * journal/bugs/ran-on-root-drops-transfer.md.
    */
   private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims) {
     if (dice.nextBoolean()) {
@@ -272,8 +270,6 @@ public final class LostBooks {
       return Remains.LATE_KEEPER;
     }
     return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts)
-            || (!cluster.layout().config(ledger).role().isHub()
-                && neighboursOf(ledger).stream().anyMatch(victims::contains))
         ? Remains.BACKUP
         : Remains.OLD_DISKS;
   }

@@ -1,0 +1,21 @@
+# A rejected purchase took its replacement's legs
+
+## Found by
+
+A tester of the operator's tools, on real processes.
+
+## How it showed
+
+A purchase was rejected, and its ticket was used again for the right account. After a rebuild the desk sent both, and then the approver sent its rejection. The second got `ticket_in_use`, and the first settled.
+
+## Cause
+
+A rival was let in only once the first use had a cancel on record. A cancel by somebody else keeps no order with the desk's requests.
+
+## Fix
+
+In quarantine, a ticket that has settled or may have is open to a rival, cancel or not. So a second use that had been refused is let in too, and the operator is asked which settled.
+
+## Test
+
+`QuarantineTest.aTicketsSecondUseIsLetInThoughAnothersCancelOfTheFirstComesLater`.
