@@ -19,6 +19,7 @@ import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryWeight;
 import org.tidewater.replica.member.Gate;
 import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.store.DiskHealth;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.write.Intake;
@@ -45,6 +46,7 @@ final class LeadersWork {
   private final WorkBudget.Share share;
   private final Intake intake;
   private final SyncGauge syncs;
+  private final DiskHealth disk;
   private final RecentPeak queueDelay = new RecentPeak();
   private final Pace pace;
 
@@ -89,7 +91,8 @@ final class LeadersWork {
             raft::distanceMillis,
             loop.clock()::busyPercent,
             loop.beat());
-    this.syncs = new SyncGauge(loop.store().health()::usualSyncMillis, ledger.syncMillis());
+    this.disk = loop.store().health();
+    this.syncs = new SyncGauge(disk::usualSyncMillis, ledger.syncMillis());
   }
 
   /** Sends what may leave, and takes in what has come. Returns when more is due. */
@@ -97,6 +100,7 @@ final class LeadersWork {
     unseenMessages = 0;
     releasedIndex = gate.index();
     long due = links.step(member.appliedIndex(), gate.clearedIndex(), releasedIndex, nowMillis);
+    descent.noteLastingSync(disk.lastingSyncMillis());
     share.confirmed(member.confirmation().index(), nowMillis);
     share.noteWaiting(links.messagesWaiting());
     if (takesRequests()) {

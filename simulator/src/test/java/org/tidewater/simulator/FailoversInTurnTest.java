@@ -6,6 +6,7 @@ import static org.tidewater.simulator.Scripts.PRICE;
 import static org.tidewater.simulator.Scripts.QUANTITY;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,21 +102,42 @@ class FailoversInTurnTest {
     refundThroughFailovers(sim, sell(sim), Failure.PAUSE, false, () -> setRoundTrip(sim, 400));
   }
 
-  /** A descent is widened by round trips, and those that wait for no sync are quick. */
+  /** An idle group's round trips wait for no sync, and so are quick. */
+  @ParameterizedTest
+  @CsvSource({"120, false", "150, false", "150, true", "250, false", "250, true"})
+  void aRefundIsBookedByTheDeadlineWhenEveryDiskHasLongBeenSlow(int syncMillis, boolean bids) {
+    refundOnSlowDisks(deepest(0), syncMillis, bids);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 150})
+  void andWhenThoseDisksAreFarApartToo(int syncMillis) {
+    refundOnSlowDisks(deepest(60), syncMillis, false);
+  }
+
   @Test
-  @ExpectedToFail(value = "slow-disks-make-late", withExceptions = Violation.class)
-  void aRefundIsBookedByTheDeadlineWhenEveryDiskHasLongBeenSlow() {
-    refundOnSlowDisks(150, false);
+  void aSlowSpellWidensNothingAndDisksThatAreMendedTakeNearDeadlinesAgain() {
+    Simulation sim = deepest(0);
+    sim.cluster().machines().forEach(machine -> sim.faults().slowDisk(machine, 150_000));
+    LongSupplier widening = () -> sim.cluster().books(sim.ledger("fund")).wideningMillis();
+    sim.runFor(29_000);
+    assertThat(widening.getAsLong()).isZero();
+    sim.runFor(31_000);
+    assertThat(widening.getAsLong()).isPositive();
+
+    sim.faults().healAll();
+    sim.runFor(20_000);
+
+    assertThat(widening.getAsLong()).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void soIsItWithSyncsOfATenthOfASecond(boolean bids) {
-    refundOnSlowDisks(100, bids);
+    refundOnSlowDisks(deepest(0), 100, bids);
   }
 
-  private static void refundOnSlowDisks(int syncMillis, boolean bids) {
-    Simulation sim = deepest(0);
+  private static void refundOnSlowDisks(Simulation sim, int syncMillis, boolean bids) {
     sim.cluster().machines().forEach(machine -> sim.faults().slowDisk(machine, 1_000 * syncMillis));
     sim.runFor(60_000);
     Scripts.choosePath(sim, bids);
@@ -267,7 +289,7 @@ class FailoversInTurnTest {
     return sim;
   }
 
-  private static void setRoundTrip(Simulation sim, int roundTripMillis) {
+  static void setRoundTrip(Simulation sim, int roundTripMillis) {
     for (SimulatedMachine from : sim.cluster().machines()) {
       for (SimulatedMachine to : sim.cluster().machines()) {
         if (roundTripMillis > 0 && !from.equals(to)) {

@@ -152,6 +152,7 @@ public final class LogClock {
           && hasTimer.getAsBoolean()) {
         store.saveTime(agreedMillis);
       }
+      store.timeIdleDisk();
     }
     justCarried = false;
   }

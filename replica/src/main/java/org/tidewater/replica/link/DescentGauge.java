@@ -34,6 +34,9 @@ public final class DescentGauge {
   /** A failover takes only two syncs, so seven in turn fit the ladder with syncs this long. */
   private static final int HARMLESS_SYNC_MILLIS = 120;
 
+  /** With those that pass the outcome on. Seven in turn took a little over four each. */
+  private static final int SYNCS_A_FAILOVER = 5;
+
   private static final int WINDOW_MILLIS = 5_000;
   private static final int LINK_SAMPLES = 3;
 
@@ -59,6 +62,7 @@ public final class DescentGauge {
   private @Nullable Descent descent;
   private @Nullable Descent announced;
   private long loggedMillis;
+  private long lastingSyncMillis;
 
   public DescentGauge(LedgerReader ledger, LongSupplier syncMillis, long nowMillis) {
     LedgerConfig config = ledger.config();
@@ -74,6 +78,14 @@ public final class DescentGauge {
   /** The cash root asks the other root the time, but no outcome comes from there. */
   private boolean isTop() {
     return ledger.config().role() == Role.CENTRAL_BANK;
+  }
+
+  /** An idle group's round trips wait for no sync, so they do not show a slow disk. */
+  public void noteLastingSync(long millis) {
+    if (millis != lastingSyncMillis) {
+      lastingSyncMillis = millis;
+      review();
+    }
   }
 
   /** {@code tripMillis} is the last to a majority of this group. */
@@ -145,9 +157,9 @@ public final class DescentGauge {
       leadMillis = Math.max(leadMillis, through.leadMillis());
       trailMillis = Math.max(trailMillis, through.trailMillis());
     }
-    descent =
-        bounded(
-            millis + NOTICE_MILLIS + TRIPS_A_FAILOVER * groupTripMillis(), leadMillis, trailMillis);
+    long failoverMillis =
+        Math.max(TRIPS_A_FAILOVER * groupTripMillis(), SYNCS_A_FAILOVER * lastingSyncMillis);
+    descent = bounded(millis + NOTICE_MILLIS + failoverMillis, leadMillis, trailMillis);
   }
 
   /** Between clocks that differ by more, no lock is admitted anyway. */

@@ -17,12 +17,20 @@ public final class DiskHealth {
   /** A follower syncs less often than its leader, so its debt clears between slow syncs. */
   private static final int DOUBT_MILLIS = 2_000;
 
+  /** Longer than a slow spell, in which a wider descent would cost more than it saves. */
+  private static final int LASTING_MILLIS = 30_000;
+
+  private static final int UNTIMED_MILLIS = LASTING_MILLIS / 2;
+  private static final long NEVER = Long.MAX_VALUE;
+
   private static final int RECENT_SYNCS = 4;
 
   private final Clock clock;
   private final long[] recentMillis = new long[RECENT_SYNCS];
   private int nextRecent;
   private long lastEndMillis = Long.MIN_VALUE;
+  private long slowSinceMillis = NEVER;
+  private long lastingMillis;
   private int backToBack;
   private long paidOffMillis = Long.MIN_VALUE;
 
@@ -32,6 +40,11 @@ public final class DiskHealth {
 
   /** Notes a sync that has just ended. */
   void synced(long startMillis, long tookMillis) {
+    slowSinceMillis =
+        tookMillis >= SLOW_SYNC_MILLIS ? Math.min(slowSinceMillis, startMillis) : NEVER;
+    long beforeMillis = recentMillis[Math.floorMod(nextRecent - 1, RECENT_SYNCS)];
+    lastingMillis =
+        slowSinceMillis <= startMillis - LASTING_MILLIS ? Math.min(beforeMillis, tookMillis) : 0;
     recentMillis[nextRecent] = tookMillis;
     nextRecent = (nextRecent + 1) % RECENT_SYNCS;
     boolean follows = startMillis < lastEndMillis + tookMillis / 2;
@@ -58,6 +71,16 @@ public final class DiskHealth {
     return backToBack == RECENT_SYNCS && clock.monotonicMillis() < lastEndMillis + 2 * millis
         ? millis
         : 0;
+  }
+
+  /** How long a sync takes, if every one has long been slow. Otherwise 0. */
+  public long lastingSyncMillis() {
+    return lastingMillis;
+  }
+
+  /** Whether it has been idle for so long that its speed may have changed unseen. */
+  boolean isUntimed() {
+    return lastEndMillis <= clock.monotonicMillis() - UNTIMED_MILLIS;
   }
 
   public boolean isSlow() {

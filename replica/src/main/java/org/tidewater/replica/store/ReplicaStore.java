@@ -136,6 +136,13 @@ public final class ReplicaStore {
     log(new LogRecord.Voted(latest));
   }
 
+  /** Saves its vote again if the disk has long been idle, only so that a sync is timed. */
+  public void timeIdleDisk() {
+    if (wal.isUntimed()) {
+      save(vote);
+    }
+  }
+
   /** The agreed time that was last saved, or 0. */
   public long timeMillis() {
     return timeMillis;

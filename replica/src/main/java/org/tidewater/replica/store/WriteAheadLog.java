@@ -169,6 +169,10 @@ final class WriteAheadLog implements Closeable {
         && spares.count() > 0;
   }
 
+  boolean isUntimed() {
+    return syncs.isIdle() && batch().size() == 0 && syncs.health().isUntimed();
+  }
+
   /** Like {@link #sync}, but the batch begins a new segment. */
   void roll(boolean mayOverlap) throws IOException {
     if (number > 0) {
