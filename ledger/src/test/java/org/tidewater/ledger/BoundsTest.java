@@ -148,8 +148,9 @@ class BoundsTest {
       buyer.apply(roomy.nowMillis, purchase(again, first));
       buyer.apply(roomy.nowMillis, new Command.Cancel(CLIENT, again));
     }
-    roomy.nowMillis = first.deadline().epochMillis();
-    roomy.idle("beta", 0);
+    // Two entries, a distant commit apart.
+    buyer.apply(first.deadline().epochMillis() - 80, new Command.Tick());
+    buyer.apply(first.deadline().epochMillis(), new Command.Tick());
     assertThat(buyer.outcomeCount()).isEqualTo(2L * count);
   }
 

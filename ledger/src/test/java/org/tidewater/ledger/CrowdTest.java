@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -103,14 +104,17 @@ class CrowdTest {
     assertThat(net.health("alpha").openInstructions()).isZero();
   }
 
-  /** The outage is the longest that the ladder allows, and each entry takes a distant commit. */
-  @Test
-  void afterAnOutageAFullLedgerExpiresByItsDeadline() {
+  /**
+   * The longest outage that the ladder allows, and then with skew. Each commit is a distant one.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 4_000})
+  void afterAnOutageAFullLedgerExpiresByItsDeadline(int lostMillis) {
     int full = Limits.DEFAULT.openInstructions();
     for (int open = CROWD; open <= full; open += CROWD) {
       instructCrowd(0, true);
     }
-    long backMillis = Ladder.DEFAULT.expiryMillis(deadline) + 3_000;
+    long backMillis = Ladder.DEFAULT.expiryMillis(deadline) + lostMillis;
     for (long millis = backMillis; millis < deadline.epochMillis(); millis += 80) {
       net.tickAt(millis);
     }
@@ -119,7 +123,6 @@ class CrowdTest {
   }
 
   @Test
-  @ExpectedToFail(value = "expiries-after-a-gap", withExceptions = AssertionError.class)
   void aGapInTheLogDoesNotPutTheOutcomesPastTheDeadline() {
     instructCrowd(0, true);
     net.tickAt(deadline.epochMillis() - 1);

@@ -23,6 +23,9 @@ final class PartyTimers {
   /** About 50 ms of work at the default limit. */
   private static final long TURNS_AN_ENTRY = 5_000;
 
+  /** Each commit takes time, so expiries that are about to be late get entries this much longer. */
+  private static final long HURRY = 2;
+
   /** A turn takes fewer parts under a higher limit, so that a full ledger takes no longer. */
   private static final long PARTS_A_TURN = 1_024;
 
@@ -116,7 +119,7 @@ final class PartyTimers {
           && partsInThisEntry < TURNS_AN_ENTRY * PARTS_A_TURN) {
         long earliest = timers.nextMillis() * PARTS_A_MILLISECOND - TURNS_AT_ONCE * PARTS_A_TURN;
         row = table.at(timers.poll());
-        partsInThisEntry += row.weight() * partsATurn();
+        partsInThisEntry += row.weight() * Math.ceilDiv(partsATurn(), isPressed(row) ? HURRY : 1);
         nextPart = Math.max(nextPart, earliest) + row.weight() * partsATurn();
         if (nowMillis < expiryMillis(row) && table.workOf(row) > row.weight()) {
           // It starts at the pace of retries, since more weight here would put expiries off.
@@ -128,6 +131,12 @@ final class PartyTimers {
       set(row, Timers.NEVER);
       action.accept(row);
     }
+  }
+
+  /** Not a block, which does several times a plain instruction's work for its weight. */
+  private boolean isPressed(PartyRow row) {
+    return row.weight() == 1
+        && row.deadline().epochMillis() - context.nowMillis() < context.ladder().allowanceMillis();
   }
 
   void endEntry() {
