@@ -47,15 +47,16 @@ Every start could ask the keeper instead. But a ledger that had lost its keeper 
 - The first draft counted a provisional turn as granted, so the start passed for proved and clients were served. `ComebackTest` caught it.
 - We meant to send bookmarks at level 2. No ledger announces that level outside its institution, so that it can still go back to 0.4.0. A leader now asks with a frame that 0.4.0 takes for a glance at its tag.
 - Restored books were to overwrite the bookmark at once. The right disks, tried later, would then have halted. Only proved books place one, and an accepted loss begins a new **era**, which voids the older ones.
-- A position alone can match by chance, since old disks use their terms again. A bookmark therefore has the log's time too.
+- A position alone can match by chance, since old disks use their terms again. We added the log's time, which [was not enough](bugs/same-term-passes-bookmark.md). A bookmark now names its history by a random number.
 - At first only the parent's leader held a bookmark. A tester [lost work](bugs/parents-leader-forgets-bookmark.md) by crashing that one process, [in two ways](bugs/covered-without-referee-loses-moves.md).
+- Telling the followers was not enough either. The leader must [wait for them](bugs/cut-off-leader-takes-bookmarks.md), and the next one must [ask them](bugs/parent-failover-forgets-bookmark.md).
 - The first model let every party come and go and the ledger restart for ever, and passed 25 million states. One restart shows all four faults, and the whole search has 2.3 million.
 
 ## What no rule can notice
 
 If every party that knew of a write goes back or forgets, all that is left is the same as if it had never been made. That now takes the machines and the keeper, and one of these:
 
-- The parent that held the bookmark goes back too, or every replica of it that had the bookmark dies within 250 ms of the ledger. The tags still bound the loss to 5 s if the referee has not gone back.
+- The parent that held the bookmark goes back too, or most of its replicas fail before it has logged the bookmark, which takes 250 ms and any election. The tags still bound the loss to 5 s if the referee has not gone back.
 - No parent had answered for 500 ms when the write was confirmed, or they all run 0.4.0. A covered ledger goes on with its keeper alone, since one parent's outage would otherwise stop every client below it.
 
 ## What it costs

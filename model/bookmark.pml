@@ -10,6 +10,7 @@
 #define ASK_BOTH       2 /* a start with no whole run reads both parents' bookmarks */
 #define NO_GRANT_WAITS 3 /* with no grant, clients wait for a bookmark however long that takes */
 #define START_IS_GRANTED 4 /* a start with no grant serves no client */
+#define NAMES_HISTORY  5 /* entries that were logged since the start do not reach a bookmark */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -68,9 +69,11 @@ active proctype Ledger() {
     :: !whole
     :: !covered -> printf("> starts without its keeper\n")
     fi;
+    /* The log may grow while the second parent is unheard. */
+    was = (with(NAMES_HISTORY) -> log : MOST);
     if
     :: (tag <= log && bookmark[REFEREE] <= log || !with(START_IS_GRANTED)) &&
-       (bookmark[SECOND] <= log || proved || !with(ASK_BOTH)) ->
+       (bookmark[SECOND] <= was || proved || !with(ASK_BOTH)) ->
          printf("> serves with %d entries\n", log);
          require(log >= (whole -> told : trusted), forgotten)
     :: else

@@ -169,7 +169,7 @@ final class HostedReplica {
   /** A visit to a replica that has gone cold costs more than most of its frames do. */
   private void wakeFor(Envelope envelope) {
     switch (envelope.frame()) {
-      case Frame.Peer(_, PeerMessage.Bookmarked _) -> {}
+      case Frame.Peer(_, PeerMessage.Bookmarked _), Frame.Peer(_, PeerMessage.Holds _) -> {}
       case LinkFrame.Messages work -> wakeForWork(work.messages().size());
       case Frame.Peer(_, PeerMessage.Digest report)
           when member.crossCheck().agreesWith(report) -> {}
@@ -260,6 +260,7 @@ final class HostedReplica {
           PeerMessage.OnDisk _,
           PeerMessage.Cleared _,
           PeerMessage.Bookmarked _,
+          PeerMessage.Recall _,
           PeerMessage.Digest _,
           PeerMessage.CopyRequest _,
           PeerMessage.CopyPart _,
@@ -277,6 +278,12 @@ final class HostedReplica {
         Leadership leading = leadership();
         if (leading != null) {
           leading.work().receive(peer, batch, loop.nowMillis());
+        }
+      }
+      case PeerMessage.Holding answer -> {
+        Leadership leading = leadership();
+        if (leading != null) {
+          leading.receive(peer, answer);
         }
       }
       case PeerMessage.BarrierRequest request -> {

@@ -67,6 +67,7 @@ final class Leadership {
   private final Uplink uplink;
   private final LeadersEntries entries;
   private final LeadersWork work;
+  private final RandomGenerator tags;
 
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
@@ -93,6 +94,7 @@ final class Leadership {
     this.term = raft.term();
     this.electedMillis = loop.nowMillis();
     this.peers = peers;
+    this.tags = tags;
     this.uplink = uplink;
     this.entries = new LeadersEntries(member, loop);
     this.gate = member.gate();
@@ -118,7 +120,7 @@ final class Leadership {
     this.handover = new Handover(raft);
     this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
     this.referee = new Referee(member, barriers, entries::log);
-    this.childBookmarks = new ChildBookmarks(member, entries::log);
+    this.childBookmarks = new ChildBookmarks(member, entries::log, loop.nowMillis());
     this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports(), wake);
     this.wallMillis = loop.ports().clock()::wallMillis;
     this.stand = new WitnessStand(member, links, uplink, entries::log, loop.ports(), wake);
@@ -132,7 +134,7 @@ final class Leadership {
       return;
     }
     opened = true;
-    for (Protecting finding : Opening.of(member, guard.mayBeOld())) {
+    for (Protecting finding : Opening.of(member, guard.mayBeOld(), tags)) {
       haltIndex = entries.log(finding);
       if (finding instanceof Protecting.Halted(Protecting.Cause cause)) {
         cover.warnOnceHalted(cause);
@@ -293,6 +295,10 @@ final class Leadership {
           hearing.needsTime() || ledger.links().get(neighbour).state() == Link.State.SHUT;
       default -> false;
     };
+  }
+
+  void receive(int peer, PeerMessage.Holding answer) {
+    childBookmarks.receive(peer, answer);
   }
 
   void receive(int peer, PeerMessage.BarrierRequest request) {

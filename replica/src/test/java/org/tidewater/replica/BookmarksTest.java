@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.command.Command;
@@ -21,8 +22,10 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Fitness;
 import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** A parent's bookmark shows work that the ledger's machines and its keeper have all lost. */
 class BookmarksTest extends KeptNetwork {
@@ -214,6 +217,63 @@ class BookmarksTest extends KeptNetwork {
     assertThat(rig.sentSince(sinceMillis))
         .noneMatch(
             frame -> frame.from().ledger().equals(SELLER) && frame.is(LinkFrame.Place.class));
+  }
+
+  @Test
+  void aParentsLeaderThatIsCutOffFromItsFollowersTakesNone() {
+    Runnable rollBack = snapshot(SELLER);
+    Machine cutOff = rig.leader(CSD);
+    rig.drop = frame -> frame.touches(cutOff) && frame.from().ledger().equals(frame.to().ledger());
+    open(SELLER, "confirmed");
+    rig.group(SELLER).forEach(Machine::kill);
+    rig.run(3_000);
+    rig.drop = _ -> false;
+    emptyKeeper();
+    rollBack.run();
+
+    assertHalts(SELLER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void theParentsNextLeaderLogsOneThatOnlyOneFollowerHeld(int deaf, boolean restartsAtOnce) {
+    Runnable rollBack = snapshot(SELLER);
+    Machine leader = rig.leader(CSD);
+    Machine unaware = rig.followers(CSD).get(deaf);
+    rig.drop = frame -> frame.to().equals(unaware) && frame.is(PeerMessage.Bookmarked.class);
+    open(SELLER, "confirmed");
+    rig.group(SELLER).forEach(Machine::kill);
+    leader.kill();
+    if (restartsAtOnce) {
+      leader.start();
+    }
+    rig.drop = _ -> false;
+    rig.run(3_000);
+    restart(CSD);
+    emptyKeeper();
+    rollBack.run();
+
+    assertHalts(SELLER);
+  }
+
+  @Test
+  void oldBooksThatReachTheSamePositionAgainDoNotPassForTheLostOnes() {
+    Orders.expectInVain(rig, SELLER, "due", 12_000);
+    Runnable rollBack = snapshot(SELLER);
+    rig.leader(SELLER).kill();
+    open(SELLER, "confirmed");
+    ReplicaStatus lost = rig.leader(SELLER).status();
+    emptyKeeper();
+    rig.drop = frame -> frame.from().ledger().equals(SELLER) && frame.to().ledger().equals(CSD);
+    rollBack.run();
+    rig.run(15_000);
+    assertThat(rig.leader(SELLER).status().term()).isEqualTo(lost.term());
+    assertThat(rig.leader(SELLER).status().appliedIndex()).isGreaterThan(lost.appliedIndex());
+    assertThat(rig.leader(SELLER).replica().fitness()).isEqualTo(Fitness.PARENT_UNHEARD);
+
+    rig.drop = _ -> false;
+
+    assertHalts(SELLER);
   }
 
   @Test

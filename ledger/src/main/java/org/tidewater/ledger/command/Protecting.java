@@ -20,8 +20,9 @@ public sealed interface Protecting extends Command.Recovering {
    * The leader of this term has answered for every loss that its group found before it.
    *
    * @param reloaded whether disks were lost, so that only the referee's tag can prove these books
+   * @param history a random number that names all that follows, until the next start
    */
-  record Started(int term, boolean reloaded) implements Protecting {}
+  record Started(int term, boolean reloaded, long history) implements Protecting {}
 
   /** A fresh tag that changes nothing else. Only an uncovered ledger's clients wait for it. */
   record Renewal(CoverTag tag) implements Protecting {}
@@ -80,8 +81,8 @@ public sealed interface Protecting extends Command.Recovering {
       }
       case Halted(Cause cause) -> out.writeByte(5).writeEnum(cause);
       case Renewal(CoverTag tag) -> tag.write(out.writeByte(6));
-      case Started(int term, boolean reloaded) ->
-          out.writeByte(8).writeInt(term).writeBoolean(reloaded);
+      case Started(int term, boolean reloaded, long history) ->
+          out.writeByte(8).writeInt(term).writeBoolean(reloaded).writeLong(history);
       case ControlsLost() -> out.writeByte(7);
       case Bookmarks(Map<LedgerName, Bookmark> byChild) ->
           out.writeByte(9)
@@ -109,7 +110,7 @@ public sealed interface Protecting extends Command.Recovering {
       case 5 -> new Halted(in.readEnum(Cause.values()));
       case 6 -> new Renewal(CoverTag.read(in));
       case 7 -> new ControlsLost();
-      case 8 -> new Started(in.readInt(), in.readBoolean());
+      case 8 -> new Started(in.readInt(), in.readBoolean(), in.readLong());
       case 9 -> {
         Map<LedgerName, Bookmark> byChild = new TreeMap<>();
         for (int left = in.readCount(); left > 0; left--) {

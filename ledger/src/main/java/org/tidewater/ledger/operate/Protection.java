@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Bookmark;
@@ -32,6 +33,10 @@ public final class Protection {
 
   /** The referee may hold any later one, and each start while it is away adds another. */
   private static final int MOST_TAGS = 8_192;
+
+  private static final int MOST_STARTS = 1_024;
+
+  private record Start(int term, long history) {}
 
   /** What a tag that the referee holds says about these books. */
   public enum Finding {
@@ -70,6 +75,10 @@ public final class Protection {
   private boolean presumed;
 
   private int startedTerm;
+
+  /** Oldest first. */
+  private final List<Start> starts = new ArrayList<>();
+
   private boolean waived;
   private boolean reloaded;
   private boolean adrift;
@@ -195,6 +204,19 @@ public final class Protection {
     return startedTerm;
   }
 
+  /**
+   * Names the history that these books had in that term, since old disks use their terms again. It
+   * is 0 before their first start, and empty if that term is too long ago.
+   */
+  public OptionalLong historyIn(int term) {
+    for (Start start : starts.reversed()) {
+      if (start.term() <= term) {
+        return OptionalLong.of(start.history());
+      }
+    }
+    return starts.size() < MOST_STARTS ? OptionalLong.of(0) : OptionalLong.empty();
+  }
+
   public Protecting.@Nullable Cause haltedBy() {
     return haltedBy;
   }
@@ -237,6 +259,8 @@ public final class Protection {
       case Protecting.Halted(Protecting.Cause cause) -> haltedBy = cause;
       case Protecting.Started started -> {
         startedTerm = started.term();
+        starts.add(new Start(started.term(), started.history()));
+        keepLast(starts, MOST_STARTS);
         reloaded |= started.reloaded();
         owesTurn |= started.reloaded();
       }
@@ -289,8 +313,8 @@ public final class Protection {
     keepLast(tags, MOST_TAGS);
   }
 
-  private static void keepLast(List<CoverTag> tags, int count) {
-    tags.subList(0, Math.max(0, tags.size() - count)).clear();
+  private static void keepLast(List<?> all, int count) {
+    all.subList(0, Math.max(0, all.size() - count)).clear();
   }
 
   private void grant(CoverTag tag) {
@@ -346,7 +370,8 @@ public final class Protection {
       int startedTerm,
       @Nullable Map<LedgerName, Bookmark> bookmarks,
       int era,
-      @Nullable Interim interim) {}
+      @Nullable Interim interim,
+      @Nullable List<Start> starts) {}
 
   Section section() {
     return Section.ofRecord("protection", Stored.class, this::stored, this::restore);
@@ -373,7 +398,8 @@ public final class Protection {
         startedTerm,
         new TreeMap<>(bookmarks),
         era,
-        interim);
+        interim,
+        List.copyOf(starts));
   }
 
   private void restore(Stored stored) {
@@ -391,6 +417,7 @@ public final class Protection {
     presumed = stored.presumed();
     startedTerm = stored.startedTerm();
     bookmarks.putAll(Objects.requireNonNullElse(stored.bookmarks(), Map.of()));
+    starts.addAll(Objects.requireNonNullElse(stored.starts(), List.of()));
     era = stored.era();
     interim = Objects.requireNonNullElse(stored.interim(), Interim.NOBODY);
     stored.childTags().forEach((child, bits) -> childTags.put(child, new CoverTag(bits)));

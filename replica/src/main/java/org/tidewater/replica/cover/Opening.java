@@ -2,6 +2,7 @@ package org.tidewater.replica.cover;
 
 import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.ledger.operate.Recovery;
@@ -13,25 +14,31 @@ import org.tidewater.replica.start.StartRule;
 public final class Opening {
   private Opening() {}
 
-  public static List<Protecting> of(GroupMember member, boolean mayBeOld) {
+  public static List<Protecting> of(GroupMember member, boolean mayBeOld, RandomGenerator random) {
     Recovery recovery = member.ledger().recovery();
     Protection protection = recovery.protection();
     Set<Loss> losses = member.admission().unansweredLosses();
     int term = member.raft().term();
     if (losses.isEmpty()) {
       // A disk that was tried and set aside may come back one day, with a loss of its own.
-      return mayBeOld && protection.hasTurned()
-          ? List.of(new Protecting.Started(term, false))
+      boolean answers = mayBeOld && protection.hasTurned();
+      boolean namesHistory =
+          member.bookmarkSealer() != null && (mayBeOld || protection.startedTerm() == 0);
+      return answers || namesHistory
+          ? List.of(new Protecting.Started(term, false, random.nextLong()))
           : List.of();
     } else if (!recovery.isServing()) {
-      return List.of(new Protecting.Started(term, false));
+      return List.of(new Protecting.Started(term, false, random.nextLong()));
     }
     boolean reliedOnKeeper =
         protection.isCovered() || !(protection.isLodged() || protection.isRenewing());
     Protecting.Cause cause =
         StartRule.whyToHalt(losses, protection.referee() != null, reliedOnKeeper);
     return cause != null
-        ? List.of(new Protecting.Halted(cause), new Protecting.Started(term, false))
-        : List.of(new Protecting.Started(term, protection.hasTurned() && !protection.isAdrift()));
+        ? List.of(
+            new Protecting.Halted(cause), new Protecting.Started(term, false, random.nextLong()))
+        : List.of(
+            new Protecting.Started(
+                term, protection.hasTurned() && !protection.isAdrift(), random.nextLong()));
   }
 }

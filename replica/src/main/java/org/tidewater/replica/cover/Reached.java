@@ -3,6 +3,7 @@ package org.tidewater.replica.cover;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
+import org.tidewater.ledger.operate.Protection;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.log.Position;
@@ -14,11 +15,11 @@ import org.tidewater.replica.start.Word;
 /**
  * What a {@link Bookmark} says.
  *
- * @param millis the log's time, which tells apart two histories that have used the same position
+ * @param history tells apart two logs that have used the same position
  * @param controls the fingerprint of what operators had forbidden
  * @param joined how many children had been admitted
  */
-record Reached(int era, Position position, long millis, long controls, int joined) {
+record Reached(int era, Position position, long history, long controls, int joined) {
   private static final byte[] CONTEXT = {1};
 
   static Reached by(GroupMember member) {
@@ -26,7 +27,7 @@ record Reached(int era, Position position, long millis, long controls, int joine
     return new Reached(
         ledger.recovery().protection().era(),
         member.applied(),
-        ledger.nowMillis(),
+        ledger.recovery().protection().historyIn(member.applied().term()).orElseThrow(),
         ledger.controls(),
         ledger.joined().size());
   }
@@ -35,7 +36,7 @@ record Reached(int era, Position position, long millis, long controls, int joine
   Bookmark seal(Sealer sealer) {
     ByteWriter out = new ByteWriter().writeInt(era);
     position.write(out);
-    out.writeLong(millis).writeLong(controls).writeInt(joined);
+    out.writeLong(history).writeLong(controls).writeInt(joined);
     return Bookmark.of(sealer.seal(CONTEXT, out.toArray()));
   }
 
@@ -52,8 +53,11 @@ record Reached(int era, Position position, long millis, long controls, int joine
 
   /** Whether those books lack this, and no operator has given it up. */
   boolean isLostTo(GroupMember member) {
-    int own = member.ledger().recovery().protection().era();
-    boolean reached = millis <= member.ledger().nowMillis() && member.mayHaveApplied(position);
+    Protection protection = member.ledger().recovery().protection();
+    int own = protection.era();
+    boolean reached =
+        protection.historyIn(position.term()).orElse(history) == history
+            && member.mayHaveApplied(position);
     return StartRule.weigh(new Word.Bookmark(era - own, reached)) == Word.Weight.DISPROVES;
   }
 }

@@ -104,7 +104,7 @@ public final class GroupMember {
     Mark mark = host.marks().getOrDefault(config.name(), Mark.NONE);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
-    childBookmarks = new HeldBookmarks(log);
+    childBookmarks = new HeldBookmarks(context, log);
     gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
@@ -139,8 +139,9 @@ public final class GroupMember {
       case PeerMessage.Raft raft -> handle(peer, raft);
       case PeerMessage.Check check when fitness.isRunning() -> confirmation.receive(peer, check);
       case PeerMessage.OnDisk note when fitness.isRunning() -> confirmation.receive(peer, note);
-      case PeerMessage.Bookmarked news when peer == raft().leader() ->
-          childBookmarks.hold(news.child(), news.bookmark());
+      case PeerMessage.Bookmarked news when admission.rejoin().isVoting() ->
+          childBookmarks.receive(peer, news);
+      case PeerMessage.Recall recall -> childBookmarks.receive(peer, recall);
       case PeerMessage.Cleared news -> gate.receive(peer, news);
       case PeerMessage.Digest report -> {
         crossCheck.receive(peer, report);
@@ -249,6 +250,7 @@ public final class GroupMember {
       admission.endHeadStart();
     }
     catchUp.step(nowMillis, readyLeader());
+    childBookmarks.step(nowMillis, readyLeader());
   }
 
   /** Ends it, and returns when the next is due. */
@@ -358,12 +360,6 @@ public final class GroupMember {
 
   public HeldBookmarks childBookmarks() {
     return childBookmarks;
-  }
-
-  public void sendToAll(PeerMessage message) {
-    IntStream.range(0, context.size())
-        .filter(peer -> peer != self())
-        .forEach(peer -> send(peer, message));
   }
 
   public Gate gate() {

@@ -1,33 +1,87 @@
 package org.tidewater.replica.member;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.wire.HeldBookmark;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** The children's bookmarks that one replica knows of, in its books or only in its memory. */
 public final class HeldBookmarks {
-  /** It counts until the log has another than {@code logged}, which is then the later. */
-  private record Unlogged(Bookmark bookmark, Bookmark logged) {}
+  /**
+   * How long a new leader waits for a silent peer, if those that have answered may have forgotten.
+   */
+  public static final int RECALL_MILLIS = 1_000;
 
+  /** By then a leader has logged or replaced every bookmark that was held before. */
+  private static final int TURNOVER_MILLIS = 2 * RECALL_MILLIS;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final RaftContext context;
   private final AppliedLog log;
-  private final Map<LedgerName, Unlogged> latest = new HashMap<>();
+  private final Map<LedgerName, HeldBookmark> latest = new LinkedHashMap<>();
+  private long ledSinceMillis = NEVER;
+  private boolean whole;
 
-  HeldBookmarks(AppliedLog log) {
+  HeldBookmarks(RaftContext context, AppliedLog log) {
+    this.context = context;
     this.log = log;
   }
 
-  public void hold(LedgerName child, Bookmark bookmark) {
-    latest.put(child, new Unlogged(bookmark, loggedOf(child)));
+  public void hold(HeldBookmark held) {
+    latest.merge(held.child(), held, HeldBookmark::later);
+  }
+
+  void receive(int peer, PeerMessage.Bookmarked news) {
+    HeldBookmark held = news.held();
+    if (held.term() == log.raft().term()) {
+      hold(held);
+      context.peers().send(peer, new PeerMessage.Holds(held.term(), held.child(), held.number()));
+    }
+  }
+
+  /** Once it is in that term, it takes none from an earlier leader. */
+  void receive(int peer, PeerMessage.Recall recall) {
+    if (recall.term() == log.raft().term()) {
+      context.peers().send(peer, recalled());
+    }
+  }
+
+  /** Its books may lag, so the leader judges which of them still count. */
+  public PeerMessage.Recalled recalled() {
+    return new PeerMessage.Recalled(log.raft().term(), whole, List.copyOf(latest.values()));
+  }
+
+  /** {@code leader} is the ready one, or nobody. */
+  void step(long nowMillis, int leader) {
+    whole |= ledSinceMillis <= nowMillis - TURNOVER_MILLIS;
+    ledSinceMillis = leader == Vote.NOBODY ? NEVER : Math.min(ledSinceMillis, nowMillis);
   }
 
   public Bookmark of(LedgerName child) {
-    Unlogged last = latest.get(child);
+    HeldBookmark last = latest.get(child);
     Bookmark logged = loggedOf(child);
     return (last != null && last.logged().equals(logged)) ? last.bookmark() : logged;
   }
 
-  private Bookmark loggedOf(LedgerName child) {
+  public Bookmark loggedOf(LedgerName child) {
     return log.ledger().recovery().protection().bookmarkOf(child);
+  }
+
+  public void tellPeers(PeerMessage message) {
+    context.others().forEach(peer -> context.peers().send(peer, message));
+  }
+
+  public boolean isMajority(int replicas) {
+    return replicas >= context.majority();
+  }
+
+  public boolean isAll(int replicas) {
+    return replicas == context.size();
   }
 }

@@ -78,6 +78,7 @@ public final class Outgoing {
         || frame instanceof KeeperFrame
         || frame instanceof Frame.Peer(_, PeerMessage.Cleared _)
         || frame instanceof Frame.Peer(_, PeerMessage.Bookmarked _)
+        || frame instanceof Frame.Peer(_, PeerMessage.Holds _)
         || frame instanceof Frame.Peer(_, PeerMessage.Append _)
         || frame instanceof Frame.Peer(_, PeerMessage.VoteRequest _)
         || frame instanceof Frame.Peer(_, PeerMessage.Check _)

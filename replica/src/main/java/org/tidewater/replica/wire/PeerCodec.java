@@ -3,7 +3,6 @@ package org.tidewater.replica.wire;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
@@ -45,9 +44,16 @@ final class PeerCodec {
         out.writeLong(m.digest());
       }
       case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
-      case PeerMessage.Bookmarked m -> {
-        m.child().write(out.writeByte(45));
-        m.bookmark().write(out);
+      case PeerMessage.Bookmarked m -> m.held().write(out.writeByte(45));
+      case PeerMessage.Recall m -> out.writeByte(46).writeInt(m.term());
+      case PeerMessage.Recalled m ->
+          out.writeByte(47)
+              .writeInt(m.term())
+              .writeBoolean(m.whole())
+              .writeList(m.held(), HeldBookmark::write);
+      case PeerMessage.Holds m -> {
+        m.child().write(out.writeByte(48).writeInt(m.term()));
+        out.writeLong(m.number());
       }
       case PeerMessage.Cleared m when m.bookmarked() == 0 ->
           out.writeByte(43).writeLong(m.index()).writeBoolean(m.asks());
@@ -227,7 +233,11 @@ final class PeerCodec {
               in.readInt(),
               Position.read(in),
               in.readLong());
-      case 45 -> new PeerMessage.Bookmarked(LedgerName.read(in), Bookmark.read(in));
+      case 45 -> new PeerMessage.Bookmarked(HeldBookmark.read(in));
+      case 46 -> new PeerMessage.Recall(in.readInt());
+      case 47 ->
+          new PeerMessage.Recalled(in.readInt(), in.readBoolean(), in.readList(HeldBookmark::read));
+      case 48 -> new PeerMessage.Holds(in.readInt(), LedgerName.read(in), in.readLong());
       case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
       case 44 -> new PeerMessage.Cleared(in.readLong(), in.readLong(), in.readBoolean());
       case 42 -> new PeerMessage.OnDisk(Position.read(in));

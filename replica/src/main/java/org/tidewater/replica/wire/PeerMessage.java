@@ -3,7 +3,6 @@ package org.tidewater.replica.wire;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
@@ -208,7 +207,20 @@ public sealed interface PeerMessage {
   record Cleared(long index, long bookmarked, boolean asks) implements PeerMessage {}
 
   /** A child's bookmark that the leader has just taken, for whoever leads next. */
-  record Bookmarked(LedgerName child, Bookmark bookmark) implements PeerMessage {}
+  record Bookmarked(HeldBookmark held) implements PeerMessage {}
+
+  /** A new leader asks for the bookmarks that are not in the log. */
+  record Recall(int term) implements PeerMessage {}
+
+  /** A follower's answer to one of those two. */
+  sealed interface Holding extends PeerMessage {
+    int term();
+  }
+
+  record Holds(int term, LedgerName child, long number) implements Holding {}
+
+  /** {@code whole}: a restart has not made it forget any that is yet to be logged. */
+  record Recalled(int term, boolean whole, List<HeldBookmark> held) implements Holding {}
 
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}
