@@ -61,6 +61,7 @@ record PartsInRebuild(Parts parts) implements Workings {
     parts.precautions.outdateReleases(timeMillis);
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
+    parts.reception.lostWork().forgetRecords();
   }
 
   @Override

@@ -404,6 +404,24 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
+  void aGuessUnderAnEarlierCardTakesItsLegs() {
+    CommonId id = new CommonId("exec-1");
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, id));
+    Reference purchase = instruct("one", byName(Side.RECEIVE, MAIN, id));
+    Cards.rotate(net, "alpha");
+    Cards.add(net, "beta", Cards.of("alpha", 2));
+    net.pass(5_000);
+    rebuild("beta");
+    Cards.add(net, "beta", Cards.of("alpha", 2));
+    net.pass(10_000);
+
+    List.copyOf(sent).forEach(this::send);
+    goOn("beta");
+
+    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
   void aGuessThatComesAgainWithALaterDeadlineIsHeldAsACopy() {
     CommonId id = new CommonId("exec-1");
     net.instruct("alpha", byName(Side.DELIVER, MAIN, id));

@@ -199,6 +199,10 @@ abstract class RebuildFixture {
     Stream.generate(search::nextPage)
         .takeWhile(Objects::nonNull)
         .forEach(page -> net.apply(lost, page));
+    while (books.rebuild().isBooking()) {
+      net.restoreTwin(lost);
+      net.apply(lost, new Rebuilding.BookMore(3));
+    }
   }
 
   void hear(String lost, String witness) {

@@ -280,7 +280,6 @@ class RebuildTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "rebuild-is-one-entry", withExceptions = AssertionError.class)
   void noEntryOfARebuildGrowsWithWhatWasLost() {
     List<Long> work = new ArrayList<>();
     for (int round = 0; round < 2; round++) {

@@ -26,6 +26,9 @@ public sealed interface Rebuilding extends Command.Recovering {
   /** A custodian or a bank waits no longer for its children. */
   record GoOn() implements Rebuilding {}
 
+  /** Goes on with what has been heard. A step handles one settlement. */
+  record BookMore(int steps) implements Rebuilding {}
+
   /** What this ledger's own journal says of attempts that its neighbours have named. */
   record Recalled(List<Attempt> attempts, boolean areBooked) implements Rebuilding {}
 
@@ -42,6 +45,7 @@ public sealed interface Rebuilding extends Command.Recovering {
         page.write(out.writeLong(id));
       }
       case GoOn() -> out.writeByte(4);
+      case BookMore(int steps) -> out.writeByte(6).writeInt(steps);
       case Recalled(List<Attempt> attempts, boolean areBooked) ->
           out.writeByte(5).writeList(attempts, Attempt::write).writeBoolean(areBooked);
     }
@@ -54,6 +58,7 @@ public sealed interface Rebuilding extends Command.Recovering {
       case 3 -> new Heard(LedgerName.read(in), in.readLong(), Testimony.read(in));
       case 4 -> new GoOn();
       case 5 -> new Recalled(in.readList(Attempt::read), in.readBoolean());
+      case 6 -> new BookMore(in.readInt());
       default -> throw new MalformedException("no such step of a rebuild");
     };
   }

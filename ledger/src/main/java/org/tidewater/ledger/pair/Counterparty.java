@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -162,8 +163,20 @@ public final class Counterparty extends Row {
 
   /** A secret that both sides can work out. They may differ until a note follows a rotation. */
   public Secret guess(boolean weSell, MatchTerms terms) {
-    terms.writeShared(
-        post.ciphers.begin(getSecret(weSell ? OUTWARD : INWARD), Ciphers.Purpose.GUESS));
+    return guess(getSecret(weSell ? OUTWARD : INWARD), terms);
+  }
+
+  /** What it may have been under any pair of cards, with today's first. */
+  public Stream<Secret> guesses(boolean weSell, MatchTerms terms) {
+    return Stream.concat(
+            Stream.of(getSecret(weSell ? OUTWARD : INWARD)),
+            contact().keys.all().map(key -> weSell ? key.outward() : key.inward()))
+        .distinct()
+        .map(key -> guess(key, terms));
+  }
+
+  private Secret guess(Secret key, MatchTerms terms) {
+    terms.writeShared(post.ciphers.begin(key, Ciphers.Purpose.GUESS));
     return post.ciphers.finish();
   }
 

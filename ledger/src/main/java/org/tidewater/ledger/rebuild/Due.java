@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.ledger.command.Testimony;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
@@ -89,6 +90,15 @@ final class Due {
 
   Leg leg() {
     return settlement.leg();
+  }
+
+  Testimony.Awaited asAwaited() {
+    return new Testimony.Awaited(attempt().hash(), leg().tree(), settlement.direction());
+  }
+
+  /** Whether it was placed without its child's word, which may have come since. */
+  boolean isOfAnEarlierRebuild() {
+    return stage == Stage.SUSPENDED || (stage == Stage.BOOKED && shownPosition != 0 && shownPosition != bookedPosition);
   }
 
   void learn(@Nullable Scope stated) {

@@ -322,6 +322,26 @@ final class Evidence {
     return dues.subMap(Due.Key.first(hash, 0), Due.Key.first(hash, Long.MAX_VALUE)).values();
   }
 
+  /** Its place on the link above, or 0. At a root, only the debit bears that of the DECIDED. */
+  long rankOf(Due due) {
+    Due debit =
+        due.local && !due.settlement.isDebit()
+            ? dues.get(Due.Key.of(due.settlement.opposite(), true))
+            : null;
+    return (debit == null ? due : debit).abovePosition;
+  }
+
+/** The same, with each debit ahead of its credit. */
+  long placeOf(Due due) {
+    return 2 * rankOf(due) + (due.settlement.isDebit() ? 0 : 1);
+  }
+
+  /** Whether anything but its dues is known under this hash. */
+  boolean saysMoreOf(HashLock hash) {
+    return assertions.containsKey(hash) || unsent.containsKey(hash) || legless.containsKey(hash) || hearsay.containsKey(hash)
+        || hasOneUnder(undecided, hash) || duesOf(hash).stream().anyMatch(due -> decided.containsKey(due.attempt()));
+  }
+
   List<Unsent> unsentOf(HashLock hash) {
     return unsent.getOrDefault(hash, List.of());
   }

@@ -67,11 +67,7 @@ final class Inference {
   /** Afterwards the new dues that no parent has stated add up to nothing. */
   void run(Searches searches) {
     recallSuspense(searches);
-    for (Due due : List.copyOf(evidence.dues.values())) {
-      if (due.local && due.stage == Due.Stage.NEW) {
-        balance(due);
-      }
-    }
+    List.copyOf(evidence.dues.values()).forEach(this::balance);
     evidence.dues.values().stream().filter(due -> due.stage == Due.Stage.NEW).forEach(this::count);
     for (Assertion lock : evidence.asserted()) {
       Secret secret = lock.key().local() && !lock.isExpect() ? secretIfSettled(lock) : null;
@@ -167,7 +163,16 @@ final class Inference {
     return debit;
   }
 
+  /** The part of {@link #run} that needs nothing under any other hash. */
+  void nameHoldersUnder(HashLock hash) {
+    List.copyOf(evidence.duesOf(hash)).forEach(this::balance);
+    evidence.duesOf(hash).forEach(this::attribute);
+  }
+
   private void balance(Due due) {
+    if (!due.local || due.stage != Due.Stage.NEW) {
+      return;
+    }
     Due opposite = evidence.due(due.settlement.opposite(), true);
     opposite.name(due.other);
     opposite.other = due.holder;
@@ -287,9 +292,7 @@ final class Inference {
   private void attribute(Due due) {
     List<Assertion> fitting =
         evidence.assertedOf(due.attempt().hash()).stream().filter(one -> one.fits(due)).toList();
-    var leg =
-        new Testimony.Awaited(due.attempt().hash(), due.leg().tree(), due.settlement.direction());
-    int awaiter = evidence.awaited.getOrDefault(leg, HolderCode.UNKNOWN);
+    int awaiter = evidence.awaited.getOrDefault(due.asAwaited(), HolderCode.UNKNOWN);
     boolean isOwnedUpTo =
         awaiter != HolderCode.OWN && fitting.stream().map(Assertion::child).distinct().count() == 1;
     due.name(witnesses.known(isOwnedUpTo ? fitting.getFirst().code() : awaiter));

@@ -43,6 +43,7 @@ final class LooseEnds {
   private final Renumbering renumbering;
   final Searches searches;
   final Agreement agreement;
+  final Booking booking;
 
   /**
    * The parents that were lost with whoever decides, until they hear that all below have spoken.
@@ -69,6 +70,7 @@ final class LooseEnds {
     this.evidence = evidence;
     this.renumbering = renumbering;
     this.agreement = new Agreement(context, book, suspense);
+    this.booking = new Booking(context.config().role(), suspense, witnesses, evidence);
     this.searches =
         new Searches(
             context,
@@ -91,6 +93,20 @@ final class LooseEnds {
   }
 
   /** The ledger has heard enough, and has dropped its own records. */
+  void beginBooking() {
+    restart(witnesses.children().filter(child -> !child.listens()).toList());
+    booking.begin();
+  }
+
+  void book(int steps) {
+    Inference inference = inference();
+    Restatement books = restatement();
+    for (int left = steps; left > 0 && booking.isUnderWay(); left--) {
+      booking.step(inference, books);
+    }
+    restarts++;
+  }
+
   void conclude() {
     if (context.config().role() == Role.DEPOSITORY && !witnesses.lacksSomeBelow()) {
       toldOfLack.clear();
@@ -116,20 +132,10 @@ final class LooseEnds {
    * Acts on all that is known, and lets the links to these neighbours go on if they wait for that.
    */
   private void restate(Collection<Witness> resumed, boolean isFirst) {
-    for (Witness witness : resumed) {
-      Testimony.End end = witness.end;
-      if (end != null && !end.rebuilding()) {
-        witness.link.restart(/* lastSent= */ end.received(), /* lastReceived= */ end.sent());
-      } else {
-        witness.link.restart(
-            Link.pastAll(witness.request.id(), witness.link.sent()), witness.link.received());
-      }
-    }
-    restarts++;
+    restart(resumed);
     disownWhatIsClaimed();
     Restatement restatement =
-        new Restatement(
-            context, book, suspense, witnesses, evidence, renumbering, searches, inference());
+        restatement();
     restatement.run();
     for (Witness witness : resumed) {
       if (witness.listens()) {
@@ -159,6 +165,23 @@ final class LooseEnds {
     searches.reviewAll();
     suspense.park();
     tellIfWhole();
+  }
+
+  private void restart(Collection<Witness> resumed) {
+    for (Witness witness : resumed) {
+      Testimony.End end = witness.end;
+      if (end != null && !end.rebuilding()) {
+        witness.link.restart(/* lastSent= */ end.received(), /* lastReceived= */ end.sent());
+      } else {
+        witness.link.restart(
+            Link.pastAll(witness.request.id(), witness.link.sent()), witness.link.received());
+      }
+    }
+    restarts++;
+  }
+
+  private Restatement restatement() {
+    return new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches, inference());
   }
 
   private Inference inference() {

@@ -133,6 +133,7 @@ public final class Rebuild {
       }
       case Rebuilding.Heard heard -> hear(heard);
       case Rebuilding.Recalled page -> recall(page);
+      case Rebuilding.BookMore(int steps) -> bookMore(steps);
       case Rebuilding.GoOn() -> waitsForChildren &= !context.config().role().isHub();
     }
     concludeIfDue();
@@ -171,9 +172,7 @@ public final class Rebuild {
         evidence.dues.size()
             + 2L * context.limits().locksPerChild()
             + context.memory().mostExpects();
-    return witness != null
-            && witness.isAbsent()
-            && witness.assertions <= room
+    return witness != null && !isBooking() && witness.isAbsent() && witness.assertions <= room
             && witness.unsettledEnd == null
         ? witness.request
         : null;
@@ -242,8 +241,7 @@ public final class Rebuild {
   }
 
   public void concludeIfDue() {
-    if (!isRebuilding()
-        || !hasHeardChildren()
+    if (!isRebuilding() || isBooking() || !hasHeardChildren()
         || recollection().isAwaited()
         || witnesses.all().stream().anyMatch(one -> !one.isChild && one.isAbsent())) {
       return;
@@ -252,6 +250,26 @@ public final class Rebuild {
     workings.endedAttempts().forEach(evidence.ended::add);
     workings.startAfresh(lostFromMillis, lostUntilMillis);
     spendCutoffs();
+    looseEnds.beginBooking();
+    endIfBooked();
+  }
+
+  /** Whether it has heard enough, and waits only for its leader to log {@link Rebuilding.BookMore}. */
+  public boolean isBooking() {
+    return looseEnds.booking.isUnderWay();
+  }
+
+  private void bookMore(int steps) {
+    if (isBooking()) {
+      looseEnds.book(steps);
+      endIfBooked();
+    }
+  }
+
+  private void endIfBooked() {
+    if (isBooking()) {
+      return;
+    }
     recovery.endRebuild();
     looseEnds.conclude();
     if (!agreement.holdsWithParents()) {
@@ -271,8 +289,7 @@ public final class Rebuild {
   /** Whether this request is new, and is to be logged. */
   public boolean needsCut(LedgerName asker, Testimony.Request request) {
     Link link = links.find(asker);
-    if (link == null
-        || request.id()
+    if (link == null || isBooking() || request.id()
             < link.cutBy() + (link.state() == Link.State.SHUT && !isRebuilding() ? 0 : 1)
         || !Testimony.isWithinReach(
             Math.max(Math.max(request.sent(), request.received()), link.sent()))) {
@@ -351,7 +368,7 @@ public final class Rebuild {
   public @Nullable Deposition answer(
       LedgerName asker, Testimony.Request request, Supplier<Postings> postings) {
     Link link = links.get(asker);
-    if (link.cutBy() != request.id() || recollection().isAwaited()) {
+    if (link.cutBy() != request.id() || isBooking() || recollection().isAwaited()) {
       return null;
     }
     Deposer deposer = new Deposer(context, link, request, suspense, renumbering);
@@ -499,7 +516,7 @@ public final class Rebuild {
     return List.of(
         Section.flat("rebuild", this::write, this::restore),
         recollection().section(),
-        lastHeard.section(),
+        looseEnds.booking.section(), lastHeard.section(),
         agreement.section(),
         suspense.moves().section());
   }

@@ -43,6 +43,7 @@ final class Restatement {
   private final Renumbering renumbering;
   private final Searches searches;
   private final Inference inference;
+  private final boolean awaitsSome;
 
   /** The dues that each child is about to be sent, with the records that they end. */
   private final Map<Witness, Map<Due, Assertion>> lacking = new LinkedHashMap<>();
@@ -64,6 +65,7 @@ final class Restatement {
     this.renumbering = renumbering;
     this.searches = searches;
     this.inference = inference;
+    this.awaitsSome = witnesses.lacksSome() || evidence.recollection.isAwaited();
   }
 
   void run() {
@@ -289,12 +291,10 @@ final class Restatement {
   private void book() {
     List<Due> left = new ArrayList<>();
     for (Due due :
-        evidence.dues.values().stream().sorted(Comparator.comparingLong(this::rankOf)).toList()) {
+        evidence.dues.values().stream().sorted(Comparator.comparingLong(evidence::rankOf)).toList()) {
       Witness child = witnesses.childWith(due.holder);
       if (child == null && due.stage == Due.Stage.NEW) {
-        suspense.add(new SuspenseEntry(due.settlement, due.placing(), false, null));
-        searches.noteStray(due.settlement, due.holder);
-        due.stage = Due.Stage.SUSPENDED;
+        suspend(due);
       } else if (child != null && due.stage != Due.Stage.BOOKED) {
         place(due, child);
         left.add(due);
@@ -324,15 +324,6 @@ final class Restatement {
     }
   }
 
-  /** Its place on the link above, or 0. At a root, only the debit bears that of the DECIDED. */
-  private long rankOf(Due due) {
-    Due debit =
-        due.local && !due.settlement.isDebit()
-            ? evidence.dues.get(Due.Key.of(due.settlement.opposite(), true))
-            : null;
-    return (debit == null ? due : debit).abovePosition;
-  }
-
   /**
    * So that a statement gives only balances that the omnibus has had. Each child's link decides the
    * order of its own, and the link above how they interleave.
@@ -342,10 +333,24 @@ final class Restatement {
     Map<Integer, Long> reached = new TreeMap<>();
     Map<Due, Long> places = new LinkedHashMap<>();
     for (Due due : placed) {
-      long place = 2 * rankOf(due) + (due.settlement.isDebit() ? 0 : 1);
-      places.put(due, reached.merge(due.holder, place, Math::max));
+      places.put(due, reached.merge(due.holder, evidence.placeOf(due), Math::max));
     }
     placed.sort(Comparator.comparing(due -> requireNonNull(places.get(due))));
+  }
+
+  void suspend(Due due) {
+    suspense.add(new SuspenseEntry(due.settlement, due.placing(), false, null));
+    searches.noteStray(due.settlement, due.holder);
+    due.stage = Due.Stage.SUSPENDED;
+  }
+
+  /** False, with nothing changed, if the omnibus cannot take it yet. */
+  boolean tryToBook(Due due, Witness child) {
+    if (!Suspense.canPost(book, due.settlement, ResolvedLeg.of(omnibusOf(due), due.leg()))) {
+      return false;
+    }
+    place(due, child);
+    return tryToPost(due);
   }
 
   private void place(Due due, Witness child) {
@@ -387,16 +392,18 @@ final class Restatement {
     }
   }
 
+  /** Of one that has been placed: whether nobody may yet speak of it. */
+  boolean isDone(Due due) {
+    Witness child = witnesses.childWith(due.holder);
+    return child == null ? !awaitsSome || due.holder == HolderCode.OWN : !child.lacksSome();
+  }
+
   private void forgetWhatIsDone() {
-    boolean awaitsSome = witnesses.lacksSome() || evidence.recollection.isAwaited();
     evidence.legless.values().removeIf(inference::hasLeg);
     evidence
         .dues
         .values()
-        .removeIf(due -> {
-          Witness child = witnesses.childWith(due.holder);
-          return child == null ? !awaitsSome || due.holder == HolderCode.OWN : !child.lacksSome();
-        });
+        .removeIf(this::isDone);
     if (!awaitsSome) {
       evidence.unsent.clear();
 

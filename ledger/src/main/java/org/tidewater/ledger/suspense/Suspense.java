@@ -1,5 +1,6 @@
 package org.tidewater.ledger.suspense;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -52,6 +53,8 @@ public final class Suspense {
   private final Context context;
   private final Book book;
   private final NavigableMap<HashLock, List<SuspenseEntry>> entries = new TreeMap<>();
+
+  private final Set<HashLock> toPark = new TreeSet<>();
 
   /** The debits that wait for a credit to each account. */
   private final Map<Pocket, NavigableSet<HashLock>> waiting = new TreeMap<>();
@@ -143,7 +146,16 @@ public final class Suspense {
     }
   }
 
+  private static boolean isToBeParked(SuspenseEntry entry) {
+    return !entry.settlement().isDebit() && !entry.parked();
+  }
+
   private void count(SuspenseEntry entry, int sign) {
+    if (under(entry.hash()).stream().anyMatch(Suspense::isToBeParked)) {
+      toPark.add(entry.hash());
+    } else {
+      toPark.remove(entry.hash());
+    }
     size += sign;
 
     Leg leg = entry.settlement().leg();
@@ -177,9 +189,13 @@ public final class Suspense {
 
   /** Posts each credit that nobody has claimed to the suspense account. */
   public void park() {
-    for (SuspenseEntry entry : after(null).toList()) {
+    List.copyOf(toPark).forEach(this::park);
+  }
+
+  public void park(HashLock hash) {
+    for (SuspenseEntry entry : under(hash)) {
       Settlement credit = entry.settlement();
-      if (!credit.isDebit() && !entry.parked() && book.hasRoomFor(credit.leg())) {
+      if (isToBeParked(entry) && book.hasRoomFor(credit.leg())) {
         remove(entry);
         book.credit(inSuspense(credit), entry.posting().causeOf(credit, null));
         add(
@@ -282,9 +298,13 @@ public final class Suspense {
   }
 
   /** False if the accounts cannot pay it, or the total has no room for it. */
+  public static boolean canPost(Book book, Settlement settlement, ResolvedLeg stake) {
+    return settlement.isDebit() ? stake.isFunded() : book.hasRoomFor(settlement.leg());
+  }
+
   public static boolean tryToPost(
       Book book, Settlement settlement, ResolvedLeg stake, Cause cause) {
-    if (settlement.isDebit() ? !stake.isFunded() : !book.hasRoomFor(settlement.leg())) {
+    if (!canPost(book, settlement, stake)) {
       return false;
     }
     if (settlement.isDebit()) {

@@ -89,6 +89,10 @@ public final class LostWork {
     }
   }
 
+  public void forgetRecords() {
+    parties.oldestFirst().forEach(row -> parties.party(row).forgetRecords());
+  }
+
   public Stream<Testimony.Awaited> awaitedLegs() {
     return parties.oldestFirst().stream()
         .filter(row -> row.scope().stepsUp() != 0)

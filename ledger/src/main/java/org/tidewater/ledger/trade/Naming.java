@@ -110,11 +110,11 @@ public final class Naming implements Principals {
     return null;
   }
 
-  /** The hash that it would have guessed, if any. */
+  /** The hashes that it may have guessed, since a card may have been rotated meanwhile. */
   Stream<HashLock> guessOf(Order.Settle order) {
     Counterparty other = counterpartyOf(order);
     return other != null && other.isLive() && isGuessable(order)
-        ? Stream.of(context.hasher().hash(other.guess(order.holdsSecret(), MatchTerms.of(order))))
+        ? other.guesses(order.holdsSecret(), MatchTerms.of(order)).map(context.hasher()::hash)
         : Stream.empty();
   }
 

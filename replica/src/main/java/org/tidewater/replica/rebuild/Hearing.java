@@ -29,6 +29,8 @@ public final class Hearing {
   /** How long a custodian or a bank waits for children that say nothing. */
   private static final int PATIENCE_MILLIS = 5_000;
 
+  private static final int MOST_STEPS = 2_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Place {
@@ -57,6 +59,8 @@ public final class Hearing {
   private final Map<LedgerName, Place> places = new TreeMap<>();
   private long goOnAtMillis = NEVER;
   private boolean isToBegin;
+  private long bookingIndex;
+  private int steps = 8;
 
   public Hearing(
       GroupMember member,
@@ -126,6 +130,10 @@ public final class Hearing {
       isToBegin = false;
       proposer.propose(new Rebuilding.Begin(agreed.getAsLong(), uplink.admitted()));
     }
+    if (rebuild.isBooking()) {
+      bookMore();
+      return NEVER;
+    }
     long due = recalling.step(nowMillis);
     for (LedgerName neighbour : rebuild.absent()) {
       Testimony.Request request = rebuild.requestTo(neighbour);
@@ -142,6 +150,16 @@ public final class Hearing {
       proposer.propose(new Rebuilding.GoOn());
     }
     return Math.min(due, goOnAtMillis);
+  }
+
+  /** The first entries are small, since that code has yet to be compiled. */
+  private void bookMore() {
+    // A page that is applied now is dropped, so a late child must start again.
+    places.clear();
+    if (bookingIndex <= member.appliedIndex()) {
+      steps = Math.min(2 * steps, MOST_STEPS);
+      bookingIndex = proposer.propose(new Rebuilding.BookMore(steps));
+    }
   }
 
   private long ask(LedgerName neighbour, Testimony.Request request, long nowMillis) {
