@@ -14,8 +14,9 @@ The sale is booked first, and moves are booked one at a time.
 
 ## Fix
 
-**Open.** The approved moves would have to be booked as one. Until then the operator rejects both, and the desk enters their net under a new reference.
+The approval of a move that is short is kept, if other waiting moves lead back to its account (`MutualMoves`). Those that are approved are booked in one step once they fit together, with the credits first.
+The approval is answered as done, since a refusal must not act later. A move that is short for any other reason is refused as before.
 
 ## Test
 
-`DoubtfulMovesTest.twoThatFundEachOtherCanBeApproved` is expected to fail.
+`DoubtfulMovesTest.twoThatFundEachOtherCanBeApproved` and `neitherIsBookedIfTheOtherIsRejected`.

@@ -132,9 +132,6 @@ class DoubtfulMovesTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "moves-there-and-back-cannot-be-approved",
-      withExceptions = AssertionError.class)
   void twoThatFundEachOtherCanBeApproved() {
     Command.Instruct out = move("out", EURO, 1_000);
     Command.Instruct back =
@@ -153,6 +150,26 @@ class DoubtfulMovesTest extends RebuildFixture {
     List.of(out, back).forEach(one -> decideMove("beta", one.reference(), true));
 
     assertThat(net.balance("beta", EURO)).isZero();
+  }
+
+  @Test
+  void neitherIsBookedIfTheOtherIsRejected() {
+    Command.Instruct back =
+        new Command.Instruct(
+            TestNetwork.CLIENT,
+            new Reference("back"),
+            new Order.Move(OTHER, TestNetwork.MAIN, new Leg(EURO, new Amount(400))),
+            null);
+    Command.Instruct out = move("out", EURO, 1_400);
+    rebuild("beta");
+    List.of(out, back).forEach(one -> net.apply("beta", one));
+
+    assertThat(decideMove("beta", out.reference(), true)).isEqualTo(Result.DONE);
+    net.restoreTwin("beta");
+    decideMove("beta", back.reference(), false);
+
+    assertThat(net.apply("beta", out)).isEqualTo(IN_DOUBT);
+    assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
   }
 
   @Test

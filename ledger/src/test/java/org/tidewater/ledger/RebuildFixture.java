@@ -138,6 +138,7 @@ abstract class RebuildFixture {
       net.restoreTwin(lost);
       if (List.of(gone).contains(neighbour.value())) {
         net.apply(lost, new Command.Excused(neighbour));
+        workOn(lost);
       } else {
         hear(lost, neighbour.value());
       }

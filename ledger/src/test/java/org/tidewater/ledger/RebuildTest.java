@@ -317,4 +317,29 @@ class RebuildTest extends RebuildFixture {
 
     assertThat(net.ledgers.get("M").recovery().stage()).isEqualTo(Recovery.Stage.BEHIND);
   }
+
+  @Test
+  @ExpectedToFail(value = "rebuild-is-one-entry", withExceptions = AssertionError.class)
+  void whatARebuildKeepsOnTheHeapDoesNotGrowWithWhatWasLost() {
+    List<Long> bytes = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      for (int left = 100; left > 0; left--) {
+        pay("beta", "gamma");
+        pay("gamma", "beta");
+        net.acknowledgeAll();
+      }
+      begin("bank2");
+      long before = storedBytesOf("bank2");
+      hear("bank2", "C");
+      bytes.add(storedBytesOf("bank2") - before);
+      hear("bank2", "beta");
+      goOn("bank2");
+    }
+
+    assertThat(bytes.getLast()).isLessThan(bytes.getFirst() * 3 / 2);
+  }
+
+  private long storedBytesOf(String ledger) {
+    return net.ledgers.get(ledger).snapshot().stream().mapToLong(chunk -> chunk.length).sum();
+  }
 }

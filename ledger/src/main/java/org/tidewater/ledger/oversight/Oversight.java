@@ -2,6 +2,7 @@ package org.tidewater.ledger.oversight;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.Action.Verb;
 import org.tidewater.ledger.posting.Journal;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.DoubtfulMoves;
 
 /**
@@ -50,6 +52,7 @@ public final class Oversight {
   private final Predicate<Command.Request> isSoAlready;
   private final Clerk clerk;
   private final DoubtfulMoves doubts;
+  private final MutualMoves mutual;
 
   /**
    * {@code isSoAlready} tells an account, a credential or a card about which nothing can change.
@@ -69,6 +72,11 @@ public final class Oversight {
     this.clerk = clerk;
     this.proposals =
         new Proposals(one -> isOpen(clerk.lookUpBriefly(one.client(), one.reference())));
+    this.mutual = new MutualMoves(context, proposals, clerk);
+  }
+
+  public Section mutualMoves() {
+    return mutual.section();
   }
 
   public Proposals proposals() {
@@ -414,14 +422,14 @@ public final class Oversight {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     } else if (word.approves() && proposal.maker().isRevoked(credentials)) {
       return new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE);
-    } else if (word.approves() && proposals.ahead(proposal.place(), context.nowMillis()) != null) {
+    } else if (word.approves() && mutual.isOutOfTurn(proposal)) {
       return new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE);
     } else if (word.approves()
         && proposal.request() instanceof Command.Instruct move
         && doubts.concerns(proposal.madeMillis())
         && clerk.rehearseApproved(asListed(move)) instanceof Result.Refused refused
         && doubts.isInDoubt(move.order(), refused)) {
-      return refused; // It goes on waiting, since what had funded it may be yet to come.
+      return approveShort(proposal, sender, refused);
     }
     record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);
@@ -430,6 +438,7 @@ public final class Oversight {
       boolean ended = result instanceof Result.Accepted after && !isOpen(after.instruction());
       proposals.put(
           proposal.in(wanted, ended ? context.nowMillis() + LAPSE_MILLIS : Long.MAX_VALUE));
+      bookMutualMoves();
       return Result.DONE;
     }
     record(Actions.of(sender, Verb.FAIL, proposal));
@@ -437,6 +446,30 @@ public final class Oversight {
       proposals.remove(proposal);
     }
     return refused;
+  }
+
+  /** It goes on waiting, since what had funded it may be yet to come. */
+  private Result approveShort(Proposal move, Sender sender, Result.Refused refused) {
+    boolean isRepeat = mutual.isApproved(move);
+    if (refused.reason() != Refusal.INSUFFICIENT_BALANCE || !mutual.keepApproval(move)) {
+      return refused;
+    }
+    record(isRepeat ? null : Actions.of(sender, Verb.APPROVE, move));
+    bookMutualMoves();
+    return Result.DONE;
+  }
+
+  private void bookMutualMoves() {
+    List<Proposal> moves =
+        mutual.thatFit(one -> !isOvertaken(one) && !one.maker().isRevoked(credentials));
+    if (!moves.isEmpty()
+        && clerk.bookTogether(
+            moves.stream().map(one -> (Command.Instruct) asListed(one.request())).toList())) {
+      for (Proposal move : moves) {
+        noteDone(asListed(move.request()), move.maker());
+        proposals.put(move.in(Proposal.State.APPROVED, context.nowMillis() + LAPSE_MILLIS));
+      }
+    }
   }
 
   private Result approve(Proposal proposal) {
@@ -481,12 +514,16 @@ public final class Oversight {
     if (result instanceof Result.Accepted accepted
         ? accepted.created()
         : result instanceof Result.Done && !repeats) {
-      record(Actions.of(sender, request));
-      if (request instanceof Command.Instruct sent && context.isInQuarantine()) {
-        doubts.noteCreditOf(sent.order());
-      }
+      noteDone(request, sender);
     }
     return result;
+  }
+
+  private void noteDone(Command.Request request, Sender sender) {
+    record(Actions.of(sender, request));
+    if (request instanceof Command.Instruct sent && context.isInQuarantine()) {
+      doubts.noteCreditOf(sent.order());
+    }
   }
 
   private void record(@Nullable Action action) {

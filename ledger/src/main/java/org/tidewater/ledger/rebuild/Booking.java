@@ -1,24 +1,26 @@
 package org.tidewater.ledger.rebuild;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.rebuild.Witnesses.Witness;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
+
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.rebuild.Witnesses.Witness;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
-import java.util.function.Consumer;
-import org.tidewater.ledger.suspense.Suspense;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.config.Role;
-import java.util.Map;
-import java.util.Collection;
-import java.util.Set;
 import org.tidewater.protocol.wire.ByteReader;
-import java.util.NavigableMap;
+
 /**
  * Books the settlements on which all the evidence agrees, a few in each entry. They are nearly all
  * that was lost, so the {@link Restatement} that follows is left with what was in flight. No
@@ -38,11 +40,13 @@ final class Booking {
   /** A child's due, with its place on the link above. */
   private record Turn(Due due, long place) {
     static final Comparator<Turn> BY_PLACE =
-        Comparator.comparingLong(Turn::place).thenComparing(turn -> Due.Key.of(turn.due.settlement, turn.due.local), Due.Key.ORDER);
+        Comparator.comparingLong(Turn::place)
+            .thenComparing(turn -> Due.Key.of(turn.due.settlement, turn.due.local), Due.Key.ORDER);
 
     /** One that its child has not shown is numbered after all others. */
     static final Comparator<Turn> ON_ONE_LINK =
-        Comparator.comparingLong((Turn turn) -> turn.due.shownPosition == 0 ? Long.MAX_VALUE : turn.due.shownPosition)
+        Comparator.comparingLong((Turn turn) ->
+                turn.due.shownPosition == 0 ? Long.MAX_VALUE : turn.due.shownPosition)
             .thenComparing(BY_PLACE);
   }
 
@@ -88,7 +92,9 @@ final class Booking {
 
   private void visitNext(Phase afterLast, Consumer<HashLock> visit) {
     NavigableMap<Due.Key, Due> left =
-        reached == null ? evidence.dues : evidence.dues.tailMap(Due.Key.first(reached, Long.MAX_VALUE), true);
+        reached == null
+            ? evidence.dues
+            : evidence.dues.tailMap(Due.Key.first(reached, Long.MAX_VALUE), true);
     if (left.isEmpty()) {
       reached = null;
       phase = afterLast;
@@ -106,10 +112,13 @@ final class Booking {
   }
 
   private void enqueue(Due due) {
-    if (due.stage != Due.Stage.NEW || witnesses.childWith(due.holder) == null || stopped.contains(due.holder)) {
+    if (due.stage != Due.Stage.NEW
+        || witnesses.childWith(due.holder) == null
+        || stopped.contains(due.holder)) {
       return;
     }
-    NavigableSet<Turn> its = byChild.computeIfAbsent(due.holder, _ -> new TreeSet<>(Turn.ON_ONE_LINK));
+    NavigableSet<Turn> its =
+        byChild.computeIfAbsent(due.holder, _ -> new TreeSet<>(Turn.ON_ONE_LINK));
     if (!its.isEmpty()) {
       firsts.remove(its.first());
     }
@@ -135,7 +144,9 @@ final class Booking {
     }
   }
 
-  /** Whether the parent or the other root has it too, and no earlier rebuild has left a leg of it. */
+  /**
+   * Whether the parent or the other root has it too, and no earlier rebuild has left a leg of it.
+   */
   private boolean isAgreedAbove(Due due) {
     boolean endsHere = due.local && (!role.isRoot() || due.settlement.kind() == Kind.TRANSFER);
     return (endsHere || evidence.rankOf(due) != 0) && !suspense.holds(due.attempt().hash());
@@ -146,7 +157,8 @@ final class Booking {
     List<Due> left = dues.stream().filter(due -> due.stage == Due.Stage.NEW).toList();
     if (evidence.saysMoreOf(hash)
         || dues.stream().anyMatch(Due::isOfAnEarlierRebuild)
-        || left.stream().anyMatch(due -> witnesses.childWith(due.holder) != null || !isAgreedAbove(due))) {
+        || left.stream()
+            .anyMatch(due -> witnesses.childWith(due.holder) != null || !isAgreedAbove(due))) {
       return;
     }
     left.forEach(books::suspend);
@@ -161,7 +173,10 @@ final class Booking {
   Section section() {
     return Section.flat(
         "booking",
-        out -> out.writeEnum(phase).writeNullable(reached, HashLock::write).writeList(stopped, (code, to) -> to.writeInt(code)),
+        out ->
+            out.writeEnum(phase)
+                .writeNullable(reached, HashLock::write)
+                .writeList(stopped, (code, to) -> to.writeInt(code)),
         this::restore);
   }
 

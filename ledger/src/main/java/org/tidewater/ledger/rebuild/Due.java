@@ -1,10 +1,10 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.ledger.command.Testimony;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.protocol.value.Attempt;
@@ -98,7 +98,8 @@ final class Due {
 
   /** Whether it was placed without its child's word, which may have come since. */
   boolean isOfAnEarlierRebuild() {
-    return stage == Stage.SUSPENDED || (stage == Stage.BOOKED && shownPosition != 0 && shownPosition != bookedPosition);
+    return stage == Stage.SUSPENDED
+        || (stage == Stage.BOOKED && shownPosition != 0 && shownPosition != bookedPosition);
   }
 
   void learn(@Nullable Scope stated) {

@@ -331,15 +331,19 @@ final class Evidence {
     return (debit == null ? due : debit).abovePosition;
   }
 
-/** The same, with each debit ahead of its credit. */
+  /** The same, with each debit ahead of its credit. */
   long placeOf(Due due) {
     return 2 * rankOf(due) + (due.settlement.isDebit() ? 0 : 1);
   }
 
   /** Whether anything but its dues is known under this hash. */
   boolean saysMoreOf(HashLock hash) {
-    return assertions.containsKey(hash) || unsent.containsKey(hash) || legless.containsKey(hash) || hearsay.containsKey(hash)
-        || hasOneUnder(undecided, hash) || duesOf(hash).stream().anyMatch(due -> decided.containsKey(due.attempt()));
+    return assertions.containsKey(hash)
+        || unsent.containsKey(hash)
+        || legless.containsKey(hash)
+        || hearsay.containsKey(hash)
+        || hasOneUnder(undecided, hash)
+        || duesOf(hash).stream().anyMatch(due -> decided.containsKey(due.attempt()));
   }
 
   List<Unsent> unsentOf(HashLock hash) {

@@ -134,8 +134,7 @@ final class LooseEnds {
   private void restate(Collection<Witness> resumed, boolean isFirst) {
     restart(resumed);
     disownWhatIsClaimed();
-    Restatement restatement =
-        restatement();
+    Restatement restatement = restatement();
     restatement.run();
     for (Witness witness : resumed) {
       if (witness.listens()) {
@@ -181,7 +180,8 @@ final class LooseEnds {
   }
 
   private Restatement restatement() {
-    return new Restatement(context, book, suspense, witnesses, evidence, renumbering, searches, inference());
+    return new Restatement(
+        context, book, suspense, witnesses, evidence, renumbering, searches, inference());
   }
 
   private Inference inference() {

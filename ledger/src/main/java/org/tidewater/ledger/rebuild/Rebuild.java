@@ -172,7 +172,10 @@ public final class Rebuild {
         evidence.dues.size()
             + 2L * context.limits().locksPerChild()
             + context.memory().mostExpects();
-    return witness != null && !isBooking() && witness.isAbsent() && witness.assertions <= room
+    return witness != null
+            && !isBooking()
+            && witness.isAbsent()
+            && witness.assertions <= room
             && witness.unsettledEnd == null
         ? witness.request
         : null;
@@ -241,7 +244,9 @@ public final class Rebuild {
   }
 
   public void concludeIfDue() {
-    if (!isRebuilding() || isBooking() || !hasHeardChildren()
+    if (!isRebuilding()
+        || isBooking()
+        || !hasHeardChildren()
         || recollection().isAwaited()
         || witnesses.all().stream().anyMatch(one -> !one.isChild && one.isAbsent())) {
       return;
@@ -254,7 +259,9 @@ public final class Rebuild {
     endIfBooked();
   }
 
-  /** Whether it has heard enough, and waits only for its leader to log {@link Rebuilding.BookMore}. */
+  /**
+   * Whether it has heard enough, and waits only for its leader to log {@link Rebuilding.BookMore}.
+   */
   public boolean isBooking() {
     return looseEnds.booking.isUnderWay();
   }
@@ -289,7 +296,9 @@ public final class Rebuild {
   /** Whether this request is new, and is to be logged. */
   public boolean needsCut(LedgerName asker, Testimony.Request request) {
     Link link = links.find(asker);
-    if (link == null || isBooking() || request.id()
+    if (link == null
+        || isBooking()
+        || request.id()
             < link.cutBy() + (link.state() == Link.State.SHUT && !isRebuilding() ? 0 : 1)
         || !Testimony.isWithinReach(
             Math.max(Math.max(request.sent(), request.received()), link.sent()))) {
@@ -516,7 +525,8 @@ public final class Rebuild {
     return List.of(
         Section.flat("rebuild", this::write, this::restore),
         recollection().section(),
-        looseEnds.booking.section(), lastHeard.section(),
+        looseEnds.booking.section(),
+        lastHeard.section(),
         agreement.section(),
         suspense.moves().section());
   }

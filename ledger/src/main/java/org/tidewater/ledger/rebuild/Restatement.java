@@ -291,7 +291,9 @@ final class Restatement {
   private void book() {
     List<Due> left = new ArrayList<>();
     for (Due due :
-        evidence.dues.values().stream().sorted(Comparator.comparingLong(evidence::rankOf)).toList()) {
+        evidence.dues.values().stream()
+            .sorted(Comparator.comparingLong(evidence::rankOf))
+            .toList()) {
       Witness child = witnesses.childWith(due.holder);
       if (child == null && due.stage == Due.Stage.NEW) {
         suspend(due);
@@ -400,10 +402,7 @@ final class Restatement {
 
   private void forgetWhatIsDone() {
     evidence.legless.values().removeIf(inference::hasLeg);
-    evidence
-        .dues
-        .values()
-        .removeIf(this::isDone);
+    evidence.dues.values().removeIf(this::isDone);
     if (!awaitsSome) {
       evidence.unsent.clear();
 

@@ -7,7 +7,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** One account's holding of one asset. */
-record Pocket(AccountPath account, Asset asset) implements Comparable<Pocket> {
+public record Pocket(AccountPath account, Asset asset) implements Comparable<Pocket> {
   private static final Comparator<Pocket> ORDER =
       Comparator.comparing(Pocket::account).thenComparing(Pocket::asset);
 

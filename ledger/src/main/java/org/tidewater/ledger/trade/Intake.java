@@ -2,7 +2,10 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
@@ -20,6 +23,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.oversight.Oversight;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
@@ -170,5 +174,33 @@ record Intake(
               ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.REDEEM, request));
     }
     return archive.addDone(request.client(), request.reference(), request.order());
+  }
+
+  /** The credits go first, so that no balance on the way is below zero. */
+  boolean bookTogether(List<Command.Instruct> requests) {
+    Map<Asset, Long> room = new TreeMap<>();
+    for (Command.Instruct request : requests) {
+      Leg leg = ((Order.Move) request.order()).leg();
+      long left =
+          room.getOrDefault(leg.asset(), Long.MAX_VALUE - book.total(leg.asset()))
+              - leg.amount().units();
+      if (left < 0) {
+        return false;
+      }
+      room.put(leg.asset(), left);
+    }
+    for (Command.Instruct request : requests) {
+      Order.Move move = (Order.Move) request.order();
+      book.credit(
+          ResolvedLeg.of(book.get(move.to()), move.leg()), Cause.local(Cause.Kind.MOVE, request));
+    }
+    for (Command.Instruct request : requests) {
+      Order.Move move = (Order.Move) request.order();
+      book.debit(
+          ResolvedLeg.of(book.get(move.from()), move.leg()), Cause.local(Cause.Kind.MOVE, request));
+      archive.seed(request.entropy());
+      var _ = archive.addDone(request.client(), request.reference(), move);
+    }
+    return true;
   }
 }

@@ -37,6 +37,8 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.suspense.Pocket;
 
 /** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
 public final class Reception implements Clerk {
@@ -281,6 +283,20 @@ public final class Reception implements Clerk {
   @Override
   public Result rehearseApproved(Command.Request move) {
     return intake.rehearse((Command.Instruct) move, context.nowMillis());
+  }
+
+  @Override
+  public long available(Pocket pocket) {
+    return parties.book().get(pocket.account()).available(pocket.asset());
+  }
+
+  @Override
+  public boolean bookTogether(List<Command.Instruct> moves) {
+    return whyClosed() == null && intake.bookTogether(moves);
+  }
+
+  public Section mutualMoves() {
+    return oversight.mutualMoves();
   }
 
   /** Why it would refuse every new instruction, or null if it would not. */
