@@ -250,7 +250,9 @@ class FourEyesTest {
       assertThat(as(bob, new Approving.Decide(listed.get(early).id(), true)))
           .isEqualTo(Refusal.APPROVED_OUT_OF_TURN);
     }
-    for (Proposal next : listed.subList(0, 7)) {
+    listed = books().proposals().waiting("", books().nowMillis()).limit(7).toList();
+    assertThat(listed).map(Proposal::request).isEqualTo(moves.subList(0, 7));
+    for (Proposal next : listed) {
       assertThat(as(bob, new Approving.Decide(next.id(), true))).isNull();
     }
     assertThat(as(bob, new Approving.Decide(waiting(), true)))
@@ -486,6 +488,55 @@ class FourEyesTest {
     as(otto, approvals.getFirst());
     assertThat(as(olga, add.apply("ALPHGB2L"))).isEqualTo(Refusal.AWAITS_APPROVAL);
     assertThat(waiting()).isEqualTo(id);
+  }
+
+  @Test
+  void noCopyOfARefusedReleaseActsAfterTheApproval() {
+    as(ann, payment(true));
+    Control.Hold release = new Control.Hold(DESK, REFERENCE, false, holdRevision());
+    assertThat(as(ann, release)).isEqualTo(Refusal.RELEASE_UNAPPROVED);
+    assertThat(as(bob, new Approving.Decide(waiting(), true))).isNull();
+
+    assertThat(as(ann, release)).isEqualTo(Refusal.REVISION_CONFLICT);
+    assertThat(status()).isEqualTo(Status.HELD);
+    assertThat(as(ann, new Control.Hold(DESK, REFERENCE, false, holdRevision()))).isNull();
+    assertThat(status()).isEqualTo(Status.SETTLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noCopyOfARefusedApprovalActsOnceTheRequestHasANewMaker(boolean isMove) {
+    Command.Instruct request = isMove ? move() : payment(false);
+    as(ann, request);
+    as(olga, new Access.Revoke(ann.name()));
+    Approving.Decide approval = new Approving.Decide(waiting(), true);
+    assertThat(as(bob, approval)).isEqualTo(Refusal.MAKER_REVOKED);
+    net.restoreTwin("beta");
+    as(amy, request);
+
+    assertThat(as(bob, approval)).isEqualTo(Refusal.APPROVAL_WAS_REFUSED);
+    assertThat(as(bob, new Approving.Decide(waiting(), true))).isNull();
+    assertThat(status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void noCopyOfAnApprovalThatCameOutOfTurnActsInItsTurn() {
+    Command.Instruct first = new Command.Instruct(DESK, new Reference("first"), move().order(), null);
+    sendInOrder(null, List.of(first, move()));
+    List<Proposal> listed = books().proposals().waiting("", books().nowMillis()).toList();
+    Approving.Decide early = new Approving.Decide(listed.getLast().id(), true);
+    assertThat(as(bob, early)).isEqualTo(Refusal.APPROVED_OUT_OF_TURN);
+    net.restoreTwin("beta");
+    assertThat(as(bob, new Approving.Decide(listed.getFirst().id(), false))).isNull();
+
+    assertThat(as(bob, early)).isEqualTo(Refusal.APPROVAL_WAS_REFUSED);
+    assertThat(as(ann, move())).isEqualTo(Refusal.AWAITS_APPROVAL);
+    assertThat(as(bob, new Approving.Decide(early.id(), false))).isNull();
+    assertThat(as(ann, move())).isEqualTo(Refusal.NOT_APPROVED);
+  }
+
+  private Revision holdRevision() {
+    return books().lookUp(DESK, REFERENCE).standing().holdRevision();
   }
 
   private Order purchaseByName(long cents) {

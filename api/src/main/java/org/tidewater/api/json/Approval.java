@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that waits for a second person.
  *
- * @param id changes with any of its terms
+ * @param id changes with any of its terms, and after its hyphen when an approval of it is refused
  * @param client with {@code reference}, only for an instruction or a move
  * @param text what is asked for; the wording may change
  */
@@ -19,6 +19,11 @@ public record Approval(
     String text,
     Instant askedAt,
     Instant lapsesAt) {
+  /** The part of an id that stands for the terms. */
+  public static String termsIn(String id) {
+    return id.split("-", 2)[0];
+  }
+
   /**
    * Some of those that the caller may see.
    *

@@ -63,18 +63,23 @@ public abstract class DecideCommand extends LedgerCommand {
     List<Approval> waiting = ApprovalsCommand.waiting(client);
     Map<String, Integer> places = new HashMap<>();
     for (int place = 0; place < waiting.size(); place++) {
-      places.put(waiting.get(place).id(), place);
+      places.put(Approval.termsIn(waiting.get(place).id()), place);
     }
     if (file != null) {
       ApprovalsCommand.TABLE.read(
           file,
           row -> {
-            Integer place = places.get(row.text("id"));
+            Integer place = places.get(Approval.termsIn(row.text("id")));
             checkUnmarked(row, place == null ? null : waiting.get(place));
             chosen.add(row.text("id"));
           });
     }
-    chosen.sort(Comparator.comparing(id -> places.getOrDefault(id, -1)));
+    chosen.sort(Comparator.comparing(id -> places.getOrDefault(Approval.termsIn(id), -1)));
+    // Each run is a new try, so it need not be stopped as a copy of one that was refused.
+    chosen.replaceAll(id -> {
+      Integer place = places.get(Approval.termsIn(id));
+      return place == null ? id : waiting.get(place).id();
+    });
     List<ItemResult<Done>> results =
         client
             .approvals()

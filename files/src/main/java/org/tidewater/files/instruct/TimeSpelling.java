@@ -129,10 +129,10 @@ final class TimeSpelling {
         && !month.atDay(dayOfMonth).isAfter(last.plusDays(1));
   }
 
-  /** As the API spells it. It keeps +00:00, with which no deadline stands for a cut-off. */
+  /** As the API spells it. Only a Z that was written stays, since one can stand for a cut-off. */
   String parse(String text) {
     String spelt = DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(parseWithOffset(text));
-    return text.contains("+") ? spelt.replace("Z", "+00:00") : spelt;
+    return text.endsWith("Z") || text.endsWith("z") ? spelt : spelt.replace("Z", "+00:00");
   }
 
   private OffsetDateTime parseWithOffset(String text) {

@@ -12,7 +12,7 @@ public sealed interface Approving extends Command.Request {
 
   /** Approves or rejects what is waiting under this id. */
   record Decide(String id, boolean approves) implements Approving {
-    private static final Pattern ID = Pattern.compile("[0-9a-f]{32}");
+    private static final Pattern ID = Pattern.compile("[0-9a-f]{32}(-[1-9][0-9]{0,17})?");
 
     public Decide {
       if (!ID.matcher(id).matches()) {

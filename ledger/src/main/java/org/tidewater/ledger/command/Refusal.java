@@ -40,6 +40,8 @@ public enum Refusal {
   APPROVAL_LAPSED("this needs a second person, and nobody approved it within a day"),
   APPROVED_OUT_OF_TURN(
       "nothing changed: a move ahead of this one in its batch still waits; approve or reject that first"),
+  APPROVAL_WAS_REFUSED(
+      "an approval under this id was refused, so it now waits under a new id; list the approvals again"),
   RELEASE_UNAPPROVED("this instruction has not been approved, so it cannot be released"),
   OWN_PROPOSAL(
       "you or your client asked for this, so a person with another client must approve it"),

@@ -32,7 +32,7 @@ final class MutualMoves {
   private final Proposals proposals;
   private final Clerk clerk;
 
-  /** The ids of those that are approved, and still wait. */
+  /** The digests of those that are approved, and still wait. */
   private final Set<String> approved = new TreeSet<>();
 
   MutualMoves(Context context, Proposals proposals, Clerk clerk) {
@@ -42,13 +42,13 @@ final class MutualMoves {
   }
 
   boolean isApproved(Proposal one) {
-    return approved.contains(one.id());
+    return approved.contains(one.digest());
   }
 
   /** Keeps the approval of a move that is short, if waiting moves lead back to its account. */
   boolean keepApproval(Proposal one) {
     if (approved.size() < MOST && movesIn(Stream.of(one)).anyMatch(this::isInARing)) {
-      approved.add(one.id());
+      approved.add(one.digest());
     }
     return isApproved(one);
   }

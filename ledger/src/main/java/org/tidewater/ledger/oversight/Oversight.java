@@ -210,7 +210,7 @@ public final class Oversight {
         key != null && proposals.hasMove(key.client(), key.reference(), context.nowMillis());
     Proposal ahead = list.ahead();
     if (key != null && !waits && ahead != null) {
-      proposals.follow(ahead.id(), key);
+      proposals.follow(ahead.digest(), key);
     }
     return waits;
   }
@@ -275,14 +275,6 @@ public final class Oversight {
     Proposal stopping =
         proposals.stopping(control.client(), control.reference(), context.nowMillis());
     Instruction before = clerk.lookUpBriefly(control.client(), control.reference());
-    if (stopping != null
-        && isOpen(before)
-        && control instanceof Control.Hold hold
-        && !hold.held()) {
-      return stopping.state() == Proposal.State.REJECTED
-          ? REJECTED
-          : new Result.Refused(Refusal.RELEASE_UNAPPROVED, Field.NONE);
-    }
     Result result = clerk.carryOut(control, sender.grant());
     if (before != null
         && result instanceof Result.Accepted after
@@ -421,15 +413,17 @@ public final class Oversight {
       proposals.remove(proposal);
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     } else if (word.approves() && proposal.maker().isRevoked(credentials)) {
-      return new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE);
+      return refuseForNow(word, proposal, new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE));
     } else if (word.approves() && mutual.isOutOfTurn(proposal)) {
-      return new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE);
+      return refuseForNow(word, proposal, new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE));
+    } else if (word.approves() && !proposal.id().equals(word.id())) {
+      return new Result.Refused(Refusal.APPROVAL_WAS_REFUSED, Field.NONE);
     } else if (word.approves()
         && proposal.request() instanceof Command.Instruct move
         && doubts.concerns(proposal.madeMillis())
         && clerk.rehearseApproved(asListed(move)) instanceof Result.Refused refused
         && doubts.isInDoubt(move.order(), refused)) {
-      return approveShort(proposal, sender, refused);
+      return approveShort(proposal, sender, refused) ? Result.DONE : refuseForNow(word, proposal, refused);
     }
     record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);
@@ -449,14 +443,21 @@ public final class Oversight {
   }
 
   /** It goes on waiting, since what had funded it may be yet to come. */
-  private Result approveShort(Proposal move, Sender sender, Result.Refused refused) {
+  private boolean approveShort(Proposal move, Sender sender, Result.Refused refused) {
     boolean isRepeat = mutual.isApproved(move);
     if (refused.reason() != Refusal.INSUFFICIENT_BALANCE || !mutual.keepApproval(move)) {
-      return refused;
+      return false;
     }
     record(isRepeat ? null : Actions.of(sender, Verb.APPROVE, move));
     bookMutualMoves();
-    return Result.DONE;
+    return true;
+  }
+
+  private Result refuseForNow(Approving.Decide word, Proposal proposal, Result.Refused refused) {
+    if (proposal.id().equals(word.id())) {
+      proposals.put(proposal.afterRefusal());
+    }
+    return refused;
   }
 
   private void bookMutualMoves() {

@@ -18,7 +18,7 @@ import org.tidewater.protocol.wire.Sha256;
 /**
  * Something that one person has asked for, and another must approve.
  *
- * @param id a digest of what was asked, so an approval holds for nothing else
+ * @param id a digest of what was asked, so an approval holds for nothing else, and then the number of approvals that were refused, if any were
  * @param request what an approval carries out. A trade or a transfer is in the books already, on
  *     hold, and has here the {@link Command.Cancel} that a rejection carries out
  */
@@ -30,6 +30,8 @@ public record Proposal(
     long lapsesMillis,
     Proposal.State state,
     Proposal.Place place) {
+  private static final int DIGEST_BYTES = 16;
+
   /**
    * The moves of one list wait in one queue, and are approved in its order. Anything else is alone
    * in its queue. Nothing here counts another client's work.
@@ -69,7 +71,22 @@ public record Proposal(
   /** Sorts as proposals are listed: the oldest first, and a queue in its order. */
   public String cursor() {
     HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(madeMillis) + place.queue() + hex.toHexDigits(place.number()) + id;
+    return hex.toHexDigits(madeMillis) + place.queue() + hex.toHexDigits(place.number()) + digest();
+  }
+
+  /** The part of its id that never changes. */
+  String digest() {
+    return digestIn(id);
+  }
+
+  static String digestIn(String id) {
+    return id.substring(0, 2 * DIGEST_BYTES);
+  }
+
+  /** It goes on waiting, under an id that no copy of the refused approval has. */
+  Proposal afterRefusal() {
+    long refusals = id.equals(digest()) ? 0 : Long.parseLong(id.substring(digest().length() + 1));
+    return new Proposal(digest() + "-" + (refusals + 1), maker, request, madeMillis, lapsesMillis, state, place);
   }
 
   /**
@@ -85,7 +102,7 @@ public record Proposal(
   }
 
   boolean isAskedBy(Command.Request other) {
-    return (canBeAskedAgain(request) ? idOf(request) : id).equals(idOf(other));
+    return (canBeAskedAgain(request) ? idOf(request) : digest()).equals(idOf(other));
   }
 
   Proposal in(State next, long atMostUntilMillis) {
@@ -118,7 +135,7 @@ public record Proposal(
   }
 
   static String digestOf(ByteWriter out) {
-    return HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray()), 0, 16);
+    return HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray()), 0, DIGEST_BYTES);
   }
 
   void write(ByteWriter out) {
@@ -136,6 +153,6 @@ public record Proposal(
         in.readLong(),
         in.readLong(),
         in.readEnum(State.values()),
-        Place.first(id));
+        Place.first(digestIn(id)));
   }
 }

@@ -38,7 +38,7 @@ public final class Proposals {
   private static final int BYTES_EACH = 1_024;
   private static final int SWEPT_AT_ONCE = 4;
 
-  private final NavigableMap<String, Proposal> byId = new TreeMap<>();
+  private final NavigableMap<String, Proposal> byDigest = new TreeMap<>();
   private final NavigableSet<Proposal> byLapse =
       new TreeSet<>(Comparator.comparingLong(Proposal::lapsesMillis).thenComparing(Proposal::id));
   private final NavigableMap<Command.Cancel, Proposal> byInstruction =
@@ -51,7 +51,7 @@ public final class Proposals {
   private final NavigableSet<Proposal> approved = new TreeSet<>(byLapse.comparator());
 
   /**
-   * By a proposal's id, the last item behind it that did not wait. The next batch may name that.
+   * By a proposal's digest, the last item behind it that did not wait. The next batch may name that.
    */
   private final Map<String, Command.Cancel> followers = new TreeMap<>();
 
@@ -123,7 +123,7 @@ public final class Proposals {
 
   @Nullable Proposal followedBy(ClientId client, Reference reference) {
     String id = followed.get(new Command.Cancel(client, reference));
-    return id == null ? null : byId.get(id);
+    return id == null ? null : byDigest.get(id);
   }
 
   Proposal.Place endOf(String queue) {
@@ -136,7 +136,7 @@ public final class Proposals {
     return switch (request) {
       case Command.Instruct sent -> move(sent.client(), sent.reference());
       case Command.Invalid item -> move(item.client(), item.reference());
-      case Access.Issue _ -> byId.get(Proposal.idOf(request));
+      case Access.Issue _ -> byDigest.get(Proposal.idOf(request));
       case Carding.Add _, Approving.SetRule _ -> waitingByRequest.get(Proposal.idOf(request));
       default -> null;
     };
@@ -152,17 +152,17 @@ public final class Proposals {
     if (Proposal.canBeAskedAgain(request)) {
       do {
         id = Proposal.digestOf(new ByteWriter().writeString(id).writeLong(nowMillis));
-      } while (byId.containsKey(id));
+      } while (byDigest.containsKey(id));
     }
     return id;
   }
 
   @Nullable Proposal find(String id, long nowMillis) {
-    return unlapsed(byId.get(id), nowMillis);
+    return unlapsed(byDigest.get(Proposal.digestIn(id)), nowMillis);
   }
 
   /** The one that keeps this instruction on hold, if any does. */
-  @Nullable Proposal stopping(ClientId client, Reference reference, long nowMillis) {
+  public @Nullable Proposal stopping(ClientId client, Reference reference, long nowMillis) {
     return byInstruction.isEmpty()
         ? null
         : unlapsed(byInstruction.get(new Command.Cancel(client, reference)), nowMillis);
@@ -198,17 +198,17 @@ public final class Proposals {
   /** One that was approved gives up its place. */
   boolean makeRoom(boolean forInstruction) {
     int limit = LIMIT + (forInstruction ? 0 : KEPT_FOR_OPERATORS);
-    if (byId.size() >= limit && !approved.isEmpty()) {
+    if (byDigest.size() >= limit && !approved.isEmpty()) {
       remove(approved.first());
       return true;
     }
-    return byId.size() < limit;
+    return byDigest.size() < limit;
   }
 
   void put(Proposal proposal) {
-    Command.Cancel follower = followers.get(proposal.id());
-    remove(byId.get(proposal.id()));
-    follow(proposal.id(), follower);
+    Command.Cancel follower = followers.get(proposal.digest());
+    remove(byDigest.get(proposal.digest()));
+    follow(proposal.digest(), follower);
     if (proposal.state() == Proposal.State.APPROVED) {
       approved.add(proposal);
     } else if (proposal.request() instanceof Command.Cancel instruction) {
@@ -226,14 +226,14 @@ public final class Proposals {
         waitingByRequest.put(Proposal.idOf(proposal.request()), proposal);
       }
     }
-    byId.put(proposal.id(), proposal);
+    byDigest.put(proposal.digest(), proposal);
     byLapse.add(proposal);
   }
 
   void remove(@Nullable Proposal proposal) {
     if (proposal != null) {
-      byId.remove(proposal.id());
-      follow(proposal.id(), null);
+      byDigest.remove(proposal.digest());
+      follow(proposal.digest(), null);
       byLapse.remove(proposal);
       approved.remove(proposal);
       waitingByCursor.remove(proposal.cursor());
@@ -269,7 +269,7 @@ public final class Proposals {
   }
 
   public long heapBytes() {
-    return (long) BYTES_EACH * byId.size();
+    return (long) BYTES_EACH * byDigest.size();
   }
 
   public List<Section> sections() {
@@ -294,19 +294,19 @@ public final class Proposals {
   }
 
   private Frozen freezePlaces() {
-    List<Proposal> all = List.copyOf(byId.values());
+    List<Proposal> all = List.copyOf(byDigest.values());
     return out ->
         out.writeList(
             all.stream().filter(one -> one.place().number() > 0).toList(),
             (one, _) ->
-                out.writeString(one.id())
+                out.writeString(one.digest())
                     .writeString(one.place().queue())
                     .writeInt(one.place().number()));
   }
 
   private void restorePlaces(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      Proposal queued = byId.get(in.readString());
+      Proposal queued = byDigest.get(in.readString());
       if (queued == null) {
         throw new MalformedException("a queue holds a move that is not proposed");
       }
@@ -315,7 +315,7 @@ public final class Proposals {
   }
 
   private Frozen freeze() {
-    List<Proposal> all = List.copyOf(byId.values());
+    List<Proposal> all = List.copyOf(byDigest.values());
     return Frozen.inOrder(
         Frozen.copyOf(rule::write),
         Frozen.copyOf(revision::write),

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.oversight.Proposal;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
@@ -32,10 +33,15 @@ record Controls(
     PartyRow row = parties.table().find(request.client(), request.reference());
     if (row != null) {
       Party party = parties.party(row);
+      Proposal stopping = proposals.stopping(row.client(), row.reference(), context.nowMillis());
       Result result =
           switch (request) {
             case Command.Cancel _ -> lostWork.cancel(row, sender);
             case Control.Prioritise change -> party.prioritise(change);
+            case Control.Hold change when !change.held() && stopping != null ->
+                new Result.Refused(
+                    stopping.state() == Proposal.State.REJECTED ? Refusal.NOT_APPROVED : Refusal.RELEASE_UNAPPROVED,
+                    Field.NONE);
             case Control.Hold change
                 when row.quarantine().stops()
                     && row.hold().isLaterThanLossOf(change.revision()) -> {
@@ -46,7 +52,10 @@ record Controls(
                 LostWork.HALF_FOUND;
             case Control.Hold change -> party.changeHold(change, sender);
           };
-      if (result instanceof Result.Refused) {
+      if (result instanceof Result.Refused refused) {
+        if (request instanceof Control.Hold release && mayPassUnderItsRevision(refused.reason())) {
+          row.setHold(row.hold().afterRefusalOf(release));
+        }
         refusals.note(request);
         return result;
       }
@@ -58,6 +67,13 @@ record Controls(
     }
     refusals.note(request);
     return new Result.Accepted(state, false);
+  }
+
+  /** These reasons can go with no change to the hold, and a late copy would then release it. */
+  private static boolean mayPassUnderItsRevision(Refusal reason) {
+    return reason == Refusal.RELEASE_UNAPPROVED
+        || reason == Refusal.COUNTERPARTY_REVOKED
+        || reason == Refusal.HALF_FOUND;
   }
 
   /** For an approval. No copy of that can come as a release, so the reference stays free. */

@@ -68,6 +68,13 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return change.held() ? heldBy(sender) : doubtedBy(sender);
   }
 
+  /** It is counted, as it is when it is sent again after a loss, so no copy of it fits. */
+  HoldState afterRefusalOf(Control.Hold release) {
+    return release.revision().number() % LEAP == changes()
+        ? new HoldState(placedBy, revision.next(), cause)
+        : this;
+  }
+
   long changes() {
     return revision.number() % LEAP;
   }

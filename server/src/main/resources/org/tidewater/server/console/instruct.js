@@ -20,11 +20,10 @@ export function offerInstructForm(session) {
   const form = dialog.querySelector('form');
   // The reference changes only after an answer, so sending the form again after a time-out cannot trade twice.
   let drawn;
-  // The business day is kept with the reference, so that sending the form again after a cut-off is still a repeat.
-  let today;
+  // A reference that is in doubt keeps its business day, so that sending it again after a cut-off is still a repeat.
+  const days = new Map();
   const startAfresh = () => {
     form.reset();
-    today = undefined;
     drawn = `web-${day(Date.now()).replaceAll('-', '')}-${crypto.randomUUID().slice(0, 8)}`;
     Object.assign(form.elements.reference, { value: drawn, readOnly: false });
     form.elements.settlement_date.type = 'date';
@@ -48,10 +47,10 @@ export function offerInstructForm(session) {
   ]);
   onSubmit(form, async (typed) => {
     const needsDate = !typed.settlement_date && !typed.deadline && !typed.ticket;
-    today ??= needsDate ? (await beforeSending(session.ledger.get('calendar'))).business_day : undefined;
-    const terms = request(needsDate ? { ...typed, settlement_date: today } : typed, await beforeSending(listedDecimals(session.ledger, typed)));
-    const { reference } = terms;
+    const reference = typed.reference.trim();
     const resent = doubts.has(reference);
+    if (needsDate && !(resent && days.has(reference))) days.set(reference, (await beforeSending(session.ledger.get('calendar'))).business_day);
+    const terms = request(needsDate ? { ...typed, settlement_date: days.get(reference) } : typed, await beforeSending(listedDecimals(session.ledger, typed)));
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
     const ours = resent || terms.amendment || reference === drawn || await isUnused(session.ledger, reference);
     const { created, status } = await doubts.during(reference, async () => session.ledger.post('instructions', await session.ledger.newTry(), terms))
