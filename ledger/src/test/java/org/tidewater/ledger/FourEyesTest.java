@@ -521,7 +521,8 @@ class FourEyesTest {
 
   @Test
   void noCopyOfAnApprovalThatCameOutOfTurnActsInItsTurn() {
-    Command.Instruct first = new Command.Instruct(DESK, new Reference("first"), move().order(), null);
+    Command.Instruct first =
+        new Command.Instruct(DESK, new Reference("first"), move().order(), null);
     sendInOrder(null, List.of(first, move()));
     List<Proposal> listed = books().proposals().waiting("", books().nowMillis()).toList();
     Approving.Decide early = new Approving.Decide(listed.getLast().id(), true);

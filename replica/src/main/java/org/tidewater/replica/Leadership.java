@@ -201,6 +201,10 @@ final class Leadership {
     return entries;
   }
 
+  boolean isSilent(LedgerName neighbour) {
+    return links.isSilent(neighbour);
+  }
+
   Hearing hearing() {
     return hearing;
   }

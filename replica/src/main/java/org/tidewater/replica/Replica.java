@@ -153,6 +153,9 @@ public interface Replica {
   /** At the leader of a rebuild: the neighbours whose journals do not reach back to its books. */
   List<LedgerName> tooLateFor();
 
+  /** At the leader: whether this neighbour has said nothing since it began to lead. */
+  boolean isSilent(LedgerName neighbour);
+
   KeeperStatus keeper();
 
   /**

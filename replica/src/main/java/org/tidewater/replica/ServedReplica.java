@@ -215,6 +215,12 @@ final class ServedReplica implements Replica, Shipper.Owner {
   }
 
   @Override
+  public boolean isSilent(LedgerName neighbour) {
+    Leadership leadership = hosted.lastLeadership();
+    return leadership != null && leadership.isSilent(neighbour);
+  }
+
+  @Override
   public KeeperStatus keeper() {
     KeeperStatus starting = member.admission().comebackStatus();
     if (starting != null) {

@@ -74,6 +74,7 @@ public record Condition(
    *     neighbour is restored or frozen too, and otherwise absent
    * @param keepsTooLittle true at the leader of a rebuild, if this neighbour's postings do not go
    *     back to its books
+   * @param silent true at the leader, if this neighbour has said nothing since it began to lead
    */
   public record LinkCondition(
       String neighbour,
@@ -86,7 +87,8 @@ public record Condition(
       @Nullable Gap gap,
       @Nullable Boolean excused,
       @Nullable Boolean unwitnessed,
-      @Nullable Boolean keepsTooLittle) {}
+      @Nullable Boolean keepsTooLittle,
+      @Nullable Boolean silent) {}
 
   /** At least how many messages this ledger has forgotten that it sent, and that it received. */
   public record Gap(long sent, long received) {

@@ -119,6 +119,11 @@ public final class RecoverCommand extends OperatorCommand {
         say("Going on with the recovery that was begun earlier.");
       } else if (hosts.isEmpty() && !evenIfRunning && isHalted()) {
         say("The replicas are running, and wait for an operator. They keep their places.");
+      } else if (!cards.isEmpty()
+          && !evenIfRunning
+          && askReplicas().leader().isPresent()
+          && areInPlace()) {
+        say("The replicas are running, so they keep their places, and only get the cards.");
       } else {
         replaceAll(keyring, keys);
         WholeFile.save(underWay, names());
@@ -129,7 +134,14 @@ public final class RecoverCommand extends OperatorCommand {
       startOrExplain();
     }
     try (LocalNetwork network = LocalNetwork.open(folder().path())) {
-      new RecoveryWatch(network, processes(), former, accepted, rebuilds, this::say)
+      new RecoveryWatch(
+              network,
+              processes(),
+              former,
+              accepted,
+              rebuilds,
+              !hosts.isEmpty() || !neighbourCards.isEmpty(),
+              this::say)
           .await(Duration.ofSeconds(waitSeconds));
     }
     Files.deleteIfExists(underWay);
@@ -149,9 +161,11 @@ public final class RecoverCommand extends OperatorCommand {
    * none answers, they may have served since and been lost in their turn.
    */
   private boolean isUnderWay(Path marker) throws IOException {
-    if (!Files.exists(marker)
-        || !Files.readString(marker).equals(names())
-        || askReplicas().answers().isEmpty()) {
+    return Files.exists(marker) && Files.readString(marker).equals(names()) && areInPlace();
+  }
+
+  private boolean areInPlace() throws IOException {
+    if (askReplicas().answers().isEmpty()) {
       return false;
     }
     for (ProcessPlan process : processes()) {
@@ -294,9 +308,15 @@ public final class RecoverCommand extends OperatorCommand {
     for (ProcessPlan process : processes()) {
       Address api = process.loops().getLast().api();
       if (MachineProcesses.isListening(api)) {
-        continue;
-      }
-      if (api.isOfThisMachine()) {
+        if (!neighbourCards.isEmpty() && !api.isOfThisMachine()) {
+          say(
+              "Copy "
+                  + folder().node(process).resolve(Cards.GIVEN)
+                  + " to that folder on "
+                  + process.machine()
+                  + ".");
+        }
+      } else if (api.isOfThisMachine()) {
         local.add(process);
       } else {
         say("Copy " + folder().node(process) + " to " + process.machine() + ", and run there:");

@@ -2,6 +2,7 @@ package org.tidewater.cli.membership;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Condition.LinkCondition;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.cli.layout.FormerKeepers;
@@ -55,9 +57,10 @@ final class RecoveryWatch {
   private final FormerKeepers former;
   private final boolean lossAccepted;
   private final boolean rebuilds;
+  private final boolean hasMoved;
   private final Map<LedgerName, RebuildWatch> watches = new HashMap<>();
   private final Map<LedgerName, String> rebuilt = new HashMap<>();
-  private final Map<LedgerName, String> drainNotes = new HashMap<>();
+  private final Map<LedgerName, String> notes = new HashMap<>();
   private final Consumer<String> say;
   private final Set<LedgerName> unproved = new HashSet<>();
   private Instant lastUnstuck = Instant.now();
@@ -68,8 +71,10 @@ final class RecoveryWatch {
       FormerKeepers former,
       boolean lossAccepted,
       boolean rebuilds,
+      boolean hasMoved,
       Consumer<String> say) {
     this.rebuilds = rebuilds;
+    this.hasMoved = hasMoved;
     this.network = network;
     this.processes = processes;
     this.former = former;
@@ -105,7 +110,7 @@ final class RecoveryWatch {
                           + " is serving, and no neighbour has a message that it lacks. Now follow 'After a loss' in "
                           + RUNBOOK
                       : ledger + " is serving, with nothing lost.")
-              + drainNotes.get(ledger));
+              + notes.get(ledger));
     }
   }
 
@@ -236,7 +241,19 @@ final class RecoveryWatch {
       return Optional.of(ledger + " is " + cover.describe());
     }
     Condition fresh = leader.freshCondition().join();
-    drainNotes.put(ledger, RebuildWatch.drainNote(fresh));
+    // If both ends of a link have moved, each dials the other's old addresses for ever.
+    List<LinkCondition> silent =
+        now.links().stream().filter(link -> hasMoved && link.silent() != null).toList();
+    String unheard =
+        "%s has not heard from %s. If one has moved too, run this again with --neighbour-card and its operator's card"
+            .formatted(
+                ledger, silent.stream().map(LinkCondition::neighbour).collect(joining(", ")));
+    if (silent.stream().anyMatch(link -> link.suspended() == null)) {
+      return Optional.of(unheard); // A parent. A child may be lost too, and be recovered next.
+    }
+    notes.put(
+        ledger,
+        RebuildWatch.drainNote(fresh) + (silent.isEmpty() ? "" : " So far, " + unheard + "."));
     if (fresh.alarms().containsKey("rebuilt")) {
       rebuilt.put(ledger, RebuildWatch.summary(now.ledger(), leader.suspense(null).join()));
     }

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,28 @@ class ConsoleDoubtTest extends ConsoleFixture {
 
     browser.sees("#instruct .problem", "Securities account");
     assertThat(browser.text("#instruct")).doesNotContain("may still take effect");
+  }
+
+  @Test
+  void aRefusedPressLeavesNoBusinessDayBehind() {
+    desk("dated");
+    startInstruction("Sell", "after-the-cut-off", "dated/absent");
+    browser.driver.executeScript(
+        "arguments[0].value = ''", browser.find("#instruct [name=deadline]"));
+    LocalDate closed = LocalDate.now(ZoneOffset.UTC).plusDays(2);
+    intercept(
+        "/calendar",
+        "new Response(JSON.stringify({...await (await send()).json(), business_day: window.day}))",
+        1_000);
+    browser.driver.executeScript("window.day = arguments[0]", closed.toString());
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct .problem", "Securities account");
+
+    browser.driver.executeScript("window.day = arguments[0]", closed.plusDays(1).toString());
+    browser.fill("#instruct", "securities_account", "dated/main");
+    browser.click("#instruct", "Instruct");
+
+    browser.sees("#detail", "after-the-cut-off", closed.plusDays(1).toString());
   }
 
   @Test

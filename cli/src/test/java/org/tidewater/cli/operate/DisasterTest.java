@@ -107,6 +107,17 @@ class DisasterTest {
   }
 
   @Test
+  void aRecoveredLedgerTakesANeighboursCardAndKeepsItsReplicas() throws IOException {
+    wipe(ALDER);
+    live.succeed("recover --ledger alder");
+    Path card = live.network().folder().authorities().resolve("harbor-custody.card.json");
+
+    assertThat(live.succeed("recover --ledger alder", "--neighbour-card", card.toString()))
+        .contains("only get the cards", "with nothing lost")
+        .doesNotContain("shuts the old machines out");
+  }
+
+  @Test
   void theCashRootComesBackOnTheOperatorsWord() throws IOException {
     wipe(CASH_ROOT);
     assertThat(live.fail("recover --ledger " + CASH_ROOT)).contains("--accept-local-loss");

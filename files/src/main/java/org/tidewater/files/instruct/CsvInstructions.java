@@ -60,7 +60,7 @@ final class CsvInstructions {
   private final List<Stated> stated = new ArrayList<>();
 
   /** By reference, whom each block's first row names. */
-  private final Map<String, Map<Column, String>> partiesOfBlocks = new HashMap<>();
+  private final Map<String, InstructionDraft.Names> partiesOfBlocks = new HashMap<>();
 
   private int largestScale;
   private int mostDecimals;
@@ -191,7 +191,7 @@ final class CsvInstructions {
           cells -> draft(layout, number, cells, numbers::anyReading).finish(rules),
           draft);
       if (draft.isInBlock()) {
-        partiesOfBlocks.putIfAbsent(layout.text(row, Column.REFERENCE), draft.parties());
+        partiesOfBlocks.putIfAbsent(layout.text(row, Column.REFERENCE), draft.names());
       }
       action.accept(draft);
     };
@@ -227,10 +227,9 @@ final class CsvInstructions {
     }
     draft.counts(layout.statesUnits(row), layout.statesFaceAmount(row));
     draft.alsoCallsCounterparty(layout.otherNames(row), layout.firmNames(row));
-    if (draft.isInBlock()) {
-      partiesOfBlocks
-          .getOrDefault(layout.text(row, Column.REFERENCE), Map.of())
-          .forEach(draft::setIfAbsent);
+    InstructionDraft.Names first = partiesOfBlocks.get(layout.text(row, Column.REFERENCE));
+    if (draft.isInBlock() && first != null) {
+      draft.inherit(first);
     }
     // Or the sales that happen to lack an id would get tickets, among others that match.
     if (layout.has(Column.COMMON_ID) && draft.get(Column.COUNTERPARTY) != null) {

@@ -136,15 +136,20 @@ final class InstructionDraft {
     return Boolean.parseBoolean(get(Column.BLOCK));
   }
 
-  /** The names that it gives. */
-  Map<Column, String> parties() {
-    Map<Column, String> names = new EnumMap<>(values);
-    names.keySet().retainAll(Set.of(Column.PARTY, Column.COUNTERPARTY));
-    return Map.copyOf(names);
+  /** Every name that a row gives the two parties. */
+  record Names(Map<Column, String> chief, List<String> others, List<String> ofFirms) {}
+
+  Names names() {
+    Map<Column, String> chief = new EnumMap<>(values);
+    chief.keySet().retainAll(Set.of(Column.PARTY, Column.COUNTERPARTY));
+    return new Names(Map.copyOf(chief), otherNames, firmNames);
   }
 
-  void setIfAbsent(Column column, String text) {
-    values.putIfAbsent(column, text);
+  void inherit(Names first) {
+    if (!has(Column.COUNTERPARTY)) {
+      alsoCallsCounterparty(first.others(), first.ofFirms());
+    }
+    first.chief().forEach(values::putIfAbsent);
   }
 
   /** For what is a term of a trade by name, and only describes a trade by ticket. */

@@ -129,10 +129,15 @@ final class TimeSpelling {
         && !month.atDay(dayOfMonth).isAfter(last.plusDays(1));
   }
 
-  /** As the API spells it. Only a Z that was written stays, since one can stand for a cut-off. */
+  /**
+   * As the API spells it. A day's last second has a Z only if it was written so, since that can
+   * stand for a cut-off.
+   */
   String parse(String text) {
     String spelt = DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(parseWithOffset(text));
-    return text.endsWith("Z") || text.endsWith("z") ? spelt : spelt.replace("Z", "+00:00");
+    return text.endsWith("Z") || text.endsWith("z")
+        ? spelt
+        : spelt.replace("T23:59:59Z", "T23:59:59+00:00");
   }
 
   private OffsetDateTime parseWithOffset(String text) {

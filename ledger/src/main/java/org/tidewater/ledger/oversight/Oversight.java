@@ -415,7 +415,8 @@ public final class Oversight {
     } else if (word.approves() && proposal.maker().isRevoked(credentials)) {
       return refuseForNow(word, proposal, new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE));
     } else if (word.approves() && mutual.isOutOfTurn(proposal)) {
-      return refuseForNow(word, proposal, new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE));
+      return refuseForNow(
+          word, proposal, new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE));
     } else if (word.approves() && !proposal.id().equals(word.id())) {
       return new Result.Refused(Refusal.APPROVAL_WAS_REFUSED, Field.NONE);
     } else if (word.approves()
@@ -423,7 +424,9 @@ public final class Oversight {
         && doubts.concerns(proposal.madeMillis())
         && clerk.rehearseApproved(asListed(move)) instanceof Result.Refused refused
         && doubts.isInDoubt(move.order(), refused)) {
-      return approveShort(proposal, sender, refused) ? Result.DONE : refuseForNow(word, proposal, refused);
+      return approveShort(proposal, sender, refused)
+          ? Result.DONE
+          : refuseForNow(word, proposal, refused);
     }
     record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);

@@ -18,7 +18,8 @@ import org.tidewater.protocol.wire.Sha256;
 /**
  * Something that one person has asked for, and another must approve.
  *
- * @param id a digest of what was asked, so an approval holds for nothing else, and then the number of approvals that were refused, if any were
+ * @param id a digest of what was asked, so an approval holds for nothing else, and then the number
+ *     of approvals that were refused, if any were
  * @param request what an approval carries out. A trade or a transfer is in the books already, on
  *     hold, and has here the {@link Command.Cancel} that a rejection carries out
  */
@@ -86,7 +87,8 @@ public record Proposal(
   /** It goes on waiting, under an id that no copy of the refused approval has. */
   Proposal afterRefusal() {
     long refusals = id.equals(digest()) ? 0 : Long.parseLong(id.substring(digest().length() + 1));
-    return new Proposal(digest() + "-" + (refusals + 1), maker, request, madeMillis, lapsesMillis, state, place);
+    return new Proposal(
+        digest() + "-" + (refusals + 1), maker, request, madeMillis, lapsesMillis, state, place);
   }
 
   /**

@@ -51,7 +51,8 @@ public final class Proposals {
   private final NavigableSet<Proposal> approved = new TreeSet<>(byLapse.comparator());
 
   /**
-   * By a proposal's digest, the last item behind it that did not wait. The next batch may name that.
+   * By a proposal's digest, the last item behind it that did not wait. The next batch may name
+   * that.
    */
   private final Map<String, Command.Cancel> followers = new TreeMap<>();
 

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.oversight.Proposal;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
@@ -13,6 +12,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.oversight.Proposals;
 
 /** Cancels, holds, releases and changes of priority. */
@@ -40,7 +40,9 @@ record Controls(
             case Control.Prioritise change -> party.prioritise(change);
             case Control.Hold change when !change.held() && stopping != null ->
                 new Result.Refused(
-                    stopping.state() == Proposal.State.REJECTED ? Refusal.NOT_APPROVED : Refusal.RELEASE_UNAPPROVED,
+                    stopping.state() == Proposal.State.REJECTED
+                        ? Refusal.NOT_APPROVED
+                        : Refusal.RELEASE_UNAPPROVED,
                     Field.NONE);
             case Control.Hold change
                 when row.quarantine().stops()

@@ -169,6 +169,11 @@ public final class LinkEnd {
     }
   }
 
+  /** Whether the neighbour has said nothing to this leader. */
+  public boolean isSilent() {
+    return leader == Vote.NOBODY;
+  }
+
   public void reply(int replica, LinkFrame frame) {
     paths.send(replica, frame);
   }

@@ -65,6 +65,11 @@ public final class LinkEnds {
     return end;
   }
 
+  public boolean isSilent(LedgerName neighbour) {
+    LinkEnd end = byNeighbour.get(neighbour);
+    return end == null || end.isSilent();
+  }
+
   /** Has the next step visit that end. */
   void stir(int number) {
     stepMillis[number] = 0;

@@ -88,7 +88,8 @@ public final class Conditions {
         gap(ledger, neighbour),
         ledger.recovery().isExcused(neighbour) ? true : null,
         ledger.recovery().isUnwitnessed(neighbour) ? true : null,
-        replica.tooLateFor().contains(neighbour) ? true : null);
+        replica.tooLateFor().contains(neighbour) ? true : null,
+        replica.isSilent(neighbour) ? true : null);
   }
 
   private static Condition.@Nullable Gap gap(LedgerReader ledger, LedgerName neighbour) {

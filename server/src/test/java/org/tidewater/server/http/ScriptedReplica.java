@@ -359,6 +359,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public boolean isSilent(LedgerName neighbour) {
+    return false;
+  }
+
+  @Override
   public KeeperStatus keeper() {
     return KeeperStatus.NONE;
   }

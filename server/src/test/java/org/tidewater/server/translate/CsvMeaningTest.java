@@ -44,6 +44,21 @@ class CsvMeaningTest {
     assertThat(only(HEADER + "," + title, A + "," + cell)).containsEntry(key, value);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2031-03-20 23:59:59",
+    "20-Mar-2031 11:59:59 PM",
+    "2031-03-20 23:59:59 GMT",
+    "2031-03-20T23:59:59-00:00"
+  })
+  void keepsADeadlineAtTheEndOfItsDate(String cell) {
+    assertThat(
+            only(
+                HEADER + ",settlement_date",
+                A.replace("2031-03-20T17:00:00Z", cell) + ",2031-03-20"))
+        .containsEntry("deadline", "2031-03-20T23:59:59+00:00");
+  }
+
   @Test
   void readsAHeaderOfSynonymsWithNoDeadline() {
     assertThat(

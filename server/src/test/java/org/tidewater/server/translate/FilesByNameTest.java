@@ -156,6 +156,28 @@ class FilesByNameTest {
   }
 
   @Test
+  void aBlocksLaterRowsTakeTheNameAndTheBicOfItsFirst() {
+    Directory cards = new Directory(1, 1, List.of(entry("birch", "BRCHGB2L")));
+    FileRules rules =
+        new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards);
+    String rows =
+        SALE.replace("Birch", "Birch Capital Ltd")
+            + ",BRCHGB2L,X,y\n"
+            + SALE.replace("f/a,Birch", "f/b,")
+            + ",,X,y";
+    byte[] file =
+        csv(
+                HEADER.replace("Counterparty", "Counterparty Name")
+                    + ",Counterparty BIC,common_id,block",
+                rows)
+            .getBytes(UTF_8);
+
+    assertThat(InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1))
+        .map(row -> row.instruction().counterparty() + " " + row.instruction().quantity())
+        .containsExactly("BRCHGB2L 20");
+  }
+
+  @Test
   void aSellersMarkSelectsIt() {
     assertThat(read(MESSAGE.replace("NOTES", "ALLEGEMENT/15"), false))
         .containsEntry("allegement", "15")
