@@ -1,4 +1,6 @@
 package org.tidewater.ledger.pair;
+import java.util.Optional;
+import org.tidewater.protocol.value.Card;
 
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +57,11 @@ public final class Counterparty extends Row {
   /** Its name, and the BICs and LEI on its newest card that is trusted. */
   public List<PartyName> names() {
     return isLive() ? contact().keys.cards().getLast().names() : List.of(name());
+  }
+
+  /** As {@link Card#ledger}. */
+  public Optional<PartyName> ledger() {
+    return isLive() ? contact().keys.cards().getLast().ledger() : Optional.of(name());
   }
 
   /** Whether it has a card that is not revoked. */

@@ -118,7 +118,7 @@ public final class CounterpartyEndpoints {
       SideJob.pause(BETWEEN_LOOKS_MILLIS);
       institution = job.read(LedgerReader::directory).institution();
     }
-    return CardViews.view(institution == null ? card : card.within(institution));
+    return CardViews.view(institution == null ? card : card.within(institution, caller.replica().name().value()));
   }
 
   private boolean isFund() {
