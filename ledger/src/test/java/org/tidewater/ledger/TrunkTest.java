@@ -186,7 +186,7 @@ class TrunkTest {
     net.pass(1_000);
 
     assertThat(net.hops.stream().filter(hop -> hop.toString().equals("cust1>alpha Note")).count())
-        .isLessThan(1_100);
+        .isLessThan(20);
     assertThat(ours.getFirst().heard).containsExactly("beta 0");
     net.release();
     net.pass(4_000);

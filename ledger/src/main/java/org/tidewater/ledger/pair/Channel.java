@@ -136,11 +136,32 @@ final class Channel implements Conduit {
     }
     unsent.add(body);
     post.queuedBodies++;
+    offer();
+    return true;
+  }
+
+  /** It has one more body to send. */
+  void offer() {
     if (stock.isEmpty() && granted.isEmpty()) {
       errand = Errand.CALL;
     }
     advance();
-    return true;
+  }
+
+  /** A parcel's place is fixed only once it is next, so a quiet pair waits behind no flood. */
+  private void takeParcel() {
+    ParcelQueue queue = unsent.isEmpty() ? post.waiting.get(counterparty.number()) : null;
+    if (queue != null && sent.size() < MOST_QUEUED) {
+      unsent.add(queue.remove().toBody());
+      if (queue.size() == 0) {
+        post.waiting.remove(counterparty.number());
+      }
+    }
+  }
+
+  private int backlog() {
+    ParcelQueue queue = post.waiting.get(counterparty.number());
+    return unsent.size() + (queue == null ? 0 : queue.size());
   }
 
   /**
@@ -291,6 +312,7 @@ final class Channel implements Conduit {
       return;
     }
     long nowMillis = post.context.nowMillis();
+    takeParcel();
     boolean isWaiting = (mustReach || queued() > 0) && !(wantsCall() && isBarred());
     if (!isWaiting) {
       failures = 0;
@@ -407,6 +429,7 @@ final class Channel implements Conduit {
       case BODY -> {
         write(Letter.Kind.BODY, boxesFor(note), unsent.element());
         sent.add(unsent.remove());
+        takeParcel();
       }
       case GRANT -> write(Letter.Kind.GRANT, boxesFor(note), NO_BODY);
     }
@@ -454,7 +477,7 @@ final class Channel implements Conduit {
     }
     epoch = epoch == 0 ? drawEpoch() : epoch;
     answerMillis = Timers.NEVER;
-    int backlog = unsent.size() - (kind == Letter.Kind.BODY ? 1 : 0);
+    int backlog = backlog() - (kind == Letter.Kind.BODY ? 1 : 0);
     post.text.clear();
     new Letter(
             kind,

@@ -57,6 +57,9 @@ final class Post {
   /** One for each channel, by its counterparty's number. */
   final Timers timers = new Timers();
 
+  /** By its number, for each trunk that has parcels which wait for a box. */
+  final Map<Integer, ParcelQueue> waiting = new TreeMap<>();
+
   Counterparties.@Nullable Listener listener;
 
   /** In all channels, for the reckoning of memory. */
