@@ -276,6 +276,37 @@ class TrunkTest {
     assertThat(allegedAt("alpha")).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void pairsThatKeepTheirOldCardsShareATrunkOnceBothSidesAreUpgraded(boolean oursFirst, boolean hadSpoken) {
+    net = TestNetwork.ofTheFirstLevel();
+    List<String> funds = List.of("fund1", "fund2");
+    for (String fund : funds) {
+      Cards.exchange(net, fund, "beta");
+      if (hadSpoken) {
+        net.instruct("beta", saleTo(fund));
+      }
+    }
+    Cards.withInstitutionKeys(net).pass(3_000);
+    List<Message> oldBoxes = net.hops.stream().map(Hop::message).toList();
+    String[][] sides = {{"alpha", "fund1", "fund2"}, {"beta"}};
+    for (int side : oursFirst ? List.of(0, 1) : List.of(1, 0)) {
+      net.upgrade(Rules.UNSTAMPED, sides[side]);
+      net.pass(8_000);
+    }
+    net.hops.clear();
+
+    funds.forEach(fund -> net.instruct("beta", saleTo(fund)));
+    net.pass(3_000);
+
+    assertThat(funds).allMatch(fund -> allegedAt(fund) == (hadSpoken ? 2 : 1));
+    assertThat(boxesWrittenTo()).isNotEmpty().noneMatch(oldBoxes::contains);
+    assertThat(net.hops.stream().map(Hop::toString))
+        .contains("alpha>fund1 Parcel", "alpha>fund2 Parcel")
+        .doesNotContain("alpha>fund1 Note", "alpha>fund2 Note");
+    net.assertEverythingEnds();
+  }
+
   @Test
   void aNewFundOfAnOldInstitutionOpensNoDoor() {
     net = Cards.withInstitutionKeys(TestNetwork.ofTheFirstLevel());

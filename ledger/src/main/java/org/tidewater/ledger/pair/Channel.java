@@ -1,4 +1,5 @@
 package org.tidewater.ledger.pair;
+import org.tidewater.protocol.value.CardKey;
 
 import static org.tidewater.ledger.pair.Letter.NO_BODY;
 
@@ -364,6 +365,14 @@ final class Channel implements Conduit {
     }
   }
 
+  /** Writes once, and asks for an answer, so that each side hears the other's institution. */
+  void introduce() {
+    if (errand == Errand.NONE && !isCalling) {
+      errand = stock.isEmpty() ? Errand.CALL : Errand.ASK;
+      wakeAt(Math.min(wakeMillis, post.within(SOON_MILLIS + IDLE_CALL_MILLIS * post.contacts.size()) + FIRST_CALL_MILLIS));
+    }
+  }
+
   private void wakeAt(long millis) {
     wakeMillis = millis;
     post.timers.set(counterparty.number(), millis, counterparty.number());
@@ -474,6 +483,10 @@ final class Channel implements Conduit {
       Address box = post.spare.take(post.labels + counterparty.number());
       granted.add(box);
       boxes[i] = box.bits();
+    }
+    CardKey own = kind == Letter.Kind.BODY || post.circuits == null ? null : post.circuits.keyToTell();
+    if (own != null && boxes.length <= Letter.boxesBeside(Letter.bodyOf(own))) {
+      body = Letter.bodyOf(own);
     }
     epoch = epoch == 0 ? drawEpoch() : epoch;
     answerMillis = Timers.NEVER;

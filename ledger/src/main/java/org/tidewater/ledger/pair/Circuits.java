@@ -1,4 +1,5 @@
 package org.tidewater.ledger.pair;
+import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,9 @@ import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * Decides which counterparties are reached by a {@link Circuit}. That takes a card with an
- * institution's key on both sides. A ledger that may have given out its own without one keeps the
- * pair's own channel, until a parcel shows that the other side has a circuit too.
+ * Decides which counterparties are reached by a {@link Circuit}. For that each side needs the
+ * other's institution's key. A ledger that may have given out its card without one keeps the pair's
+ * own channel and tells the key there, until a parcel shows that the other side has a circuit too.
  */
 final class Circuits implements Switchboard.Owner {
   private final Post post;
@@ -39,10 +40,33 @@ final class Circuits implements Switchboard.Owner {
     this.oldestGeneration = oldestGeneration;
     this.key = new InstitutionKey(post.context, post.mailbox.house());
     this.switchboard = new Switchboard(post, links, key, this);
+    post.circuits = this;
   }
 
   /** After any change to a counterparty's cards or keys. */
   void review(Contact contact) {
+    review(contact, null);
+    if (keyToTell() != null
+        && !contact.keys.isEmpty()
+        && contact.circuitInUse() == null
+        && !post.siblings.include(contact.number)) {
+      post.channel(contact.number).introduce();
+    }
+  }
+
+  /** Null unless a counterparty may hold a card of this ledger's without it. */
+  @Nullable CardKey keyToTell() {
+    return isOnOwnCards() ? null : key.get();
+  }
+
+  /** A note has given the key that the counterparty's card lacks. */
+  void learn(Contact contact, CardKey theirs) {
+    if (contact.circuit == null) {
+      review(contact, theirs);
+    }
+  }
+
+  private void review(Contact contact, @Nullable CardKey told) {
     if (!key.isKnown()) {
       return;
     }
@@ -58,7 +82,7 @@ final class Circuits implements Switchboard.Owner {
             .cards()
             .getLast()
             .institution()
-            .orElse(circuit == null ? null : circuit.institution);
+            .orElse(circuit == null ? told : circuit.institution);
     if (theirs == null) {
       return;
     } else if (theirs.equals(key.get())) {
@@ -96,7 +120,11 @@ final class Circuits implements Switchboard.Owner {
   /** They are for a counterparty that holds a card without the key, or goes back to one. */
   boolean needsDoors(Contact contact) {
     return !isOnOwnCards()
-        || (contact.circuitInUse() == null && !post.siblings.include(contact.number));
+        || ((contact.circuitInUse() == null || hasOnlyOldCards(contact)) && !post.siblings.include(contact.number));
+  }
+
+  private static boolean hasOnlyOldCards(Contact contact) {
+    return contact.keys.cards().stream().allMatch(card -> card.institution().isEmpty());
   }
 
   /** Its next card may be another ledger's. */

@@ -1,4 +1,5 @@
 package org.tidewater.ledger.pair;
+import org.tidewater.protocol.value.CardKey;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,9 @@ final class Post {
   final Map<Integer, ParcelQueue> waiting = new TreeMap<>();
 
   Counterparties.@Nullable Listener listener;
+
+  /** Null for trunks, which have nowhere to move to. */
+  @Nullable Circuits circuits;
 
   /** In all channels, for the reckoning of memory. */
   int queuedBodies;
@@ -187,6 +191,11 @@ final class Post {
         channel.receive(letter);
       } else if (!channel.isBarred()) {
         channel.called(letter);
+      }
+      Circuits moves = circuits;
+      CardKey theirs = letter.institution();
+      if (moves != null && theirs != null) {
+        context.later(() -> moves.learn(contact(number), theirs));
       }
     } catch (MalformedException e) {
       context.raise(Alarm.NOTE_UNREADABLE);
