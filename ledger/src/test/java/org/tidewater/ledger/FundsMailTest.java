@@ -1,4 +1,5 @@
 package org.tidewater.ledger;
+import org.tidewater.ledger.command.CommonId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
@@ -169,6 +170,30 @@ class FundsMailTest {
     assertThat(net.ledgers.get(one).allegements(0, 1)).isEmpty();
     assertAreRefused(one, other);
     assertThat(net.submit(one, saleTo("beta"))).isInstanceOf(Result.Accepted.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norByACommonIdJustAfterAddingTheCards(boolean doorsAreOpen) {
+    net.fund("fund1", SHARE, 1);
+    net.fund("fund2", EURO, 1);
+    net.hops.clear();
+    Cards.exchange(net, "fund1", "fund2");
+    net.hold(hop -> hop.message() instanceof Message.Inside);
+    net.pass(doorsAreOpen ? 300 : 0);
+
+    ByName id = new ByName(new CommonId("X"), 0, 0, 0);
+    for (Side side : Side.values()) {
+      boolean sells = side == Side.DELIVER;
+      net.instruct(
+          sells ? "fund1" : "fund2",
+          new Order.Settle(side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
+              .named(new PartyNames(null, new PartyName(sells ? "fund2" : "fund1"), id)));
+    }
+    net.assertEverythingEnds();
+
+    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Settled);
+    assertThat(net.hops.stream().anyMatch(hop -> hop.message() instanceof Message.Expect)).isEqualTo(doorsAreOpen);
   }
 
   @Test

@@ -1,4 +1,5 @@
 package org.tidewater.ledger.pair;
+import org.tidewater.ledger.table.Timers;
 import java.util.Optional;
 import org.tidewater.protocol.value.Card;
 
@@ -72,6 +73,12 @@ public final class Counterparty extends Row {
   /** Whether it is in this ledger's own institution. */
   public boolean isInside() {
     return post.siblings.include(number());
+  }
+
+  /** A card of 0.4.0 shows a sibling only by its door, which opens a moment after it is added. */
+  public boolean mayBeInside() {
+    return isInside()
+        || (post.doorsMillis != Timers.NEVER && contact().circuit == null && !contact().keys.hasADoorOpen());
   }
 
   /** The newest that it is known to have too, or null once all its cards are revoked. */
