@@ -68,8 +68,8 @@ final class Party implements Holder.Owner {
     parties.lostWork().begins(row);
     readiness().begins(row);
     if (!row.has(IN)) {
-      // Near the deadline every retry would get the same T, and a root takes each T once.
-      Cutoff latest = context.ladder().cutoff(context.nowMillis(), row.deadline());
+      // A retry may get the same T, and a root takes each T once.
+      Cutoff latest = context.ladder().bidCutoff(context.nowMillis(), row.deadline());
       lock(new Cutoff(Math.max(0, latest.epochMillis() - row.failures())));
       return Phase.LOCKED;
     }
