@@ -9,9 +9,7 @@ Testers of `f7c1955e` and `b854aa46` left these. They come from reading the code
 | Files | A sese.023 can pass with another firm's BIC beside a name |
 | Rebuilds | A move that was refused as `unknown_account` is booked, if the lost accounts are opened before it is sent again |
 | Rebuilds | A trader can reject a move that is in doubt, though only an operator can approve it |
-| Privacy | A payment's cut-off is its payer's clock, unrounded, so a bank could sort payments by a fund whose clock is off |
 | Privacy | Each fund judges alone whether its guesses bid, so a run without bids may be one fund's |
-| Simulator | Every seed now uses trunks. None draws cards of 0.4.0, so `take-notes-in-any-order` must plant its bug in the circuit too |
 | Cards | If a copy of a new card loses its `institution:` alias, the pair stays `calling`, and nothing says why |
 | Cards | A pair whose old card is retired too early waits up to 20 s after the new one is added |
 | Rebuilds | Seen: a rebuilt fund with a debit in suspense shows a new purchase as waiting for the other side |

@@ -25,7 +25,7 @@ This is from reading the code. "Open" marks what can still depend on the split.
 | EXPECT, LOCK, CLAIM, WITHDRAW, DECLINE | Hash, secret | Made under a key that no hop has. A decoy's hash is keyed too |
 | | Terms | The sum that the two parties agreed. An internal scope never goes above the institution |
 | | Tag | Fresh for each purchase, whoever sends it. **Open:** a ledger leaves it out behind a line for funds, or while its guesses fail, and each fund judges that alone |
-| | Cut-off | Taken from the root's message, or from the payer's clock. A bid's is rounded to a second. **Open:** a payment's is not, so it shows a fund's clock and depth |
+| | Cut-off | Taken from the root's message, or from the payer's clock. A bid's and a payment's are rounded to a second. **Open:** a fund whose clock is far off can still show |
 | | Proof | A MAC under the pair's key, or noise |
 | | A seller's tag | A MAC under the pair's key, or the bid's noise. All of an institution's ledgers send one once any of them has a card |
 | | Via | An institution gives none |

@@ -12,8 +12,14 @@ A pair keeps the four boxes that it was last given, while the pool turns over. S
 
 ## Fix
 
-All the ledgers of two institutions share [one trunk](../one-trunk.md), so a chain is now a pair of institutions. That page has the cost. A pair that still has a card of 0.4.0 keeps its own channel, and the leak.
+All the ledgers of two institutions share [one trunk](../one-trunk.md), so a chain is now a pair of institutions. That page has the cost.
+
+At first a pair kept its own channel, and the leak, until both operators had added new cards. An upgraded ledger now writes once to each such counterparty, at a random moment, with its institution's key in bytes that 0.4.0 skips. Once both are upgraded the pair moves by itself.
+That costs one note and its answer for each old card, and the counterparty learns what a new card would have told it. A drained ledger waits until it resumes.
+A move starts a new session, which gives allegements new ids. `.ci/check-switch` failed on that, so a pair now waits until it has none. One that always has some must still add new cards.
+
+The leak lasts while the counterparty runs 0.4.0, which keeps the boxes that it was given and writes to no others.
 
 ## Test
 
-`TrunkTest.aBoxDoesNotShowWhenItsPairLastSpoke`.
+`TrunkTest.aBoxDoesNotShowWhenItsPairLastSpoke` and `pairsThatKeepTheirOldCardsShareATrunkOnceBothSidesAreUpgraded`. `norDoesABox` has a counterparty that is not upgraded, and is expected to fail.

@@ -13,8 +13,8 @@ A door's address follows from the pair's key, and must be open before the other 
 ## Fix
 
 An institution has one door for each other institution, at [their trunk](../one-trunk.md). A second fund that adds a card opens nothing, and after a hub's rebuild only the trunk calls.
-A ledger that began under 0.4.0 also opens each pair's own door, until it has rotated its card and retired the old one.
+A ledger that began under 0.4.0 also opens each pair's own door, until it has rotated its card and retired the old one. It [calls there at its upgrade](box-age-sorts-trades-by-fund.md), so no trade does, unless the counterparty still runs 0.4.0.
 
 ## Test
 
-`TrunkTest.aFirstCallDoesNotShowWhichFundAddedTheCard` and `neitherDoorsNorCallsNorARebuildOfTheCustodianShowWhoTalks`.
+`TrunkTest.aFirstCallDoesNotShowWhichFundAddedTheCard` and `neitherDoorsNorCallsNorARebuildOfTheCustodianShowWhoTalks`. `norDoesACallShowTheFundWhileItsCounterpartyIsNotUpgraded` is expected to fail.

@@ -12,8 +12,13 @@ A trunk was one queue, and each busy pair kept 1,024 notes in it.
 
 ## Fix
 
-A trunk's channel holds 1,024 notes however many pairs are busy, and circuits take turns to fill it. So a quiet pair waits as long as it would behind its own flood. Its trades with little time are refused as `overloaded`.
-Half as many was tried first, and lost nine trades in `OverloadByNameTest.oneInWhichMostSellersAreAway`.
+A parcel gets its place in the trunk only when a box is there for it, and circuits take turns. So a quiet pair waits for one parcel of each busy pair.
+
+| Tried | Notes ahead of the quiet pair's |
+|---|---|
+| The channel holds two round trips' worth, and circuits take turns to fill it. That lost nine trades in `OverloadByNameTest.oneInWhichMostSellersAreAway` | Under 600 |
+| It holds 1,024. Trades with little time were then refused as `overloaded` | Under 1,100 |
+| **It has 1,024 under way, and only one that waits** | Under 20 |
 
 ## Test
 

@@ -15,7 +15,9 @@ Only a name that was on no card was checked against the institution, and a fund 
 Each ledger asks its institution whether a pair's other door is open there too. If so, both ends refuse the other's name, and neither calls nor answers. Names could not tell this, since a card may bear any.
 
 A door opens 250 ms after its card is added, which left a race. A card now bears [its institution's key](../one-trunk.md), so a sibling is known as the card is added. Doors are asked about only for the sake of cards that 0.4.0 printed.
+With such a card nothing guesses until its door is open, and a guess answers no lock once the other is known for a sibling. That word shares a link with the shares, so it comes before any lock that follows READY.
+A guess that begins while the word is on its way still sends its EXPECT to the roots.
 
 ## Test
 
-`TrunkTest.aSiblingIsKnownTheMomentThatItsCardIsAdded`, `FundsMailTest.twoLedgersOfOneInstitutionDoNotTradeByName` and `norDoThoseThatHadEachOthersCardsBeforeTheUpgrade`. They replace `MatchingTest.fundsOfOneInstitutionThatHaveCardsTradeThroughTheRoots`, which demanded the leak. One case of `MailboxTest` wrote from an institution to its fund, and now writes to a neighbour.
+`TrunkTest.aSiblingIsKnownTheMomentThatItsCardIsAdded`, `FundsMailTest.twoLedgersOfOneInstitutionDoNotTradeByName`, `norByACommonIdJustAfterAddingTheCards` and `norDoThoseThatHadEachOthersCardsBeforeTheUpgrade`. They replace `MatchingTest.fundsOfOneInstitutionThatHaveCardsTradeThroughTheRoots`, which demanded the leak. One case of `MailboxTest` wrote from an institution to its fund, and now writes to a neighbour.

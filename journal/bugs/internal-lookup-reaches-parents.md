@@ -23,3 +23,8 @@ A look-up of a trade that this ledger decides asks no tree. Where a ledger above
 ## Cost
 
 A SYNC is one byte longer, and reads share one only if they have the same scope. An institution can tell its fund's look-ups of internal trades from its other reads.
+
+## A false alarm
+
+The tester's script later reported the leak again, with 15,490 bytes against 16,679. It compared two spans of unequal length, and a leader now sends a bookmark every 50 ms.
+Over equal spans of ten seconds, the parents got 43,564 bytes with the trade open, with it settled, and with no look-up at all, in both of two runs.

@@ -1,5 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.command.CommonId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
@@ -187,13 +187,15 @@ class FundsMailTest {
       boolean sells = side == Side.DELIVER;
       net.instruct(
           sells ? "fund1" : "fund2",
-          new Order.Settle(side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
+          new Order.Settle(
+                  side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
               .named(new PartyNames(null, new PartyName(sells ? "fund2" : "fund1"), id)));
     }
     net.assertEverythingEnds();
 
     assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Settled);
-    assertThat(net.hops.stream().anyMatch(hop -> hop.message() instanceof Message.Expect)).isEqualTo(doorsAreOpen);
+    assertThat(net.hops.stream().anyMatch(hop -> hop.message() instanceof Message.Expect))
+        .isEqualTo(doorsAreOpen);
   }
 
   @Test

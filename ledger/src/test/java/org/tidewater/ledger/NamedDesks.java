@@ -41,7 +41,10 @@ abstract class NamedDesks {
   /** The manual's bound on a guess, and on the wait of strangers. */
   static final long SIX_SECONDS = 6_000;
 
-  final TestNetwork net = this instanceof WithOldCards ? TestNetwork.standard() : Cards.withInstitutionKeys(TestNetwork.standard());
+  final TestNetwork net =
+      this instanceof WithOldCards
+          ? TestNetwork.standard()
+          : Cards.withInstitutionKeys(TestNetwork.standard());
   final Deadline deadline;
 
   NamedDesks() {

@@ -1,5 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.protocol.value.Card;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -23,6 +22,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Scope;
@@ -151,10 +151,16 @@ class NamedPartyTest extends NamedDesks {
     "false,FUNDGB2L,BETAGB2L,BETAGB2L,FUNDGB2L,"
   })
   void soTheyAreFromCardsUnderOtherNames(
-      boolean areNew, String seller, String sellersOther, String buyer, String buyersOther, Refusal refusal) {
+      boolean areNew,
+      String seller,
+      String sellersOther,
+      String buyer,
+      String buyersOther,
+      Refusal refusal) {
     for (String whose : List.of("fund1", "beta")) {
       Card plain = Cards.of(whose, 1, bicOf(whose));
-      Card card = new Card(new PartyName("The " + whose + " Trust"), plain.aliases(), 1, plain.key());
+      Card card =
+          new Card(new PartyName("The " + whose + " Trust"), plain.aliases(), 1, plain.key());
       Cards.add(
           net,
           whose.equals("beta") ? "fund1" : "beta",
@@ -163,9 +169,12 @@ class NamedPartyTest extends NamedDesks {
     Handle sale = net.instruct("fund1", sale().order().named(names(seller, sellersOther)));
 
     Result result =
-        net.submit("beta", TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0).named(names(buyer, buyersOther)));
+        net.submit(
+            "beta",
+            TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0).named(names(buyer, buyersOther)));
 
-    assertThat(result instanceof Result.Refused refused ? refused.reason() : null).isEqualTo(refusal);
+    assertThat(result instanceof Result.Refused refused ? refused.reason() : null)
+        .isEqualTo(refusal);
   }
 
   private static PartyNames names(String party, String counterparty) {

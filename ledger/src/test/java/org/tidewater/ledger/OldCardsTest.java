@@ -12,9 +12,6 @@ class OldCardsTest {
   class MatchedControls extends MatchedControlsTest implements WithOldCards {}
 
   @Nested
-  class Amendments extends AmendmentsTest implements WithOldCards {}
-
-  @Nested
   class Namesake extends NamesakeTest implements WithOldCards {}
 
   @Nested

@@ -105,6 +105,10 @@ class TrunkTest {
 
   @Test
   void aBoxDoesNotShowWhenItsPairLastSpoke() {
+    assertBoxesAreYoung();
+  }
+
+  private void assertBoxesAreYoung() {
     Correspondent beta = new Correspondent(net, "beta");
     for (String ledger : List.of("alpha", "fund1")) {
       Cards.exchange(net, new Correspondent(net, ledger).name, "beta");
@@ -124,6 +128,10 @@ class TrunkTest {
 
   @Test
   void aFirstCallDoesNotShowWhichFundAddedTheCard() {
+    assertNoNewDoorIsCalled();
+  }
+
+  private void assertNoNewDoorIsCalled() {
     Cards.exchange(net, "fund1", "beta");
     net.pass(3_000);
     net.hops.clear();
@@ -278,33 +286,57 @@ class TrunkTest {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void pairsThatKeepTheirOldCardsShareATrunkOnceBothSidesAreUpgraded(boolean oursFirst, boolean hadSpoken) {
+  void pairsThatKeepTheirOldCardsShareATrunkOnceBothSidesAreUpgraded(
+      boolean oursFirst, boolean hadSpoken) {
     net = TestNetwork.ofTheFirstLevel();
     List<String> funds = List.of("fund1", "fund2");
+    List<TestNetwork.Handle> alleged = new ArrayList<>();
     for (String fund : funds) {
       Cards.exchange(net, fund, "beta");
       if (hadSpoken) {
-        net.instruct("beta", saleTo(fund));
+        alleged.add(net.instruct("beta", saleTo(fund)));
       }
     }
     Cards.withInstitutionKeys(net).pass(3_000);
-    List<Message> oldBoxes = net.hops.stream().map(Hop::message).toList();
+    List<?> before = net.ledgers.get("fund1").allegements(0, 10);
     String[][] sides = {{"alpha", "fund1", "fund2"}, {"beta"}};
     for (int side : oursFirst ? List.of(0, 1) : List.of(1, 0)) {
       net.upgrade(Rules.UNSTAMPED, sides[side]);
       net.pass(8_000);
     }
+    assertThat(net.ledgers.get("fund1").allegements(0, 10)).isEqualTo(before);
+    alleged.forEach(TestNetwork.Handle::cancel);
+    net.pass(8_000);
     net.hops.clear();
 
     funds.forEach(fund -> net.instruct("beta", saleTo(fund)));
     net.pass(3_000);
 
-    assertThat(funds).allMatch(fund -> allegedAt(fund) == (hadSpoken ? 2 : 1));
-    assertThat(boxesWrittenTo()).isNotEmpty().noneMatch(oldBoxes::contains);
+    assertThat(funds).allMatch(fund -> allegedAt(fund) == 1);
+    assertThat(boxesWrittenTo()).isNotEmpty().noneMatch(box -> box.address().isDoor());
     assertThat(net.hops.stream().map(Hop::toString))
         .contains("alpha>fund1 Parcel", "alpha>fund2 Parcel")
         .doesNotContain("alpha>fund1 Note", "alpha>fund2 Note");
     net.assertEverythingEnds();
+  }
+
+  @Test
+  @ExpectedToFail(value = "doors-show-cards", withExceptions = AssertionError.class)
+  void norDoesACallShowTheFundWhileItsCounterpartyIsNotUpgraded() {
+    leaveBetaOld();
+    assertNoNewDoorIsCalled();
+  }
+
+  @Test
+  @ExpectedToFail(value = "box-age-sorts-trades-by-fund", withExceptions = AssertionError.class)
+  void norDoesABox() {
+    leaveBetaOld();
+    assertBoxesAreYoung();
+  }
+
+  private void leaveBetaOld() {
+    net = Cards.withInstitutionKeys(TestNetwork.ofTheFirstLevel());
+    net.upgrade(Rules.UNSTAMPED, "alpha", "fund1", "fund2");
   }
 
   @Test

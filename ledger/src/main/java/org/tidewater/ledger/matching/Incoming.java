@@ -293,6 +293,11 @@ final class Incoming implements Counterparties.Listener {
   }
 
   @Override
+  public boolean hasAllegements(Counterparty with) {
+    return listings.countOfTheirs(with.number()) > 0 || matching.outgoing.hasOffered(with.number());
+  }
+
+  @Override
   public void restarted(Counterparty with) {
     if (context.isInQuarantine()) {
       listings.skipLostNumbers();

@@ -1,5 +1,4 @@
 package org.tidewater.ledger.pair;
-import org.tidewater.protocol.value.CardKey;
 
 import static org.tidewater.ledger.pair.Letter.NO_BODY;
 
@@ -10,6 +9,7 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -369,7 +369,11 @@ final class Channel implements Conduit {
   void introduce() {
     if (errand == Errand.NONE && !isCalling) {
       errand = stock.isEmpty() ? Errand.CALL : Errand.ASK;
-      wakeAt(Math.min(wakeMillis, post.within(SOON_MILLIS + IDLE_CALL_MILLIS * post.contacts.size()) + FIRST_CALL_MILLIS));
+      wakeAt(
+          Math.min(
+              wakeMillis,
+              post.within(SOON_MILLIS + IDLE_CALL_MILLIS * post.contacts.size())
+                  + FIRST_CALL_MILLIS));
     }
   }
 
@@ -484,7 +488,8 @@ final class Channel implements Conduit {
       granted.add(box);
       boxes[i] = box.bits();
     }
-    CardKey own = kind == Letter.Kind.BODY || post.circuits == null ? null : post.circuits.keyToTell();
+    CardKey own =
+        kind == Letter.Kind.BODY || post.circuits == null ? null : post.circuits.keyToTell();
     if (own != null && boxes.length <= Letter.boxesBeside(Letter.bodyOf(own))) {
       body = Letter.bodyOf(own);
     }

@@ -1,10 +1,10 @@
 package org.tidewater.ledger.pair;
-import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -46,6 +46,10 @@ final class Circuits implements Switchboard.Owner {
   /** After any change to a counterparty's cards or keys. */
   void review(Contact contact) {
     review(contact, null);
+    introduce(contact);
+  }
+
+  private void introduce(Contact contact) {
     if (keyToTell() != null
         && !contact.keys.isEmpty()
         && contact.circuitInUse() == null
@@ -59,10 +63,13 @@ final class Circuits implements Switchboard.Owner {
     return isOnOwnCards() ? null : key.get();
   }
 
-  /** A note has given the key that the counterparty's card lacks. */
+  /** A note has given the key that the counterparty's card lacks. Later ones give it again. */
   void learn(Contact contact, CardKey theirs) {
-    if (contact.circuit == null) {
+    Counterparties.Listener listener = post.listener;
+    if (contact.circuit == null
+        && (listener == null || !listener.hasAllegements(new Counterparty(post, contact.number)))) {
       review(contact, theirs);
+      introduce(contact);
     }
   }
 
@@ -120,7 +127,8 @@ final class Circuits implements Switchboard.Owner {
   /** They are for a counterparty that holds a card without the key, or goes back to one. */
   boolean needsDoors(Contact contact) {
     return !isOnOwnCards()
-        || ((contact.circuitInUse() == null || hasOnlyOldCards(contact)) && !post.siblings.include(contact.number));
+        || ((contact.circuitInUse() == null || hasOnlyOldCards(contact))
+            && !post.siblings.include(contact.number));
   }
 
   private static boolean hasOnlyOldCards(Contact contact) {

@@ -1,10 +1,8 @@
 package org.tidewater.ledger.pair;
-import org.tidewater.ledger.table.Timers;
-import java.util.Optional;
-import org.tidewater.protocol.value.Card;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.MatchTerms;
@@ -12,8 +10,10 @@ import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.context.Invariant;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
@@ -78,7 +78,9 @@ public final class Counterparty extends Row {
   /** A card of 0.4.0 shows a sibling only by its door, which opens a moment after it is added. */
   public boolean mayBeInside() {
     return isInside()
-        || (post.doorsMillis != Timers.NEVER && contact().circuit == null && !contact().keys.hasADoorOpen());
+        || (post.doorsMillis != Timers.NEVER
+            && contact().circuit == null
+            && !contact().keys.hasADoorOpen());
   }
 
   /** The newest that it is known to have too, or null once all its cards are revoked. */

@@ -98,7 +98,9 @@ public final class Naming implements Principals {
 
   private @Nullable HashLock tryGuess(
       PartyRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
-    if (isGuessable(order) && !other.mayBeInside() && row.notBeforeMillis() <= context.nowMillis()) {
+    if (isGuessable(order)
+        && !other.mayBeInside()
+        && row.notBeforeMillis() <= context.nowMillis()) {
       Secret guess = other.guess(order.holdsSecret(), terms);
       HashLock hash = context.hasher().hash(guess);
       if (matching.isWorthAGuess(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {

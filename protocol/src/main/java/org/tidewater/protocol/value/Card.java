@@ -1,8 +1,8 @@
 package org.tidewater.protocol.value;
-import java.util.regex.Matcher;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tidewater.protocol.wire.ByteReader;
@@ -19,7 +19,8 @@ public record Card(PartyName name, List<PartyName> aliases, int generation, Card
   public static final int MAX_ALIASES = 8;
 
   private static final String INSTITUTION = "institution:";
-  private static final Pattern OF_AN_INSTITUTION = Pattern.compile(INSTITUTION + "([0-9a-f]{64})(?::([\\w.-]+))?");
+  private static final Pattern OF_AN_INSTITUTION =
+      Pattern.compile(INSTITUTION + "([0-9a-f]{64})(?::([\\w.-]+))?");
 
   public Card {
     aliases = List.copyOf(aliases);
@@ -71,7 +72,9 @@ public record Card(PartyName name, List<PartyName> aliases, int generation, Card
 
   /** A ledger does not know the names on its card, so tickets must call it by its own. */
   public Card within(CardKey institution, String ledger) {
-    PartyName alias = new PartyName(INSTITUTION + institution.xor(key) + (ledger.equals(name.value()) ? "" : ":" + ledger));
+    PartyName alias =
+        new PartyName(
+            INSTITUTION + institution.xor(key) + (ledger.equals(name.value()) ? "" : ":" + ledger));
     return new Card(name, Stream.concat(otherNames(), Stream.of(alias)).toList(), generation, key);
   }
 

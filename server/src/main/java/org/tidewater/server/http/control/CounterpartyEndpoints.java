@@ -118,7 +118,8 @@ public final class CounterpartyEndpoints {
       SideJob.pause(BETWEEN_LOOKS_MILLIS);
       institution = job.read(LedgerReader::directory).institution();
     }
-    return CardViews.view(institution == null ? card : card.within(institution, caller.replica().name().value()));
+    return CardViews.view(
+        institution == null ? card : card.within(institution, caller.replica().name().value()));
   }
 
   private boolean isFund() {
