@@ -86,22 +86,23 @@ class OverloadByNameTest {
     assertNoneIsLostOrLate(model);
   }
 
-  @Test
-  @ExpectedToFail(value = "first-second-of-a-flood", withExceptions = AssertionError.class)
-  void evenAtSixTimesWhatItsCustodianCanCarry() {
-    aFloodOfABuyingBranch(Bottleneck.BUYERS_CUSTODIAN, 6, true);
+  /** The seller sees no lag, and must not give up its guesses while their buyers are in line. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 10})
+  void evenAtManyTimesWhatItsCustodianCanCarry(int times) {
+    aFloodOfABuyingBranch(Bottleneck.BUYERS_CUSTODIAN, times, true);
   }
 
-  @Test
-  void oneInWhichMostSellersAreAway() {
-    floodWithMostSellersAway(true, 1_200);
+  @ParameterizedTest
+  @CsvSource({"true, 1200", "false, 1200", "false, 1000", "false, 800"})
+  void oneInWhichMostSellersAreAway(boolean hasIds, int rate) {
+    floodWithMostSellersAway(hasIds, rate);
   }
 
-  /** At any one rate, unrelated changes move the loss between none and hundreds. */
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
-  void andThatWithNoIds() {
-    List.of(1_200, 800, 1_000, 1_500, 2_000, 3_000)
+  void andAStillGreaterOneWithNoIds() {
+    List.of(1_500, 2_000, 3_000)
         .forEach(rate -> floodWithMostSellersAway(false, rate));
   }
 

@@ -393,15 +393,21 @@ class OverloadTest {
     }
   }
 
-  /** At a fifth it loses none to two, so a slower spell follows. */
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void norDoesEitherWithNoIds() {
-    for (int parts : List.of(5, 10)) {
-      for (boolean ofTheDisks : List.of(false, true)) {
-        assertThat(count(afterALongSpell(parts, ofTheDisks, false), OverloadTest::wasLost))
-            .isZero();
-      }
+    assertNoneWithNoIdIsLostInALongSpell(5);
+  }
+
+  @Test
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void norDoesOneAtATenth() {
+    assertNoneWithNoIdIsLostInALongSpell(10);
+  }
+
+  private static void assertNoneWithNoIdIsLostInALongSpell(int parts) {
+    for (boolean ofTheDisks : List.of(false, true)) {
+      assertThat(count(afterALongSpell(parts, ofTheDisks, false), OverloadTest::wasLost)).isZero();
     }
   }
 

@@ -166,7 +166,7 @@ public final class Pacer {
       return false;
     } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
       return false;
-    } else if (!isQueueing(lane, ahead, nowMillis) && !(needsNotes && isFillingUp(lane))) {
+    } else if (!isQueueing(lane, ahead, nowMillis) && !(needsNotes && (isFillingUp(lane) || mayHaveRefused(lane, nowMillis)))) {
       return true;
     } else if (order.ticket() == null && leftMillis < millisOnTheWay(lane, nowMillis)) {
       return false;
@@ -344,6 +344,11 @@ public final class Pacer {
     return hasLine(Route.TRADE) || lane(Route.TRADE).window().isAfterOverload(advancedMillis);
   }
 
+  /** Whether many trades are open, and many have lately settled. */
+  boolean isBusy() {
+    return lane(Route.TRADE).window().isBusy();
+  }
+
   boolean isInLine(PartyRow row) {
     return places.waits(row);
   }
@@ -394,8 +399,15 @@ public final class Pacer {
     long lagMillis = lag.millis(lane.route());
     boolean holdsBack = lane.window().isQueue(lagMillis) || !lane.line().isEmpty();
     if (holdsBack || 2 * lagMillis >= context.ladder().hopMillis()) {
-      lane.spell().note(millis, holdsBack && lane.window().isBusy(), advancedMillis);
+      lane.spell().note(millis, holdsBack && isCrowded(lane), advancedMillis);
     }
+  }
+
+  /** A light ledger knows others' crowd from an outage because its trades go on settling. */
+  private boolean isCrowded(Lane lane) {
+    return lane.window().isBusy()
+        || (lane.spell().ageMillis(advancedMillis) > context.ladder().longestAttemptMillis()
+            && lane.settling().millis(advancedMillis) > 0);
   }
 
   private boolean mayBeRefusing(Lane lane) {
