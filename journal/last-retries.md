@@ -36,5 +36,5 @@ Seeds 24 and 54 failed because a light ledger multiplied one failover's lag by 2
 
 ## What is left
 
-[A slowdown after acceptance, and dated trades](bugs/flood-without-ids-expires.md), and [the first second of a flood](bugs/first-second-of-a-flood.md).
+[A slowdown after acceptance, and dated trades](bugs/flood-without-ids-expires.md). [The first second of a flood](bugs/first-second-of-a-flood.md) has since been mended.
 Several of these cases lie near an edge: an unrelated change to notes moved one from 206 lost to none, and another from none to one.

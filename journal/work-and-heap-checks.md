@@ -16,7 +16,7 @@ The end of a stall took only 100,000 looks even without weights, so `BoundedWork
 
 An entry may have a thousand inputs, and each may name a different large block. So the leader now [weighs them](bugs/small-inputs-name-large-blocks.md), and those crowds take at most 160,000 looks in an entry.
 
-Expiries that fall due during a gap in the log [are not bounded](bugs/expiries-after-a-gap.md): a full ledger's take one entry of about 2 s.
+Expiries that fall due during a gap in the log [were not bounded](bugs/expiries-after-a-gap.md): a full ledger's took one entry of about 2 s.
 
 ## Heap
 

@@ -27,11 +27,13 @@ Each replica holds its loop for that long, once, and so holds up the other ledge
 An entry ends at most 5,000 instructions by weight, or more in proportion under a raised limit. While timers are overdue, the leader keeps two ticks in flight, so that one commits while the other is applied.
 A tester paused a whole group on real processes, and 60,004 overdue instructions then ended within 0.8 s.
 
+That left a full ledger 40 commits, and at 80 ms each they did not fit after the ladder's whole allowance of 4 s. So within 4 s of their deadline, an entry ends 10,000 plain instructions. A block counts as before.
+To lift the bound there altogether would gain nothing: one entry of 2.4 s tells its outcomes no sooner, and costs its host the lead.
+
 ## Test
 
-`BoundedWorkTest.andSoTheyDoAfterAGapInTheLog`. `CrowdTest.afterAnOutageAFullLedgerExpiresByItsDeadline` charges 80 ms for each entry.
-`aGapInTheLogDoesNotPutTheOutcomesPastTheDeadline` demands that one entry end a whole crowd, a millisecond before its deadline. It is now expected to fail.
+`BoundedWorkTest.andSoTheyDoAfterAGapInTheLog`. In `CrowdTest`, `afterAnOutageAFullLedgerExpiresByItsDeadline` charges 80 ms for each entry, and `aGapInTheLogDoesNotPutTheOutcomesPastTheDeadline` ends 6,000 in one.
 
 ## Cost
 
-A full ledger needs 40 commits, where it needed one. So after an outage that ends just before their deadline, some are told late.
+A full ledger needs 20 commits, where it needed one, and 40 if it is full of blocks. After an outage beyond the ladder's margins, its last outcomes come that much after its return.

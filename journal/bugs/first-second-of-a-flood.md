@@ -10,12 +10,14 @@ A buyer's custodian was offered six times what it can carry, with common ids. Ab
 
 ## Cause
 
-Nothing limits starts until a lag has been measured, and the `PING` that measures it waits behind the flood.
+We first blamed the starts that nothing limits until a lag has been measured, and [tried a first window](auction-by-name-collapses.md). That was wrong: those trades settled.
+The lost ones had waited about 8 s in the buyer's line. Their seller's own route showed no lag, so halfway to expiry it gave up its guesses and turned to notes, just before the buyers' turns came. The notes then queued behind thousands of offers.
 
 ## Fix
 
-It is open. [A first window of 2,000 was tried](auction-by-name-collapses.md), but a ledger does not know what its route can carry. [A host's budget](../one-budget-of-work.md) limits only what the host itself can do.
+At a busy ledger a guess lasts twice as long as others have lately taken to settle, up to 15 s, even if its own route is calm (`Guesses`). An offer or a hint that shows it to be in vain still ends it.
+At six times the capacity the loss fell from 966 to none, and at ten times from 2,727 to none.
 
 ## Test
 
-`OverloadByNameTest.evenAtSixTimesWhatItsCustodianCanCarry` is expected to fail.
+`OverloadByNameTest.evenAtManyTimesWhatItsCustodianCanCarry`.

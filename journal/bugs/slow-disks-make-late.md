@@ -15,11 +15,20 @@ A failover takes two syncs, and passing the outcome on takes more. A descent is 
 
 ## Fix
 
-It is open, and not impossible. For a while the promise excused it, and [no longer does](../loosened-checks.md#verdicts-for-040).
+A leader whose every sync has taken 100 ms or more for 30 s now counts five syncs for its failover, if that is more than six round trips. A host that has made no sync for 15 s saves a vote again, only to time its disk.
 
-The ledger could widen by its syncs too, but an idle one makes no sync to measure. At a busy one, a widening would take over 9 s from every open trade in each [slow spell](slow-spell-refuses.md), which is far likelier than seven failovers in turn.
-We built a widening of five syncs a ledger, for disks that have been slow for 30 s (`experiments/overload/widen-for-slow-disks.patch`). The test still failed, probably because its idle ledgers make no syncs to measure. A timed sync at rest is the next step.
+| Option | Verdict |
+|---|---|
+| Widen at once | Not built. It would take over 9 s from every open trade in each [slow spell](slow-spell-refuses.md), which is far likelier than seven failovers in turn |
+| Widen after 30 s, with no timed sync | The test still failed, since its idle ledgers made no sync |
+| The same, with the timed sync | Chosen |
+
+For a while the promise excused this bug, and [no longer does](../loosened-checks.md#verdicts-for-040).
 
 ## Test
 
-`FailoversInTurnTest.aRefundIsBookedByTheDeadlineWhenEveryDiskHasLongBeenSlow` is expected to fail. `soIsItWithSyncsOfATenthOfASecond` passes.
+In `FailoversInTurnTest`: `aRefundIsBookedByTheDeadlineWhenEveryDiskHasLongBeenSlow`, with syncs of 120 to 250 ms, and the two tests after it.
+
+## Cost
+
+An idle host syncs four times a minute. For the first 30 to 45 s, slow disks are still a [sudden slowness](sudden-slowness.md). A leader goes by its own disk, so slow disks at its followers alone are not foreseen while it is idle.

@@ -20,7 +20,7 @@ A network that was quick until then gave no cause to refuse the trade. The lock 
 That proves less than that every late outcome here is inevitable:
 
 - **A given slowness could be outlasted** by a longer ladder, at the price of ten-second deadlines. The 19 s above are what our failovers take, and no lower bound. But each ledger must miss its leader, vote and commit before it may pass the outcome on. That is three and a half round trips with its link, or 9.6 s for seven, against a descent of 5.75.
-- **Slow disks could be foreseen, and are not.** That is [a bug of its own](slow-disks-make-late.md).
+- **Disks that have long been slow can be foreseen.** That was [a bug of its own](slow-disks-make-late.md).
 
 ## Test
 
