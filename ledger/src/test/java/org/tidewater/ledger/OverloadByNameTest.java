@@ -102,8 +102,7 @@ class OverloadByNameTest {
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void andAStillGreaterOneWithNoIds() {
-    List.of(1_500, 2_000, 3_000)
-        .forEach(rate -> floodWithMostSellersAway(false, rate));
+    List.of(1_500, 2_000, 3_000).forEach(rate -> floodWithMostSellersAway(false, rate));
   }
 
   private static void floodWithMostSellersAway(boolean hasIds, int rate) {
