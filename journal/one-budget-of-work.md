@@ -44,7 +44,7 @@ On 32 quiet cores, with the budget and the smaller young generation, and without
 So the budget alone is not enough. The bad auction spent three times as long in the collector as the good one, and had turns of 700 to 1,172 ms. That is why the longer patience was added.
 
 **It was not enough either.** With it and the wake, on a slower host, the auction had about 775 elections, told 1,302 late and expired 44, with only 628 refused. The cold start had no election and told nobody late, but expired 1,221 and settled 59.8%.
-`LastRetries` came after those runs, and has not been tried on real processes. For the auction, the next step is to record the collector's pauses at full size, and to refuse instructions while a host's line is many seconds long, whatever their deadlines.
+`LastRetries` came after those runs, and so did [the causes that the budget had left](long-pauses-and-fair-lines.md).
 
 ## The cost
 

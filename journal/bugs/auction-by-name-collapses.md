@@ -45,7 +45,8 @@ Reading the code gives these suspects.
 
 ## Fix
 
-A host now has [one budget of work](../one-budget-of-work.md), which has the runs and the cost. **It is still open: two full-size auctions of three told parties late, and all three expired some trades.**
+A host now has [one budget of work](../one-budget-of-work.md), which has the runs and the cost. Two more causes were [heaps that grew within a pause, and a line that starved the largest funds](../long-pauses-and-fair-lines.md).
+**Part is open:** settling still slows while the fills come in, and one full-size run on a slow host had about a thousand elections.
 
 We first tried one thing in the model: with no lag yet, a ledger may have only 2,000 parties open, and twice what its window has earned.
 Where the cash root is the limit, no attempt then lapsed and the slowest claim took 3.4 s. The first stall and the total time did not change at any limit.
@@ -53,4 +54,4 @@ It was not kept, since 2,000 is a second of the model's capacity, and a real led
 
 ## Test
 
-`FloodTest` and `WorkBudgetTest`. `settlingDoesNotSlowWhileTheFillsComeIn` in `AuctionTest` is still expected to fail. Only the benchmark shows the elections and the late outcomes.
+`FloodTest`, `WorkBudgetTest` and `MachinePlacementTest`. `settlingDoesNotSlowWhileTheFillsComeIn` in `AuctionTest` is still expected to fail. Only the benchmark shows the elections and the late outcomes.
