@@ -64,7 +64,7 @@ public enum Refusal {
       "it is matched, or waits only for the other ledger to confirm that, and cannot be amended; both sides cancel it, and instruct again"),
   /** Worth retrying. */
   ATTEMPT_UNDER_WAY(
-      "an attempt to match or settle it is under way, and it cannot be amended until that has ended"),
+      "an attempt to match or settle it is under way, or its counterparty has not been heard since a rebuild; send it again shortly"),
   BAD_SECRET("the instruction came without a fresh secret"),
   NAME_TAKEN("this ledger or one of its neighbours has that name; the newcomer needs another"),
   LADDER_DIFFERS("the newcomer's ladder differs from this ledger's, and a network has only one"),

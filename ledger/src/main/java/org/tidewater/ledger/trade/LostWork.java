@@ -281,7 +281,7 @@ public final class LostWork {
               case OVERLOADED,
                   NOT_A_BUSINESS_DAY,
                   COUNTERPARTY_REVOKED,
-                  UNKNOWN_ALLEGEMENT,
+ATTEMPT_UNDER_WAY,                  UNKNOWN_ALLEGEMENT,
                   ALLEGEMENT_DIFFERS,
                   ALLEGEMENT_DISPUTED ->
                   null;

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.matching.LostMatches;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -124,6 +125,26 @@ public final class Naming implements Principals {
     return context.hasher().hash(Mark.stem(row.ownSecret()));
   }
 
+  /** Whether one that has yet to open was matched in books that were lost. */
+  LostMatches.Word lostMatchOf(PartyRow row) {
+    return row.isGuessing() || row.pairing() == Pairing.WAITING
+        ? lostMatchOf(row.pair(), row.ownSecret())
+        : LostMatches.Word.UNMATCHED;
+  }
+
+  /** Whether it was let in to seek its legs, though it may have been refused the first time. */
+  boolean acceptsNothing(PartyRow row) {
+    ByName byName = row.pairing() == Pairing.WAITING ? row.order().byName() : null;
+    return byName != null
+        && byName.allegement() != 0
+        && lostMatchOf(row) != LostMatches.Word.MATCHED
+        && matching.allegements().differences(row.pair(), byName.allegement(), MatchTerms.of(row.order())) == null;
+  }
+
+  LostMatches.Word lostMatchOf(int pair, Secret own) {
+    return matching.lostMatches().wordOf(pair, context.hasher().hash(Mark.stem(own)));
+  }
+
   /** As {@link Matching#bequeath}. */
   long bequeath(PartyRow amended, Command.Instruct next) {
     return matching.bequeath(
@@ -169,7 +190,7 @@ public final class Naming implements Principals {
         requireNonNull(order.byName()).allegement() != 0,
         age);
     if (context.isInQuarantine() || row.quarantine() != Quarantine.NONE) {
-      matching.mayHaveOffered(row.number(), offerOf(row));
+      matching.lostMatches().mayHaveOffered(row.number(), offerOf(row));
     }
   }
 
@@ -232,6 +253,9 @@ public final class Naming implements Principals {
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
+    if (row.asksToCancel()) {
+      matching.cancelOnceMatched(row.number());
+    }
     matching.open(row.number(), row.hash(), requireNonNull(row.order().byName()).allegement());
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.matching.LostMatches;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -361,7 +362,11 @@ final class Party implements Holder.Owner {
 
   /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */
   void cancel(Subtree sender) {
-    if (row.hasListing()) {
+    if (row.quarantine() != Quarantine.RULED_OUT
+        && parties.naming().lostMatchOf(row) != LostMatches.Word.UNMATCHED) {
+      row.askToCancel();
+      setHold(row.hold().outlastsAnApproval() ? row.hold() : row.hold().heldBy(sender));
+    } else if (row.hasListing()) {
       row.askToCancel();
       parties.naming().matching().cancel(row.number());
       if (!row.isMatched() && row.isOpen() && !row.hold().outlastsAnApproval()) {

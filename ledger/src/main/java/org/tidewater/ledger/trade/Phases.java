@@ -127,6 +127,18 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   }
 
   private Phase unmatched() {
+    if (row.asksToCancel() && row.pairing() == NamedRow.Pairing.WAITING) {
+      switch (parties.naming().lostMatchOf(row)) {
+        case UNMATCHED -> {
+          row.become(PartyRow.Course.CANCELLING);
+          return Phase.ENDING;
+        }
+        case NOT_HEARD -> {
+          return standBy(context.nowMillis() + Patience.millis(context.ladder()));
+        }
+        case MATCHED -> {}
+      }
+    }
     if (row.pairing() == NamedRow.Pairing.WAITING
         && row.getting() == Getting.OPEN
         && parties.lostWork().mayMatch(row)

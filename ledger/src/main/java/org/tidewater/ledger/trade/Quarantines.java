@@ -40,7 +40,7 @@ public final class Quarantines {
         moves.note(row.order());
         if (row.hasListing() && !parties.naming().matching().isBound(row.number())) {
           if (lostWork.isRebuilding()) {
-            parties.naming().matching().forgetOffer(row.number());
+            parties.naming().matching().lostMatches().forgetOffer(row.number());
           }
           parties.naming().enterAgain(row);
         }
@@ -75,7 +75,7 @@ public final class Quarantines {
     for (PartyRow row : rows) {
       if (lostWork.isHalfFound(row) && !row.hold().isHeld()) {
         row.setHold(row.hold().heldBy(Subtree.WHOLE));
-      } else if (lostWork.mayBeAnUnmarkedCopy(row)) {
+      } else if (lostWork.mayBeAnUnmarkedCopy(row) || parties.naming().acceptsNothing(row)) {
         row.setHold(row.hold().asLookAlike());
       } else if (!row.hold().isHeld() && competesWithAMove.test(row.order())) {
         row.setHold(row.hold().doubtedBy(Subtree.WHOLE));

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.matching.LostMatches;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -91,7 +92,7 @@ final class Vetting {
   Optional<Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
     return switch (request.order()) {
       case Order.Settle settle ->
-          checkSettle(request.client(), request.reference(), settle, drawn, nowMillis);
+          checkSettle(request, settle, drawn, nowMillis);
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -113,8 +114,7 @@ final class Vetting {
   }
 
   private Optional<Refused> checkSettle(
-      ClientId client,
-      Reference reference,
+      Command.Instruct request,
       Order.Settle order,
       @Nullable HashLock drawn,
       long nowMillis) {
@@ -126,12 +126,12 @@ final class Vetting {
     } else if (!context.config().permits(order.scope())) {
       return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL);
     }
-    first = checkOtherSide(client, order, drawn);
+    first = checkOtherSide(request, order, drawn);
     first = first.isPresent() ? first : checkRoutes(order);
     if (first.isPresent()) {
       return first;
     } else if (parties.days().namesAClosedDay(order)
-        && !parties.days().inheritsItsDay(client, reference, order)) {
+        && !parties.days().inheritsItsDay(request.client(), request.reference(), order)) {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
     }
     return checkTimes(parties.days().timed(order, nowMillis), nowMillis)
@@ -245,16 +245,16 @@ final class Vetting {
   }
 
   private Optional<Refused> checkOtherSide(
-      ClientId client, Order.Settle order, @Nullable HashLock drawn) {
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     if (order.byName() != null) {
       return unless(order.ticket() == null, Refusal.TICKET_BY_NAME, Field.TICKET)
           .or(() -> unless(!order.scope().isInternal(), Refusal.INTERNAL_BY_NAME, Field.INTERNAL))
-          .or(() -> checkCounterparty(client, order));
+          .or(() -> checkCounterparty(request, order));
     }
-    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(client, order);
+    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order);
   }
 
-  private Optional<Refused> checkCounterparty(ClientId client, Order.Settle order) {
+  private Optional<Refused> checkCounterparty(Command.Instruct request, Order.Settle order) {
     Counterparty other = parties.naming().counterpartyOf(order);
     if (other == null) {
       String name = requireNonNull(order.names().counterparty()).value();
@@ -270,7 +270,7 @@ final class Vetting {
             : Refusal.COUNTERPARTY_REVOKED;
     return reason != null
         ? refuse(reason, Field.COUNTERPARTY)
-        : checkAllegement(client, order, other);
+        : checkAllegement(request, order, other);
   }
 
   private boolean isInThisInstitution(String name) {
@@ -284,11 +284,19 @@ final class Vetting {
 
   /** A desk is not told which term differs, or it could probe for other desks' trades. */
   private Optional<Refused> checkAllegement(
-      ClientId client, Order.Settle order, Counterparty other) {
+      Command.Instruct request, Order.Settle order, Counterparty other) {
     long allegement = requireNonNull(order.byName()).allegement();
-    // After a loss, the number may be one that the lost books gave.
-    if (allegement == 0 || context.isInQuarantine()) {
+    if (allegement == 0) {
       return PASSED;
+    }
+    // After a loss, the number may be one that the lost books gave.
+    Secret own = request.secret();
+    LostMatches.Word word =
+        own == null ? LostMatches.Word.UNMATCHED : parties.naming().lostMatchOf(other.number(), own);
+    if (word == LostMatches.Word.MATCHED || parties.lostWork().mayHaveLegsAbove()) {
+      return PASSED;
+    } else if (word == LostMatches.Word.NOT_HEARD) {
+      return refuse(Refusal.ATTEMPT_UNDER_WAY, Field.ALLEGEMENT);
     }
     List<Field> differences =
         parties
@@ -297,7 +305,7 @@ final class Vetting {
             .allegements()
             .differences(other.number(), allegement, MatchTerms.of(order));
     if (differences == null
-        || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
+        || (!differences.isEmpty() && !credentials.subtreeOf(request.client()).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);
     }
     if (differences.isEmpty()
