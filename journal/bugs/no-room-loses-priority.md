@@ -28,4 +28,4 @@ We first let an awaited party pass only at its first try. The next round took it
 
 ## Test
 
-`GridlockTest.andWhileItsBuyerWaitsForRoom` and the two after it. The open part has none.
+`GridlockTest.andWhileItsBuyerWaitsForRoom` and the three after it. `andBehindPurchasesWhoseSellersAreOnHold` is expected to fail.

@@ -115,7 +115,8 @@ final class Listings {
 
   @Nullable Listing reservedFor(int pair, HashLock offer) {
     long word = offer.word0();
-    return youngest(reserved, digestOfTaker(pair, word), one -> one.pair() == pair && one.taker() == word);
+    return youngest(
+        reserved, digestOfTaker(pair, word), one -> one.pair() == pair && one.taker() == word);
   }
 
   void remove(Listing listing) {

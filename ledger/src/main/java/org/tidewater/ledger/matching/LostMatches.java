@@ -26,7 +26,8 @@ public final class LostMatches {
   private final BitSet asked = new BitSet();
   private final BitSet heard = new BitSet();
 
-  LostMatches(Counterparties counterparties, Listings listings, Outgoing outgoing, Unanswered unanswered) {
+  LostMatches(
+      Counterparties counterparties, Listings listings, Outgoing outgoing, Unanswered unanswered) {
     this.counterparties = counterparties;
     this.listings = listings;
     this.outgoing = outgoing;

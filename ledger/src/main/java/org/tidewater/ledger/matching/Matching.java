@@ -457,7 +457,7 @@ public final class Matching {
         heirs.section(),
         epochs.section(),
         unanswered.section(),
-lostMatches.section(),
+        lostMatches.section(),
         Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }
 

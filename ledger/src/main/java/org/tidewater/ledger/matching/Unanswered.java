@@ -135,8 +135,8 @@ final class Unanswered {
   }
 
   boolean isEmpty() {
- return kept.isEmpty();
-}
+    return kept.isEmpty();
+  }
 
   long heapBytes() {
     return (long) NOTE_BYTES * kept.size();

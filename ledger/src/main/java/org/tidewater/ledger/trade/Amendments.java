@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.matching.LostMatches;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;

@@ -281,7 +281,8 @@ public final class LostWork {
               case OVERLOADED,
                   NOT_A_BUSINESS_DAY,
                   COUNTERPARTY_REVOKED,
-ATTEMPT_UNDER_WAY,                  UNKNOWN_ALLEGEMENT,
+                  ATTEMPT_UNDER_WAY,
+                  UNKNOWN_ALLEGEMENT,
                   ALLEGEMENT_DIFFERS,
                   ALLEGEMENT_DISPUTED ->
                   null;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.matching.LostMatches;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,6 +18,7 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.matching.Principals;
 import org.tidewater.ledger.pair.Counterparties;
@@ -138,7 +138,10 @@ public final class Naming implements Principals {
     return byName != null
         && byName.allegement() != 0
         && lostMatchOf(row) != LostMatches.Word.MATCHED
-        && matching.allegements().differences(row.pair(), byName.allegement(), MatchTerms.of(row.order())) == null;
+        && matching
+                .allegements()
+                .differences(row.pair(), byName.allegement(), MatchTerms.of(row.order()))
+            == null;
   }
 
   LostMatches.Word lostMatchOf(int pair, Secret own) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.matching.LostMatches;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -16,6 +15,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.pair.BidProof;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.trade.PartyRow.Course;

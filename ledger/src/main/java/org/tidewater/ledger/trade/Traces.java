@@ -44,7 +44,9 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
       return Stream.ofNullable(own).map(context.hasher()::hash);
     }
     Mark mark = naming.markOf(request.client(), request.reference(), own);
-    return Stream.concat(suspense.marks().withVersionOf(mark), showAnotherVersionOf(request) ? Stream.empty() : naming.guessOf(order));
+    return Stream.concat(
+        suspense.marks().withVersionOf(mark),
+        showAnotherVersionOf(request) ? Stream.empty() : naming.guessOf(order));
   }
 
   @Nullable Found under(HashLock hash, Order.Settle order) {

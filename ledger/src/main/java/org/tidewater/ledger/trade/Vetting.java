@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.matching.LostMatches;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -19,7 +18,6 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
@@ -28,6 +26,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.gazette.Publisher;
+import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
@@ -91,8 +90,7 @@ final class Vetting {
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
   Optional<Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
     return switch (request.order()) {
-      case Order.Settle settle ->
-          checkSettle(request, settle, drawn, nowMillis);
+      case Order.Settle settle -> checkSettle(request, settle, drawn, nowMillis);
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -114,10 +112,7 @@ final class Vetting {
   }
 
   private Optional<Refused> checkSettle(
-      Command.Instruct request,
-      Order.Settle order,
-      @Nullable HashLock drawn,
-      long nowMillis) {
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn, long nowMillis) {
     Optional<Refused> first = checkSplit(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT);
     first =
         first.isPresent() ? first : checkSplit(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT);
@@ -292,7 +287,9 @@ final class Vetting {
     // After a loss, the number may be one that the lost books gave.
     Secret own = request.secret();
     LostMatches.Word word =
-        own == null ? LostMatches.Word.UNMATCHED : parties.naming().lostMatchOf(other.number(), own);
+        own == null
+            ? LostMatches.Word.UNMATCHED
+            : parties.naming().lostMatchOf(other.number(), own);
     if (word == LostMatches.Word.MATCHED || parties.lostWork().mayHaveLegsAbove()) {
       return PASSED;
     } else if (word == LostMatches.Word.NOT_HEARD) {
