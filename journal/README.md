@@ -54,6 +54,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Leads that nobody has followed](leads-of-0.5.md) | Where should the next tester look? |
 | [Checks changed for 0.5.0](checks-changed-for-0.5.md) | Which of the changed checks demand less than they did? |
 | [One rule for a start](one-rule-for-a-start.md) | Who decides that books may serve, and how does a sign of loss outlive its own repair? |
+| [Going back from a level](going-back.md) | How can a ledger return to a release that speaks less, while its neighbours may upgrade? |
 | [Bookmarks](bookmarks.md) | Who remembers a write when the machines and the keeper go back, and what may go on without the referee? |
 | [A keeper that syncs](keeper-syncs.md) | How does one keeper make the entries of hundreds of ledgers durable before it answers? |
 | [The keeper](keeper.md) | Where does a ledger's memory live, besides its own machines? |

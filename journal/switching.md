@@ -46,7 +46,7 @@ At first it dropped all of its log that it had not applied, since a majority hol
 A Stop now lists where each earlier term ended, so such a replica applies all that leads there, and drops only what can never commit.
 The simulator also found a process that followed in one ledger and so could not stop it. A follower now asks its leader.
 
-`model/switch.pml` holds over 17 million states, and each of its five rules gives a fault when it is removed. Levels are not modelled, since they change no step of a trade.
+`model/switch.pml` holds over 17 million states, and each of its five rules gives a fault when it is removed. Levels have [a model of their own](going-back.md).
 
 ## Levels
 

@@ -10,12 +10,12 @@ One ledger tried a release that speaks one more level. No neighbour had it, and 
 
 ## Cause
 
-`Levels.whyUnfit` goes by what this ledger has told its neighbours, and not by what they speak.
+A ledger's SPEAKS was a promise, which it made before it knew whether any neighbour had a use for it.
 
 ## Fix
 
-Not made. To allow it whenever no neighbour speaks that level is one line, but is unsafe: a neighbour that is upgraded before it hears of the return would send messages that this ledger cannot read, and their link would stop. The ledger must first withdraw its SPEAKS and see that acknowledged, which belongs in `model/switch.pml` first.
+One SPEAKS now only offers a level, and the same again promises it. A ledger promises only what its neighbour has offered too: [the options](../going-back.md).
 
 ## Test
 
-`LevelsTest.aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks` is expected to fail.
+`LevelsTest.aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks` and the two after it, `SwitchTest.noLevelIsPromisedWhileAReleaseIsStaged` and the one after it, and `model/levels.pml`.

@@ -14,8 +14,10 @@ Data is run by the release that wrote it. Its neighbours still went by the level
 
 ## Fix
 
-**Half fixed.** A witness now goes by the level that each question states, so the rebuild ends. The ledger then serves under 0.4.0 until `upgrade` is run again, and nothing says so. A fund or its institution may meanwhile send the other messages that it cannot read.
+A witness goes by the level that each question states, so the rebuild ends. If that is the first level, it also logs that the neighbour has gone back, and sends it nothing higher until it says otherwise.
+
+The ledger serves under 0.4.0 until `upgrade` is run again. Each process warns of that as it starts, and `recover` and `rebuild` end by saying so. It does not upgrade by itself, since the same state follows when an operator has gone back on purpose.
 
 ## Test
 
-None.
+`SwitchTest.aNeighbourThatIsRebuiltUnderTheFirstLevelIsSentNothingAboveIt`. The messages have none.
