@@ -48,5 +48,5 @@ A move is booked at once only if its account could pay it without every credit a
 
 - A purchase or payment by ticket, and a guessed trade, keep their debits in suspense until `clear-alarms`. The ledger's own balances of those assets cannot be read meanwhile.
 - Two live instructions with one common id and equal terms are rivals too. The one that did not settle must be cancelled and instructed anew.
-- Beginning and ending the quarantine each walk the open instructions in one entry.
+- Beginning the quarantine walks the open instructions in one entry.
 - A move in doubt needs an operator, and lapses after a day.

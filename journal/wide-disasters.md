@@ -33,5 +33,5 @@ Each row ran with the fixes for the rows above. A fix shifts what a seed does, a
 
 Each is a known issue.
 
-- A refused move is sent again only after all else, and not at all in the runs that clear the alarms first. A confirmed move that then lacks funds is paid for, with no proof of why.
-- The moves and cancels of a keeperless ledger whose rollback nobody noticed are not judged by their first answers.
+- A refused move is not sent again in the runs that clear the alarms first.
+- The moves and cancels of a ledger with no keeper and no bookmarks whose rollback nobody noticed are not judged by their first answers.

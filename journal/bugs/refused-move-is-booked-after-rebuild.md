@@ -19,6 +19,7 @@ The ledger cannot work out the first answer. "Refused, then the purchase settles
 The tester's script demands the right balance with no operator, and so cannot pass in both histories. Its replacement sends the same requests, demands that nothing is booked meanwhile, has the operator decide, and demands the same balance.
 
 **Still open:** a refused move is booked if it is sent again ahead of the request that had taken its funds, or only after `clear-alarms`. Both depart from the runbook.
+When the first comes, the ledger has seen just what it would if that move had been the only one, and booked. So only making every move wait for `clear-alarms` would stop it, and that was not built: several checks demand that an amply funded move is booked at once. The second looks like any new move.
 
 ## Test
 

@@ -18,4 +18,4 @@ A sale with no mark, or a guess, is also compared when it arrives later, and whe
 
 ## Test
 
-`QuarantineTest.anUnmarkedCopyIsHeldThoughItComesAfterTheQuarantine`.
+`QuarantineTest.anUnmarkedCopyIsHeldThoughItComesAfterTheQuarantine`. A tester of the fix found that it missed a copy that was still guessing: `aGuessIsHeldAsACopyThoughItComesAfterTheQuarantine`.

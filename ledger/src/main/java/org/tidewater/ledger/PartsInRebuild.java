@@ -77,7 +77,7 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public void holdLookAlikes(HashLock hash) {
-    parts.reception.lostWork().holdLookAlikes(hash);
+    parts.reception.lostWork().quarantines().holdLookAlikes(hash);
   }
 
   @Override

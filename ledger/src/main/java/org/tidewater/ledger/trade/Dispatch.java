@@ -63,8 +63,7 @@ record Dispatch(
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear ->
-          lostWork.quarantines().clearAlarms(clear.revision(), controls.proposals());
+      case Command.ClearAlarms clear -> lostWork.quarantines().clearAlarms(clear.revision());
     };
   }
 

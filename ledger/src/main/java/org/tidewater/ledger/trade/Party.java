@@ -116,6 +116,7 @@ final class Party implements Holder.Owner {
   @Override
   public void tell(Message.Down message) {
     parties.revocations().placeHolds(row);
+    parties.lostWork().quarantines().holdIfLookAlike(row);
     switch (message) {
       case Message.Ready ready -> onReady(ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(locked);

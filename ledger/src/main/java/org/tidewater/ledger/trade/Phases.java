@@ -14,6 +14,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
     parties.revocations().placeHolds(row);
+    parties.lostWork().quarantines().holdIfLookAlike(row);
     parties.lostWork().takeLegs(row);
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING);
     if (parties.rescaling().isAwaitedBy(row) && row.isOpen() && !row.hasLock()) {

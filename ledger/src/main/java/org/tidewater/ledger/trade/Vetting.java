@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
@@ -379,15 +380,24 @@ final class Vetting {
 
   /** A desk is told only of its own use of a ticket. */
   private boolean knowsIsTaken(ClientId client, HashLock hash) {
+    return knowsIsTaken(client, hash, row -> new Rivals(parties, archive).mayHaveGivenWay(row));
+  }
+
+  /** Whether an order that has passed is let in only because it may be the one that settled. */
+  boolean isOnlyARival(ClientId client, Order.Settle order) {
+    return context.isInQuarantine()
+        && order.ticket() != null
+        && knowsIsTaken(client, order.ticket().hash(), PartyRow::isCancelRequested);
+  }
+
+  private boolean knowsIsTaken(ClientId client, HashLock hash, Predicate<PartyRow> givesWay) {
     boolean seesAll = credentials.subtreeOf(client).isWhole();
     return parties
                 .table()
                 .firstPlayer(
                     hash,
                     false,
-                    row ->
-                        (seesAll || row.client().equals(client))
-                            && !new Rivals(parties, archive).mayHaveGivenWay(row))
+                    row -> (seesAll || row.client().equals(client)) && !givesWay.test(row))
             != null
         || (seesAll ? archive.hasPlayed(hash, false) : archive.hasPlayed(client, hash, false));
   }
