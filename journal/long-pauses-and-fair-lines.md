@@ -25,8 +25,11 @@ With [one budget of work](one-budget-of-work.md), two full-size auctions of thre
 |---|---|---|---|---|---|
 | `bfab248c`, with 36 s stolen | **About 1,050** | 1,240 ms | 0 | 3 | 0 |
 | `bfab248c`, twice more | 0; 0 | 208; 188 ms | 0; 0 | 3; 3 | 0; 0 |
+| `0a201260`, with the mended driver | **About 1,170** | 1,222 ms | 0 | 0 | 0 |
+
+No earlier build was run beside these. `full-size cold` ran twice at `0a201260`, with 62 and 105 s stolen. Nobody was told late, and 49% settled. But there were 8 elections and none, and **35 and 24 trades were taken and expired**. We do not know why.
 
 ## What is left
 
-- In the first run the longest pauses were all remarks. G1 also grows a heap there, when it is too full, so we think that this is the first touch again, on a slower host.
+- In both runs with elections, the longest pauses were all remarks. G1 grows a heap there until 40% is free, so we think that this is the first touch again. A lower `MinHeapFreeRatio`, or a larger first heap, is untried.
 - A hub on a machine of its own touches new heap at once too, and still grows it to shorten pauses. Its young generation is not fixed, so more heap does help it. We could not measure that on one machine, and left it.

@@ -46,7 +46,7 @@ Reading the code gives these suspects.
 ## Fix
 
 A host now has [one budget of work](../one-budget-of-work.md), which has the runs and the cost. Two more causes were [heaps that grew within a pause, and a line that starved the largest funds](../long-pauses-and-fair-lines.md).
-**Part is open:** settling still slows while the fills come in, and one full-size run on a slow host had about a thousand elections.
+**Part is open:** settling still slows while the fills come in, and two full-size runs of four had over a thousand elections. In none of the four did an accepted trade expire or end late.
 
 We first tried one thing in the model: with no lag yet, a ledger may have only 2,000 parties open, and twice what its window has earned.
 Where the cash root is the limit, no attempt then lapsed and the slowest claim took 3.4 s. The first stall and the total time did not change at any limit.

@@ -1,0 +1,21 @@
+# An overloaded cold start lets a few accepted trades expire
+
+## Found by
+
+`experiments/overload/full-size cold`, which offers 25,000 trades a second by name to a network that has just started.
+
+## How it showed
+
+At `0a201260`, 35 and 24 of a million funded trades were taken on both sides and then expired, in time and for both parties. [Earlier builds](../one-budget-of-work.md#at-full-size) lost 174 to 1,221.
+
+## Cause
+
+It is not known for those that are left. `medium` at 10,000 a second, on eight cores, lost none.
+
+## Fix
+
+It is open, after [refusing last retries](../last-retries.md) and [a fairer line at each host](../long-pauses-and-fair-lines.md). The next step is to print when each side of a lost trade was taken, at full size.
+
+## Test
+
+Only the benchmark shows it.
