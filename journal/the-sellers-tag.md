@@ -27,7 +27,7 @@ That last rule made `settlement.pml` stall: a buyer whose bid was back could sti
 ## Learning the route
 
 SPEAKS on every link [had failed before](one-pool-of-boxes.md), since a link that has not moved is evidence at a start. So only an institution with cards asks, and only beside another message. Its custodian asks in turn.
-A hop refunds a tagged lock if its own route is old, since 0.4.0 would drop it and never end it. A neighbour that is being rebuilt counts as old until it speaks again.
+A hop refunds a tagged lock if its own route is old, since 0.4.0 would drop it and never end it. After a rebuild at [either end](bugs/rebuilt-with-old-parent-locks-forever.md), a neighbour counts as old until it speaks again.
 
 ## What it costs
 

@@ -36,4 +36,7 @@ A client makes two more handshakes when it opens a connection, at most once a se
 A client that has reached nobody but the thief since the revocation still sends its token. In one history the key is revoked and the thief holds or blocks every address. In another nothing is revoked, and that replica is the only one in reach. The client receives the same bytes in both, and must be served in the second.
 Only a short-lived statement from the authority could tell them apart. That needs its key online, and stops every client whenever it is late. `ClientRevocationTest.aClientThatReachesOnlyTheThiefSendsNoToken` is expected to fail.
 
+We tried a client that sends no token until a majority of its addresses have shown the card. The test above still failed, since a profile may have one address, and `ClientPatienceTest` did not finish in the minutes that it was given.
+The rule also cuts off every desk that can reach only one replica, and a thief who diverts every address passes it. It was not kept.
+
 Browsers and other HTTP clients check no card. A change of authority, with a new CA file, ends the key for them.

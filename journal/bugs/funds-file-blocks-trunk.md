@@ -20,6 +20,8 @@ A parcel gets its place in the trunk only when a box is there for it, and circui
 | It holds 1,024. Trades with little time were then refused as `overloaded` | Under 1,100 |
 | **It has 1,024 under way, and only one that waits** | Under 20 |
 
+**Still open:** with round trips of 400 ms, the quiet pair's trades with 11 s to go are refused as `overloaded`. From reading, admission still counts the whole trunk's backlog and lag as that pair's.
+
 ## Test
 
-`TrunkTest.floodsForThreeFundsHoldUpNoOtherPair`.
+`TrunkTest.floodsForThreeFundsHoldUpNoOtherPair`. `norDoTheyGetItsUrgentTradesRefused` is expected to fail.

@@ -26,7 +26,15 @@ So a parent that sees a match, and no lock within a second, knows that a trade i
 | Delay every funded trade | The shortages here last minutes, so the delay would too |
 | Notes at a steady rate, real or not | The gap between them adds to each step of a match. At ten a second, 600 idle institutions would send 6,000 a second for ever, and no group could rest |
 
-These were argued, and not built.
+The third was built: each side of a funded trade waits a random time before its first attempt. These are six rounds of `TimingLeakTest`'s attacks.
+
+| The longest wait | A buyer's lock, from the last note | A seller's EXPECT, from the last note |
+|---|---|---|
+| None | 0.54 | 0.98 |
+| One second | 0.40 | 0.83 |
+| One minute | 0.22 | 0.14 |
+
+Only the minute meets the bound of 0.25, and it delays nearly every trade by about half a minute. With deadlines 30 s away, only 649 of 1,200 desks then locked at all. It was not kept. The other options were only argued.
 
 ## Which side was late
 

@@ -17,6 +17,7 @@ A pause hides the funding credit among those that follow it, and must end before
 There is none in general. A funded trade must start within the time T that it has left. If credits come G apart, a trade that was short always starts within T of one, and a trade that was instructed at a random moment does so only T/G of the time. So whatever the pause, the advantage is at least 1 - T/G. That is over 0.25 once credits are more than a third further apart than the time left, and a parent that holds credits back chooses G.
 
 The measured cases are short of that bound. What limits them is that a pause takes at most a quarter of the time left. [A longer one was tried](../timing-leak.md#the-cap): a third, until a second before expiry, brought the advantage at 30 s only from 0.75 to 0.61. It also let funded trades in chains expire, so that `backlog` settled 98.66% of its ideal count instead of all.
+Even a pause that may take all the time left misses the bound. Over six rounds it brought 0.75 to 0.48 at 30 s, and 0.68 to 0.48 with credits five minutes apart, where the median pause rose from 54 s to 215 s.
 
 ## Behind a long line
 

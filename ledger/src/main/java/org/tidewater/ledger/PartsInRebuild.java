@@ -61,6 +61,7 @@ record PartsInRebuild(Parts parts) implements Workings {
     parts.precautions.outdateReleases(timeMillis);
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
+    parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
     parts.reception.lostWork().forgetRecords();
   }
 

@@ -33,6 +33,7 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
@@ -201,6 +202,47 @@ class TrunkTest {
     ours.subList(1, ours.size())
         .forEach(fund -> assertThat(fund.heard).isEqualTo(range("beta", 0, 1_000)));
     assertSilence();
+  }
+
+  @Test
+  @ExpectedToFail(value = "funds-file-blocks-trunk", withExceptions = AssertionError.class)
+  void norDoTheyGetItsUrgentTradesRefused() {
+    net.fund("beta", SHARE, 100);
+    net.fund("alpha", EURO, 100);
+    OURS.forEach(name -> Cards.exchange(net, name, "beta"));
+    net.pass(3_000);
+    net.hold(hop -> hop.message() instanceof Message.Note);
+    for (int sale = 0; sale < 6_000; sale++) {
+      net.instruct("beta", saleTo(OURS.get(1 + sale % 3)));
+    }
+    List<TestNetwork.Handle> urgent = new ArrayList<>();
+
+    // Notes go one way at a time, so a round trip takes 400 ms.
+    for (int step = 0; step < 30; step++) {
+      String waits = step % 2 == 0 ? "alpha" : "beta";
+      net.hold(hop -> hop.to().equals(waits) && hop.message() instanceof Message.Note);
+      net.pass(200);
+      for (Side side : step >= 8 && step < 16 ? Side.values() : new Side[0]) {
+        boolean sells = side == Side.DELIVER;
+        urgent.add(
+            net.instruct(
+                sells ? "beta" : "alpha",
+                new Order.Settle(
+                        side,
+                        split(SHARE, step),
+                        split(EURO, step),
+                        net.in(11_000),
+                        Scope.NETWORK,
+                        0,
+                        null)
+                    .named(
+                        new PartyNames(
+                            null, new PartyName(sells ? "alpha" : "beta"), ByName.PLAIN))));
+      }
+    }
+
+    assertThat(allegedAt("fund1")).as("the flood goes on").isBetween(100, 1_999);
+    assertThat(urgent).extracting(TestNetwork.Handle::status).containsOnly(Status.SETTLED);
   }
 
   @Test

@@ -136,7 +136,7 @@ public final class Levels {
     return new Speaks(Math.min(level, speaks.level()), Math.min(level, speaks.routeLevel()));
   }
 
-  /** That neighbour is being rebuilt, perhaps under an earlier release. */
+  /** That neighbour may have been rebuilt under an earlier release. If not, it speaks again. */
   public void doubt(LedgerName neighbour) {
     heard.computeIfPresent(neighbour, (_, was) -> new Speaks(was.level(), Dialect.FIRST_LEVEL));
     review();
