@@ -14,7 +14,9 @@ It demands equal bytes for four splits. But all four are accounts of one ledger,
 After each, it compares how many messages of each type and terms crossed each outside link, and the custodian's and the bank's memory and health.
 
 Two of its traders share a counterparty. It also compares doors, a rebuild of the depository, a trade by name inside, and a held side with a short one.
-It was seen to fail without trunks, without the refusal of a sibling's name, and with the race of 250 ms back. It leaves out moments, addresses and the pause. It does not run the server, so `ByNameTest` checks a desk's bid.
+It was seen to fail without trunks, without the refusal of a sibling's name, with the race of 250 ms back, with desks that never bid, and with a hold that ends a guess. It leaves out moments, addresses and the pause. It does not run the server, so `ByNameTest` checks a desk's bid.
+
+`PrivacyTest` itself now also demands equal bytes of a held side, a short one and a block with one short account, while they wait. They go by ticket, by common id and by notes.
 
 ## Every field
 
