@@ -6,11 +6,12 @@
 
 ## How it showed
 
-At `0a201260`, 35 and 24 of a million funded trades were taken on both sides and then expired, in time and for both parties. [Earlier builds](../one-budget-of-work.md#at-full-size) lost 174 to 1,221.
+At `0a201260`, 35 and 24 of a million trades were taken on both sides and then expired, in time and for both parties. [Earlier builds](../one-budget-of-work.md#at-full-size) lost 174 to 1,221.
 
 ## Cause
 
 It is not known for those that are left. `medium` at 10,000 a second, on eight cores, lost none.
+The load model loses none at eight times what it first carries, and 687 at twelve times. Nearly all of those came in its first second and a half, before a ledger knew its route's speed. The real runs may have another cause.
 
 ## Fix
 
@@ -18,4 +19,4 @@ It is open, after [refusing last retries](../last-retries.md) and [a fairer line
 
 ## Test
 
-Only the benchmark shows it.
+`OverloadByNameTest.andOneAtTwelveTimes` is expected to fail.

@@ -59,6 +59,27 @@ class OverloadByNameTest {
     assertNoneIsLostOrLate(model);
   }
 
+  @Test
+  void aColdStartAtEightTimesWhatItFirstCarries() {
+    startCold(10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "cold-start-expires", withExceptions = AssertionError.class)
+  void andOneAtTwelveTimes() {
+    startCold(15);
+  }
+
+  private static void startCold(int parts) {
+    LoadModel model = new LoadModel(24, Bottleneck.LONG_TURNS, 1_000, 30).byName(true);
+    model.restsTogether = true;
+    model.slowSpell(parts, 800, 10_000);
+    model.slowSpell(3, 800, 10_000);
+    model.offer(800, 8_000);
+
+    assertNoneIsLostOrLate(model);
+  }
+
   /** A dated trade needs notes even if it has an id. */
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
