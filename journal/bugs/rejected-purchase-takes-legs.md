@@ -14,9 +14,9 @@ A rival was let in only once the first use had a cancel on record. A cancel by s
 
 ## Fix
 
-In quarantine, a ticket that has settled or may have is open to a rival, cancel or not. So a second use that had been refused is let in too, and the operator is asked which settled.
+In quarantine, a ticket that has settled or may have is open to a rival, cancel or not. So a second use that had been refused is let in too. A tester found that it then kept the settled one waiting for the operator. It now ends as cancelled with the quarantine, if the first still has no cancel.
 A tester of this fix then had such a refused purchase pay, where nothing had settled. One that is let in before any leg is found now ends as cancelled, unless its search finds one.
 
 ## Test
 
-`QuarantineTest.aTicketsSecondUseIsLetInThoughAnothersCancelOfTheFirstComesLater` and `aTicketsSecondUseThatHadBeenRefusedNeverPays`.
+`QuarantineTest.aTicketsSecondUseIsLetInThoughAnothersCancelOfTheFirstComesLater`, `aTicketsSecondUseThatHadBeenRefusedNeverPays` and `norDoesARefusedSecondUseKeepTheFirstFromItsLegs`.

@@ -469,6 +469,19 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
+  void norDoesARefusedSecondUseKeepTheFirstFromItsLegs() {
+    Order.Settle order = TestNetwork.answer(net.sell("alpha", 40, 400).ticket(), Scope.NETWORK, 0);
+    Reference first = instruct("first", order);
+    Reference second = instruct("second", order);
+
+    loseAndSendAgain("beta");
+    goOn("beta");
+
+    assertThat(List.of(statusOf(first), statusOf(second)))
+        .containsExactly(Status.SETTLED, Status.CANCELLED);
+  }
+
+  @Test
   void aGuessUnderAnEarlierCardTakesItsLegs() {
     CommonId id = new CommonId("exec-1");
     net.instruct("alpha", byName(Side.DELIVER, MAIN, id));

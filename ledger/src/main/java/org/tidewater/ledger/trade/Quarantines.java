@@ -166,7 +166,11 @@ public final class Quarantines {
         row.setHold(row.hold().doubtedBy(Subtree.WHOLE));
       }
       row.become(Quarantine.NONE);
-      if (lostWork.isHalfFound(row) && rivals.wasNeverReleased(row)) {
+      boolean hadBeenRefused = rivals.hadBeenRefused(row);
+      if (hadBeenRefused) {
+        row.become(PartyRow.Course.CANCELLING);
+      }
+      if (hadBeenRefused || (lostWork.isHalfFound(row) && rivals.wasNeverReleased(row))) {
         // An earlier entry may have found its rival contested.
         parties.table().players(row.hash(), row.holdsSecret()).stream()
             .filter(rival -> rival.quarantine() == Quarantine.CONTESTED)
