@@ -38,9 +38,12 @@ Credentials and links are too many for that, so each has a checksum.
 What is left is among the [assumptions](../../docs/start/assumptions.md#memory): waiting lines and each table's own counters and references, one figure that is read by its key, and an answer after its check.
 Java code cannot check a reference or an object's header at all. [Copies](unconfirmed-copy.md) have their own page.
 
+We measured the plain numbers by flipping the lowest bit of each of a small ledger's 319 `long` fields. 7 of them changed one of nine kinds of read, with no failed check and no change of digest. They include counts of settlements and the numbers of events.
+**That is open.** The digest could take them in as it does the settings, but each must first be shown to be equal on every replica, or sound ones would stop as diverged. This has not been tried.
+
 ## Test
 
-`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest`, `DamagedMemoryTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `ConfirmationTest.damageThatNoEntryHasMetIsNotRead` changes a limit.
+`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest`, `DamagedMemoryTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `ConfirmationTest.damageThatNoEntryHasMetIsNotRead` changes a limit. `DamagedMemoryTest.noFlippedBitOfAPlainNumberIsRead` is expected to fail.
 
 ## Cost
 

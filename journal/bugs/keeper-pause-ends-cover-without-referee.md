@@ -14,7 +14,7 @@ It gave its keeper up by a turn that nobody could grant. Only a ledger whose las
 
 ## Fix
 
-One with a provisional turn does so too, and meanwhile tries its run again. If the keeper restarts, the ledger still waits for the referee: a closed run may mean that other machines have taken over.
+One with a provisional turn does so too, and meanwhile tries its run again. If the keeper restarts, its clients still wait for the referee: a closed run may mean that other machines have taken over.
 
 ## Test
 

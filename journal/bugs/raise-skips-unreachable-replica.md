@@ -21,4 +21,4 @@ Refusing for every such replica was tried first, and [stopped every raise while 
 
 ## Test
 
-`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaIsOutOfTheOperatorsReach`. The second case has none.
+`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaIsOutOfTheOperatorsReach`. `noRaiseOutgrowsTheHeapOfAReplicaThatNobodyCanReach` is expected to fail.

@@ -20,7 +20,7 @@ Two bare `POST limits/raise` at once, at different processes, can still overcomm
 
 ## Test
 
-`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaCannotCheckItButNotOnceThatIsDown` and the test after it, and `SmallHeapHealthTest`.
+`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaCannotCheckItButNotOnceThatIsDown` and the test after it, and `SmallHeapHealthTest`. `norDoesOneThatIsSentWithoutBeingPrepared` is expected to fail.
 
 ## Cost
 

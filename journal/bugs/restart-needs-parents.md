@@ -26,7 +26,10 @@ Serving only the other parent's tree fails in the same way for a write, whose re
 They once stopped if the silent parent was the referee, since nothing left before a grant. A start whose disks show no loss now takes a [provisional turn](../bookmarks.md#with-the-referee-away) with its keeper.
 An uncovered ledger whose keeper returns does so too, and serves clients if it has a second parent.
 
+With one parent it cannot. A write that it confirmed then would be known only to its disks and its keeper. If the disks went back to when it was uncovered, they would start on the referee's word alone, and serve without that write.
+To make such a start wait for the keeper would hold its claims for as long as the keeper is lost. To make only its clients wait would let those claims fork the log from the write.
+
 ## Test
 
 `ComebackTest.aLedgerThatRestartsWholeServesWhileItsOtherParentIsAway`. `KnownIssuesTest.aGroupThatRestartsWholeServesWhileAParentIsDown`, in `replica`, has no keeper, and is expected to fail.
-`AbsentRefereeTest` has the claim and the timers, and `CoverTest.aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown` the keeper's return.
+`AbsentRefereeTest` has the claim and the timers, and `CoverTest.aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown` the keeper's return. `KeptKnownIssuesTest.aLedgerWithOneParentConfirmsWritesOnceItsKeeperIsBack` is expected to fail.

@@ -364,6 +364,9 @@ final class Leadership {
     if (cover.start().isProved()) {
       guard.prove();
     }
+    if (cover.isStranded(nowMillis)) {
+      guard.awaitReferee();
+    }
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
     if (guard.needsEntry() && !entries.isStopping() && isIdle() && confirmation.isWhole()) {
       findingsIndex =
