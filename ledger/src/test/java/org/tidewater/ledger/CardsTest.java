@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.ClientId;
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -119,6 +121,20 @@ class CardsTest {
     assertThat(
             net.apply("alpha", new Carding.Add(Cards.of("gamma", 1), List.of(old), old.inward())))
         .isEqualTo(refused(Refusal.CARDS_CHANGED));
+  }
+
+  @Test
+  void noCopyOfARefusedRevocationActsOnACardThatIsAddedLater() {
+    ClientId sender = new ClientId("operator");
+    LongFunction<Carding> revoke = after -> new Carding.Revoke(new PartyName("beta"), 1, new Carding.Try(sender, after));
+    assertThat(net.apply("alpha", revoke.apply(0))).isEqualTo(refused(Refusal.UNKNOWN_COUNTERPARTY));
+    Cards.exchange(net, "alpha", "beta");
+    net.restoreTwin("alpha");
+
+    assertThat(net.apply("alpha", revoke.apply(0))).isEqualTo(refused(Refusal.REVOCATION_WAS_REFUSED));
+    assertThat(at("alpha", "beta").isLive()).isTrue();
+    net.apply("alpha", revoke.apply(net.ledgers.get("alpha").lastRefusal(sender)));
+    assertThat(at("alpha", "beta").isLive()).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
@@ -176,6 +177,16 @@ class ByNameTest {
 
     assertThat(termsOf("'+44").quantity()).isEqualTo("65");
     assertThat(termsOf("+44").quantity()).isEqualTo("75");
+  }
+
+  @Test
+  @ExpectedToFail(value = "rerun-after-new-deadline-conflicts", withExceptions = AssertionError.class)
+  void aCommandCanBeRunAgainOnceItsDeadlineIsAmended() {
+    String command = sell("prolonged", 57, "5700") + " --deadline 1h";
+    live.succeed(command);
+    live.succeed("amend prolonged --ledger alder --deadline " + LocalDate.now(ZoneOffset.UTC).plusDays(2) + "T12:00:00Z");
+
+    assertThat(live.succeed(command)).contains("sent before");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.protocol.value.PartyName;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
@@ -81,6 +82,10 @@ public record Subject(int kind, String owner, String text) {
   /** One that does not say which credential of that name it means. */
   public static Subject revocation(CredentialName name) {
     return new Subject(5, "", name.value());
+  }
+
+  public static Subject revocationOfCards(ClientId sender, PartyName name) {
+    return new Subject(31, sender.value(), name.key());
   }
 
   public static Subject child(LedgerName child) {

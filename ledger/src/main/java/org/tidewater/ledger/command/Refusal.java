@@ -84,6 +84,8 @@ public enum Refusal {
   CLIENT_CONFLICT("this client has another sub-tree, and a client's sub-tree never changes"),
   TOO_MANY_CREDENTIALS("the ledger has reached its limit of credentials or of clients"),
   NOT_AN_INSTITUTION("only an institution's or a fund's ledger has counterparties"),
+  REVOCATION_WAS_REFUSED(
+      "nothing was revoked: this name was unknown when you last revoked it; to try again, send after_refusal"),
   UNKNOWN_COUNTERPARTY("this ledger has no card with that name, BIC or LEI"),
   CARD_CONFLICT(
       "another counterparty has this card's key or one of its names, or this one has another key of the same or a later generation"),

@@ -480,9 +480,7 @@ public final class Oversight {
     if (proposal.request() instanceof Command.Cancel(var client, var reference)) {
       // Any other hold on it stays, for whoever may release that.
       Standing standing = requireNonNull(clerk.lookUpBriefly(client, reference)).standing();
-      return standing != null && standing.cause() == Standing.Cause.APPROVAL
-          ? clerk.markApproved(client, reference)
-          : Result.DONE;
+      return clerk.markApproved(client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
     }
     return carryOut(asListed(proposal.request()), proposal.maker());
   }

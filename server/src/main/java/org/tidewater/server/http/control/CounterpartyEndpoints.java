@@ -1,5 +1,6 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.api.json.Wire;
 import io.netty.buffer.ByteBuf;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ public final class CounterpartyEndpoints {
         Write.submit(
             caller,
             new Carding.Revoke(
-                CardViews.name("name", asked.name()), CardViews.generation(asked.generation())),
+                CardViews.name("name", asked.name()), CardViews.generation(asked.generation()), new Carding.Try(caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0))),
             reply);
       }
       case ROTATE_CARD -> {
