@@ -25,4 +25,5 @@ The cost: such a refusal now uses up its reference.
 ## Test
 
 `RulebookTest.noCopyOfARefusedIssueIsBookedOnceItsIsinIsListed`, which was an expected failure, and `GazetteTest.aFractionIsJudgedByTheLedgersListWhateverItsReplicaHadHeard`.
+`RefusedMeansNotDoneTest.noCopyOfAFileThatWasRefusedForAFractionActs` is expected to fail.
 The script `fraction-row-lets-file-through` shows what passing rows on did.

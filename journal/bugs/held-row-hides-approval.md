@@ -14,8 +14,8 @@ An instruction shows one cause, and its own hold comes first.
 
 ## Fix
 
-Not made. `approvals` lists it, and a release is refused with `not_approved`.
+A hold remembers that approval is awaited too, and the instruction shows that first, since it must come first. One that 0.4.0 stored with both still shows only its hold.
 
 ## Test
 
-None.
+`FourEyesTest.aHoldDoesNotHideTheWaitForApproval`.

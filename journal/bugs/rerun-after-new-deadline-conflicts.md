@@ -18,4 +18,4 @@ A deadline that counts from now is known again only by the stored one, which the
 
 ## Test
 
-None.
+`ByNameTest.aCommandCanBeRunAgainOnceItsDeadlineIsAmended` is expected to fail.

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.ClientId;
 import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,6 +136,16 @@ class CardsTest {
     assertThat(at("alpha", "beta").isLive()).isTrue();
     net.apply("alpha", revoke.apply(net.ledgers.get("alpha").lastRefusal(sender)));
     assertThat(at("alpha", "beta").isLive()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "refused-revocation-acts-later", withExceptions = AssertionError.class)
+  void noCopyOfARefusedCardIsAddedLater() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, "BETAGB2L"));
+    Result first = Cards.add(net, "alpha", Cards.of("gamma", 1, "BETAGB2L"));
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+
+    assertThat(Cards.add(net, "alpha", Cards.of("gamma", 1, "BETAGB2L"))).hasSameClassAs(first);
   }
 
   @Test

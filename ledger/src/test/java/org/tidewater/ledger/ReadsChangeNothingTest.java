@@ -89,6 +89,7 @@ class ReadsChangeNothingTest {
         List.of(
             new Command.Instruct(
                 CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4))),
+        new Command.Instruct(CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4)),
         Pacer.Ahead.NOTHING);
   }
 

@@ -119,7 +119,7 @@ public final class RecoverCommand extends OperatorCommand {
         say("Going on with the recovery that was begun earlier.");
       } else if (hosts.isEmpty() && !evenIfRunning && isHalted()) {
         say("The replicas are running, and wait for an operator. They keep their places.");
-      } else if (!cards.isEmpty()
+      } else if (!neighbourCards.isEmpty()
           && !evenIfRunning
           && askReplicas().leader().isPresent()
           && areInPlace()) {

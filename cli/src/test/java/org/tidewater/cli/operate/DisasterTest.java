@@ -107,12 +107,12 @@ class DisasterTest {
   }
 
   @Test
-  void aRecoveredLedgerTakesANeighboursCardAndKeepsItsReplicas() throws IOException {
+  void aRunningLedgerTakesANeighboursCardAndKeepsItsReplicas() throws IOException {
     wipe(ALDER);
     live.succeed("recover --ledger alder");
-    Path card = live.network().folder().authorities().resolve("harbor-custody.card.json");
+    Path card = live.network().folder().authorities().resolve("alder.card.json");
 
-    assertThat(live.succeed("recover --ledger alder", "--neighbour-card", card.toString()))
+    assertThat(live.succeed("recover --ledger harbor-custody", "--neighbour-card", card.toString()))
         .contains("only get the cards", "with nothing lost")
         .doesNotContain("shuts the old machines out");
   }

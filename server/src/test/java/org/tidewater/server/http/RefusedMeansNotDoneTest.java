@@ -1,5 +1,7 @@
 package org.tidewater.server.http;
 
+import org.tidewater.api.json.ListedInstrument;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -349,6 +351,17 @@ class RefusedMeansNotDoneTest extends WithClient {
     assertThat(post("moves", MOVE.replace("\"1\"", "\"1.5\"")))
         .contains("unknown_instrument", "no decimals");
     assertThat(post("moves", MOVE)).contains("reference_conflict");
+  }
+
+  @Test
+  @ExpectedToFail(value = "fraction-refused-by-one-replica", withExceptions = AssertionError.class)
+  void noCopyOfAFileThatWasRefusedForAFractionActs() throws Exception {
+    String file = "reference,side,isin,quantity,deadline,securities_account\nf,receive,IE00B4L5Y983,1.5," + deadline + ",a\n";
+    int first = rig.send(OPERATOR, "POST", "files", file).statusCode();
+    client.rulebook().list(List.of(new ListedInstrument("IE00B4L5Y983", ListedInstrument.Kind.UNITS, 1))).join();
+
+    System.out.println("ERROR DBG " + first + rig.send(OPERATOR, "POST", "files", file).body());
+    assertThat(rig.send(OPERATOR, "POST", "files", file).statusCode()).isEqualTo(first);
   }
 
   @Test

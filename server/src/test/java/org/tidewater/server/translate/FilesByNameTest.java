@@ -172,7 +172,7 @@ class FilesByNameTest {
                 rows)
             .getBytes(UTF_8);
 
-    assertThat(InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1))
+    assertThat(InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 2))
         .map(row -> row.instruction().counterparty() + " " + row.instruction().quantity())
         .containsExactly("BRCHGB2L 20");
   }
