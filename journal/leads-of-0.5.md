@@ -1,11 +1,11 @@
 # Leads that nobody has followed
 
-Testers of `f7c1955e` and `b854aa46` left these. They come from reading the code, unless they say "seen".
+Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They come from reading the code, unless they say "seen".
 
 | Part | Lead |
 |---|---|
 | Clocks | A payer whose clocks are over 4 s ahead has its locks refused |
-| Files | Seen once: after a failover, a first upload calls its own rows `sent_before` |
+| Files | Seen twice: after a failover, or with 9,000 rows, a first upload calls its own rows `sent_before` |
 | Files | A sese.023 can pass with another firm's BIC beside a name |
 | Rebuilds | A move that was refused as `unknown_account` is booked, if the lost accounts are opened before it is sent again |
 | Rebuilds | A trader can reject a move that is in doubt, though only an operator can approve it |
@@ -16,6 +16,13 @@ Testers of `f7c1955e` and `b854aa46` left these. They come from reading the code
 | Recovery | `recover` from a folder that missed a `replace` may not shut that successor out |
 | Commands | `certificate revoke --superseded` and `upgrade --cancel` overlook a silent replica |
 | Upgrades | Seen once: `upgrade` hung for over 200 s at a ledger with a keeper's folder and no `kept-by.json` |
+| Matching | Seen: a near miss can read "deadline is not given here and not given there" |
+| Matching | An acceptance that waits in an overload does not reserve its allegement, so two colleagues might both accept it |
+| Rebuilds | A move that awaits approval in a day-old backup may lapse for good, though it had been booked |
+| Rebuilds | A restore may undo a raised `postings_days`, or bring back a card's removed alias |
+| Rebuilds | The test for a possible copy may miss a trade with only its cash leg in suspense |
+| Rebuilds | If no child is ahead, the lost span that is named may still be too short |
+| Tests | Seen once each at three times the machine's load: `admit` got no answer in 10 s in `MembershipTest`, and `ConsoleControlsTest` saw no notice after a hold. There the attempt may have lapsed while its seller was paused |
 | Reads | Seen on a busy machine: twelve requests failed after 5.5 to 6 s, where 4 s is promised. By the code, a read that is proved fresh at the last moment may then wait 1 s for its turn and 250 ms to be confirmed. That does not explain all of it |
 
-Nobody has tried slow disks, partitions during a rebuild, a full data disk, or groups of five on the new code.
+No tester has tried partitions during a rebuild, or a full data disk, on the new code.

@@ -1,13 +1,13 @@
 package org.tidewater.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.tidewater.ledger.command.ClientId;
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
@@ -127,12 +127,15 @@ class CardsTest {
   @Test
   void noCopyOfARefusedRevocationActsOnACardThatIsAddedLater() {
     ClientId sender = new ClientId("operator");
-    LongFunction<Carding> revoke = after -> new Carding.Revoke(new PartyName("beta"), 1, new Carding.Try(sender, after));
-    assertThat(net.apply("alpha", revoke.apply(0))).isEqualTo(refused(Refusal.UNKNOWN_COUNTERPARTY));
+    LongFunction<Carding> revoke =
+        after -> new Carding.Revoke(new PartyName("beta"), 1, new Carding.Try(sender, after));
+    assertThat(net.apply("alpha", revoke.apply(0)))
+        .isEqualTo(refused(Refusal.UNKNOWN_COUNTERPARTY));
     Cards.exchange(net, "alpha", "beta");
     net.restoreTwin("alpha");
 
-    assertThat(net.apply("alpha", revoke.apply(0))).isEqualTo(refused(Refusal.REVOCATION_WAS_REFUSED));
+    assertThat(net.apply("alpha", revoke.apply(0)))
+        .isEqualTo(refused(Refusal.REVOCATION_WAS_REFUSED));
     assertThat(at("alpha", "beta").isLive()).isTrue();
     net.apply("alpha", revoke.apply(net.ledgers.get("alpha").lastRefusal(sender)));
     assertThat(at("alpha", "beta").isLive()).isFalse();

@@ -496,7 +496,8 @@ class FourEyesTest {
     as(ann, payment(startsHeld));
     as(ann, new Control.Hold(DESK, REFERENCE, true));
     net.restoreTwin("beta");
-    assertThat(books().lookUp(DESK, REFERENCE).standing().cause()).isEqualTo(Standing.Cause.APPROVAL_AND_HOLD);
+    assertThat(books().lookUp(DESK, REFERENCE).standing().cause())
+        .isEqualTo(Standing.Cause.APPROVAL_AND_HOLD);
 
     as(bob, new Approving.Decide(waiting(), true));
     assertThat(status()).isEqualTo(Status.HELD);

@@ -115,7 +115,7 @@ class ConsoleDeskTest extends ConsoleFixture {
         assertThat(live.client(ALDER).desk().of("control").lookUp("a-funded").join().priority())
             .isEqualTo(5));
     browser.press(Keys.ESCAPE);
-    assertThat(browser.focus().getText()).isEqualTo("a-funded");
+    assertThat(focusedText()).isEqualTo("a-funded");
 
     browser.click("#filters", "Short 1");
     browser.eventually(() -> assertThat(browser.count("#instructions tbody tr")).isOne());
@@ -305,9 +305,14 @@ class ConsoleDeskTest extends ConsoleFixture {
   }
 
   private static void tabTo(String text) {
-    for (int i = 0; i < 50 && !browser.focus().getText().equals(text); i++) {
+    for (int i = 0; i < 50 && !text.equals(focusedText()); i++) {
       browser.press(Keys.TAB);
     }
-    assertThat(browser.focus().getText()).isEqualTo(text);
+    assertThat(focusedText()).isEqualTo(text);
+  }
+
+  /** In one step, since a redraw replaces the element. */
+  private static String focusedText() {
+    return String.valueOf(browser.driver.executeScript("return document.activeElement.innerText"));
   }
 }

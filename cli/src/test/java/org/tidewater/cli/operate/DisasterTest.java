@@ -109,7 +109,7 @@ class DisasterTest {
   @Test
   void aRunningLedgerTakesANeighboursCardAndKeepsItsReplicas() throws IOException {
     wipe(ALDER);
-    live.succeed("recover --ledger alder");
+    live.succeed("recover --ledger alder"); // That gives it a new card.
     Path card = live.network().folder().authorities().resolve("alder.card.json");
 
     assertThat(live.succeed("recover --ledger harbor-custody", "--neighbour-card", card.toString()))

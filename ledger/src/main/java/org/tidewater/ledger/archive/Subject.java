@@ -1,6 +1,5 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.protocol.value.PartyName;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
@@ -12,6 +11,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

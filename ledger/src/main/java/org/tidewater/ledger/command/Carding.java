@@ -1,8 +1,7 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.ledger.command.ClientId;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
@@ -63,7 +62,8 @@ public sealed interface Carding extends Command.Request {
       case 2 -> new Revoke(PartyName.read(in), in.readInt());
       case 3 -> new Rotate(in.readInt());
       case 4 -> new Retire(in.readInt());
-      case 5 -> new Revoke(PartyName.read(in), in.readInt(), new Try(ClientId.read(in), in.readLong()));
+      case 5 ->
+          new Revoke(PartyName.read(in), in.readInt(), new Try(ClientId.read(in), in.readLong()));
       default -> throw new MalformedException("no such change of cards: " + tag);
     };
   }

@@ -480,7 +480,8 @@ public final class Oversight {
     if (proposal.request() instanceof Command.Cancel(var client, var reference)) {
       // Any other hold on it stays, for whoever may release that.
       Standing standing = requireNonNull(clerk.lookUpBriefly(client, reference)).standing();
-      return clerk.markApproved(client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
+      return clerk.markApproved(
+          client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
     }
     return carryOut(asListed(proposal.request()), proposal.maker());
   }

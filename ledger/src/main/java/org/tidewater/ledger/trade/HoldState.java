@@ -23,7 +23,13 @@ import org.tidewater.protocol.wire.ByteWriter;
 record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   /** Snapshots store a hold's cause by its place here, from 1. */
   private static final List<Cause> CAUSES =
-      List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK, Cause.LOOK_ALIKE, Cause.REJECTED, Cause.APPROVAL_AND_HOLD);
+      List.of(
+          Cause.HOLD,
+          Cause.APPROVAL,
+          Cause.LOST_WORK,
+          Cause.LOOK_ALIKE,
+          Cause.REJECTED,
+          Cause.APPROVAL_AND_HOLD);
 
   private static final long LEAP = 1_000_000;
 

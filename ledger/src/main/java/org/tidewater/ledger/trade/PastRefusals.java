@@ -1,13 +1,13 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Carding;
-import java.util.function.Supplier;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
 import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -97,9 +97,13 @@ final class PastRefusals {
     Subject subject = Subject.revocationOfCards(client, request.name());
     StoredRefusal latest = archive.latestRefusal(subject);
     Result result =
-        latest == null || isNewTry(client, afterRefusal, latest) ? revoke.get() : REVOCATION_REFUSED;
+        latest == null || isNewTry(client, afterRefusal, latest)
+            ? revoke.get()
+            : REVOCATION_REFUSED;
     if (result instanceof Result.Refused refused) {
-      archive.add(subject, new StoredRefusal(countAfter(latest), archive.numberRefusal(client), refused, 0));
+      archive.add(
+          subject,
+          new StoredRefusal(countAfter(latest), archive.numberRefusal(client), refused, 0));
     }
     return result;
   }

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.api.json.Wire;
 import io.netty.buffer.ByteBuf;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.tidewater.api.json.Counterparty;
 import org.tidewater.api.json.CounterpartyCard;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Result;
@@ -77,7 +77,10 @@ public final class CounterpartyEndpoints {
         Write.submit(
             caller,
             new Carding.Revoke(
-                CardViews.name("name", asked.name()), CardViews.generation(asked.generation()), new Carding.Try(caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0))),
+                CardViews.name("name", asked.name()),
+                CardViews.generation(asked.generation()),
+                new Carding.Try(
+                    caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0))),
             reply);
       }
       case ROTATE_CARD -> {
