@@ -6,6 +6,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.value.LedgerName;
 
 /** When each link last brought a message, which bounds how far books that ran on had gone back. */
@@ -27,11 +28,13 @@ final class LastHeard {
     if (link.number() >= millis.length) {
       millis = Arrays.copyOf(millis, 2 * link.number() + 1);
     }
-    millis[link.number()] = timeMillis;
+    millis[link.number()] = Damage.withParity(timeMillis, Long.MIN_VALUE);
   }
 
   private long of(Link link) {
-    return link.number() < millis.length ? millis[link.number()] : 0;
+    return link.number() < millis.length
+        ? Damage.checkParity(millis[link.number()], "when a link was last heard") & Long.MAX_VALUE
+        : 0;
   }
 
   /** Nothing has come from a child that is ahead since the books went back. */
