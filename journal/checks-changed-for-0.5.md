@@ -119,3 +119,47 @@ Another model that wrote none of these changes read them, and ran nothing. It fo
 | `CoverTest` | One case no longer checks that the replicas agree |
 | `AbsentRefereeTest`, uncovered disks | The variant with no crash of the depository is gone |
 | `planted/match-any-amount.patch` | It breaks every use of the tolerance, so it may be easier to catch |
+
+## From `0593de84` to `ae7a1b13`
+
+Another model that wrote none of these changes read them, and built and ran nothing. No test file was deleted, no test that used to pass is now expected to fail, and nothing changed in `rigs`, `.ci` or `planted/seeds.txt`.
+
+| Check | Verdict | What changed |
+|---|---|---|
+| `Replay` and `SendQueue`, the benchmark's driver | **Weaker** in order | After three runs failed with late refusals, a retry goes ahead of the waiting burst. [The driver was at fault](bugs/driver-holds-retries.md) there. But the first try of a buyer with a ticket goes ahead too, so it no longer waits behind the fills. The trades, deadlines and checks are the same. Runs before and after do not compare |
+| `RebuildTest`, the size of an entry; `RebuildFixture` | **Weaker** in one respect | The expected failure must now pass, but the fixture itself chooses three steps an entry, where a leader takes up to 2,000. It would still pass if the leader booked everything at once |
+| `LevelsTest`, going back | **Weaker,** with a new rule | The expected failure went back from level 2 to 1. The test that passes goes from 3 to 2, and demands more there. The first case is still refused, and [the reason is recorded](going-back.md) |
+| `Stranger` | **Weaker** in one case, stricter on the whole | Unless its ledger cheats, its bids now always bear the true buyer's proof under the first cards. That is harder to resist, but it replaces the bid without that proof, and is not drawn beside it. The planted any-proof-will-do may be harder to catch |
+| The planted take-notes-in-any-order | **Weaker** for trunks, stricter for old cards | It plants the channel's bug alone, as was asked. No patch now plants the circuit's |
+| Deleted from `SeedsTest`: seed 207 | As strict for the traced cause | It was an expected failure. A case in `RebuildPaidFundTest` must pass in its place. Nothing there demands that the seed passes, and its draws have changed |
+| `FourEyesTest`, the order of a list | As strict, under a new rule | It reads the ids again after approvals that came out of turn. A new case demands that the old id is refused |
+| `MessageCodecTest`, `Forger` | As strict, under a new rule | A trade's lock of shares may now bear a tag, and forged ones do. Three other misplaced tags must be refused in that case's place |
+| `root.pml`, `trade.pml`, `bookmark.pml`, the searches | As strict or stricter | The root and an honest buyer follow the new rule 17, and a log may grow while a parent is unheard. Searches are added, and none is removed or expects another result |
+| `CrowdTest`, `DoubtfulMovesTest`, `NamedPartyTest`, `RebuildLateWordsTest`, `FailoversInTurnTest` | Stricter | An expected failure in each must now pass, with the same limits, and cases are added |
+| Deleted from `KeptKnownIssuesTest`: two right disks | Stricter | It must pass in `LostDisksTest`, which also demands the read and that the third replica has diverged |
+| `OverloadByNameTest`, `OverloadTest` | Stricter | Four floods that were in expected failures must pass, and another expected failure is split in two. One that remains hides [new losses at the two highest rates](bugs/flood-without-ids-expires.md) |
+| `LostBooks`, `NightShift`, `PaperTrail`, `RebuildJudge`, `MatchJudge`, `RandomCards`, the planted match-any-amount | Stricter | See below |
+| `BoundsTest`, `GridlockTest`, `TrunkTest`, `CoverTest`, `AbsentRefereeTest` | Stricter | See below |
+| The other changed tests and fixtures | As strict or stricter | They follow new signatures, share steps with new cases, or add cases |
+
+The earlier checks that were weaker and not restored, as they stand at `ae7a1b13`:
+
+| Check | Restored? |
+|---|---|
+| `NightShift` and `RebuildJudge`, stuck debits | Yes. Only what the outcomes and the confirmed moves overdraw is funded |
+| `LostBooks`, old disks | Yes. The case is drawn again |
+| `CrowdTest`, both rows; `BoundsTest` | Yes. An entry takes 80 ms, the deadline is demanded, and the case of 1 ms must pass |
+| `TrunkTest`, the floods | Yes. The bound is 20 |
+| `GridlockTest`; `NamesakeTest`; `CoverTest`, agreement; `AbsentRefereeTest`; match-any-amount | Yes |
+| `ShortOfMemoryTest`; `OverloadTest`, a long spell | Yes, before this range. The second is an expected failure of its own |
+| `MatchingTest`, offers past the limit | Yes, under a new rule. Sales come as fast as the ledger takes them |
+| `NightShift`, `Wipe` and the outside check, `resume` | In part. `NightShift` fails a drain unless that ledger may have lost a control at some time in the run. The others are unchanged |
+| `LostBooks`, unnoticed rollbacks | In part. Half the seeds have bookmarks and no excuse |
+| `PaperTrail` | In part. A refused move goes again where it was first answered, but still never in about 40% of seeds |
+| Old cards, and take-notes-in-any-order | In part. Seeds and tests draw old cards again. The circuit's bug is not planted |
+| `MatchJudge.isQuiet` | In part. Of the messages on their way, only mail now skips a pair. Nothing counts the skips |
+| `ChannelTest`, the full queue; `RunbooksTest`; a trade of 1.5 through the API | No further. These tests are unchanged |
+| The script of returning-peer-forgets-write | Not known. It is not in the repository |
+| Those for which no remedy was asked | No |
+
+Not read: most new test files, the new models and planted patch, `experiments`, the testers' scripts, and the product's code beyond a few excerpts; nor was it established that each planted bug is still caught.

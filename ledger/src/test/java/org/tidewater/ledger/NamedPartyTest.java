@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
@@ -175,6 +176,12 @@ class NamedPartyTest extends NamedDesks {
 
     assertThat(result instanceof Result.Refused refused ? refused.reason() : null)
         .isEqualTo(refusal);
+  }
+
+  @Test
+  @ExpectedToFail(value = "name-on-card-refuses-ticket", withExceptions = AssertionError.class)
+  void eachSideMayCallTheOtherByTheNameOnItsCard() {
+    soTheyAreFromCardsUnderOtherNames(true, null, "The beta Trust", null, "The fund1 Trust", null);
   }
 
   private static PartyNames names(String party, String counterparty) {

@@ -453,7 +453,9 @@ public final class Oversight {
     }
     record(isRepeat ? null : Actions.of(sender, Verb.APPROVE, move));
     bookMutualMoves();
-    return true;
+    boolean fails = mutual.dropIfLast(move);
+    record(fails ? Actions.of(sender, Verb.FAIL, move) : null);
+    return !fails;
   }
 
   private Result refuseForNow(Approving.Decide word, Proposal proposal, Result.Refused refused) {
