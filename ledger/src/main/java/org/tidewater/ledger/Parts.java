@@ -149,11 +149,7 @@ final class Parts {
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
             journal.sections(),
-            List.of(
-                context.seals().ticketMarks(),
-                suspense.section(),
-                reception.mutualMoves(),
-                reception.lostWork().quarantines().section()),
+            List.of(context.seals().ticketMarks(), suspense.section(), reception.mutualMoves()),
             rebuild.sections())
         .flatMap(List::stream)
         .toList();

@@ -61,7 +61,6 @@ record PartsInRebuild(Parts parts) implements Workings {
     parts.precautions.outdateReleases(timeMillis);
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
-    parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
     parts.reception.lostWork().forgetRecords();
   }
 
@@ -78,7 +77,7 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public void holdLookAlikes(HashLock hash) {
-    parts.reception.lostWork().quarantines().holdLookAlikes(hash);
+    parts.reception.lostWork().holdLookAlikes(hash);
   }
 
   @Override

@@ -253,9 +253,7 @@ final class RecoveryWatch {
     }
     notes.put(
         ledger,
-        RebuildWatch.drainNote(fresh)
-            + (silent.isEmpty() ? "" : " So far, " + unheard + ".")
-            + RebuildWatch.releaseNote(leader));
+        RebuildWatch.drainNote(fresh) + (silent.isEmpty() ? "" : " So far, " + unheard + "."));
     if (fresh.alarms().containsKey("rebuilt")) {
       rebuilt.put(ledger, RebuildWatch.summary(now.ledger(), leader.suspense(null).join()));
     }

@@ -59,8 +59,7 @@ public final class RebuildCommand extends LedgerCommand {
                 ? RebuildWatch.summary(now.ledger(), left)
                 : now.ledger()
                     + " is serving, and no neighbour has a message that it lacks. Nothing was rebuilt.")
-            + RebuildWatch.drainNote(now)
-            + RebuildWatch.releaseNote(operator));
+            + RebuildWatch.drainNote(now));
     return true;
   }
 

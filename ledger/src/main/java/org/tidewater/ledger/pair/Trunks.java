@@ -39,6 +39,9 @@ final class Trunks implements Counterparties.Listener {
   /** Circuits whose parcels came before anybody here had joined them, the oldest first. */
   private final SequencedSet<Long> missed = new LinkedHashSet<>();
 
+  /** By its number, for each trunk whose channel is full. */
+  private final Map<Integer, ParcelQueue> waiting = new TreeMap<>();
+
   Trunks(Post pairs, InstitutionKey key, Switchboard switchboard) {
     this.post = new Post(pairs, LABELS);
     this.key = key;
@@ -70,8 +73,10 @@ final class Trunks implements Counterparties.Listener {
       return false;
     }
     Channel channel = post.channel(contact.number);
-    boolean fits = enqueue(contact.number, parcel);
-    channel.offer();
+    boolean fits =
+        (channel.queued() < Conduit.MOST_QUEUED && !waiting.containsKey(contact.number))
+            ? channel.send(parcel.toBody())
+            : enqueue(contact.number, parcel);
     if (!fits && parcel.kind() == Parcel.Kind.RETURN) {
       post.context.later(() -> {
         channel.renew();
@@ -82,7 +87,7 @@ final class Trunks implements Counterparties.Listener {
   }
 
   private boolean enqueue(int trunk, Parcel parcel) {
-    ParcelQueue queue = post.waiting.computeIfAbsent(trunk, _ -> new ParcelQueue());
+    ParcelQueue queue = waiting.computeIfAbsent(trunk, _ -> new ParcelQueue());
     if (queue.size() >= MOST_QUEUED) {
       return false;
     }
@@ -127,14 +132,22 @@ final class Trunks implements Counterparties.Listener {
 
   @Override
   public void restarted(Counterparty with) {
-    ParcelQueue dropped = post.waiting.remove(with.number());
+    ParcelQueue dropped = waiting.remove(with.number());
     post.queuedBodies -= dropped == null ? 0 : dropped.size();
     switchboard.lostTrunk(keyOf(with));
   }
 
-  /** A channel takes parcels as it has boxes for them. */
   @Override
-  public void hasRoom(Counterparty to) {}
+  public void hasRoom(Counterparty to) {
+    ParcelQueue queue = waiting.get(to.number());
+    while (queue != null && queue.size() > 0 && to.queued() < Conduit.MOST_QUEUED) {
+      post.queuedBodies--;
+      var _ = post.channel(to.number()).send(queue.remove().toBody());
+    }
+    if (queue != null && queue.size() == 0) {
+      waiting.remove(to.number());
+    }
+  }
 
   /** Only a ledger's own card is ever revoked. */
   @Override
@@ -142,7 +155,7 @@ final class Trunks implements Counterparties.Listener {
 
   Frozen freeze() {
     Map<Integer, List<Parcel>> queues = new TreeMap<>();
-    post.waiting.forEach((trunk, queue) -> queues.put(trunk, queue.toList()));
+    waiting.forEach((trunk, queue) -> queues.put(trunk, queue.toList()));
     return Frozen.inOrder(
         Frozen.copyOf(out ->
             out.writeLong(post.doorsMillis)

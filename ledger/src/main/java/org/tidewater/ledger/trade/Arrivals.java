@@ -80,9 +80,7 @@ final class Arrivals {
     row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
     parties.lostWork().claim(row);
-    parties
-        .party(row)
-        .setHold(parties.lostWork().isLookAlike(row, _ -> true) ? hold.asLookAlike() : hold);
+    parties.party(row).setHold(parties.lostWork().isLookAlike(row) ? hold.asLookAlike() : hold);
     return row;
   }
 

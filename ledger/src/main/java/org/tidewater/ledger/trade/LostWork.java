@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,6 @@ public final class LostWork {
   private final Searches searches;
   private final Rebuild rebuild;
   private final Rivals rivals;
-  private final Quarantines quarantines;
 
   LostWork(Context context, Parties parties, Archive archive, Rebuild rebuild) {
     this.context = context;
@@ -50,12 +48,11 @@ public final class LostWork {
     this.rebuild = rebuild;
     this.rivals = new Rivals(parties, archive);
     this.traces = new Traces(context, parties.naming(), suspense, rivals);
-    this.quarantines = new Quarantines(context, parties, this, rivals, suspense.moves());
     parties.consult(this);
   }
 
   public Quarantines quarantines() {
-    return quarantines;
+    return new Quarantines(context, parties, this, rivals, suspense.moves());
   }
 
   boolean isRebuilding() {
@@ -284,7 +281,6 @@ public final class LostWork {
               case OVERLOADED,
                   NOT_A_BUSINESS_DAY,
                   COUNTERPARTY_REVOKED,
-                  ATTEMPT_UNDER_WAY,
                   UNKNOWN_ALLEGEMENT,
                   ALLEGEMENT_DIFFERS,
                   ALLEGEMENT_DISPUTED ->
@@ -337,23 +333,22 @@ public final class LostWork {
   }
 
   /** Whether a person must say if it is new, or has settled and lost its trace. */
-  boolean isLookAlike(PartyRow row, Predicate<HashLock> among) {
+  boolean isLookAlike(PartyRow row) {
     return suspense.wasEverUsed()
-        && ((mayLackItsMark(row) && traces.looksLikeAllocated(row.order(), among))
-            || mayBeALateCopy(row, among));
+        && ((mayLackItsMark(row) && traces.looksLikeAllocated(row.order())) || mayBeALateCopy(row));
   }
 
-  boolean mayBeAnUnmarkedCopy(PartyRow row, Predicate<HashLock> among) {
-    return (row.awaitsMatch() || row.isGuessing() || !row.isByName())
-        && traces.isLikeAnUnclaimedSettlement(row.order(), among);
+  boolean mayBeAnUnmarkedCopy(PartyRow row) {
+    return (row.awaitsMatch() || !row.isByName())
+        && traces.isLikeAnUnclaimedSettlement(row.order());
   }
 
   /** One that is in quarantine is judged at the end, when the others have claimed their legs. */
-  private boolean mayBeALateCopy(PartyRow row, Predicate<HashLock> among) {
+  private boolean mayBeALateCopy(PartyRow row) {
     return !row.quarantine().stops()
         && lacksALeg(row)
         && !isHalfFound(row)
-        && mayBeAnUnmarkedCopy(row, among);
+        && mayBeAnUnmarkedCopy(row);
   }
 
   /** Only the issuer can put a taker's mark in the secret, so the lack of one proves nothing. */
@@ -362,6 +357,15 @@ public final class LostWork {
         && !row.holdsSecret()
         && row.isOpen()
         && row.pairing() != NamedRow.Pairing.FOUND;
+  }
+
+  /** An operator has booked these legs, so their debit no longer stops a copy that was released. */
+  public void holdLookAlikes(HashLock hash) {
+    parties.holdAll(
+        row ->
+            (mayLackItsMark(row) && traces.looksLike(hash, row.order()))
+                || (traces.under(hash, row.order()) != null && mayBeALateCopy(row)),
+        (hold, _) -> hold.asLookAlike());
   }
 
   /** For an instruction that has just come. */

@@ -8,7 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
@@ -17,7 +17,6 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.Allocator;
@@ -137,8 +136,16 @@ public final class Parties {
   }
 
   /** No desk may release these holds. The oldest is first, and its errands run before the next. */
-  void holdAll(Stream<PartyRow> rows, BiFunction<HoldState, Subtree, HoldState> hold) {
-    long[] numbers = rows.mapToLong(table::enrol).sorted().toArray();
+  void holdAll(Predicate<PartyRow> wanted, BiFunction<HoldState, Subtree, HoldState> hold) {
+    long[] numbers =
+        table
+            .rows()
+            .slots()
+            .mapToObj(table::at)
+            .filter(wanted)
+            .mapToLong(table::enrol)
+            .sorted()
+            .toArray();
     for (long number : numbers) {
       PartyRow row = table.find(number);
       if (row != null && !row.isFinished()) {
@@ -167,10 +174,6 @@ public final class Parties {
 
   List<PartyRow> oldestFirst() {
     return PartyTable.oldestFirst(table.rows(), _ -> true);
-  }
-
-  Sweep newSweep() {
-    return wakeups.newSweep();
   }
 
   PartyTable table() {
@@ -306,7 +309,6 @@ public final class Parties {
     wakeups.runTimers();
     rescaling.runTimers();
     revocations.runTimers();
-    lostWork().quarantines().runTimers();
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import java.util.stream.Stream;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.pair.Counterparty;
@@ -15,11 +14,7 @@ record TicketNames(PartyName ledger, Naming naming) {
         order.holdsSecret() && order.byName() == null ? naming.counterpartyOf(order) : null;
     return other == null || other.name().equals(order.names().counterparty())
         ? order
-        : other
-            .ledger()
-            .map(theirs ->
-                order.named(order.names().between(new PartyNames.Ledgers(ledger, theirs))))
-            .orElse(order);
+        : order.named(order.names().between(new PartyNames.Ledgers(ledger, other.name())));
   }
 
   boolean isFromCounterparty(Order.Settle order, Ticket ticket) {
@@ -29,8 +24,7 @@ record TicketNames(PartyName ledger, Naming naming) {
     }
     Counterparty other = naming.counterpartyOf(order);
     return other != null
-        && Stream.concat(other.names().stream(), other.ledger().stream())
-            .anyMatch(name -> mayName(ticket.issuer(), name, ticket));
+        && other.names().stream().anyMatch(name -> mayName(ticket.issuer(), name, ticket));
   }
 
   /** Where two ledgers name each other, the name in the ticket must be compared with something. */

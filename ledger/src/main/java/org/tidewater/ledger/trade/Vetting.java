@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
@@ -19,6 +18,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
@@ -27,7 +27,6 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.gazette.Publisher;
-import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
@@ -91,7 +90,8 @@ final class Vetting {
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
   Optional<Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
     return switch (request.order()) {
-      case Order.Settle settle -> checkSettle(request, settle, drawn, nowMillis);
+      case Order.Settle settle ->
+          checkSettle(request.client(), request.reference(), settle, drawn, nowMillis);
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -113,7 +113,11 @@ final class Vetting {
   }
 
   private Optional<Refused> checkSettle(
-      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn, long nowMillis) {
+      ClientId client,
+      Reference reference,
+      Order.Settle order,
+      @Nullable HashLock drawn,
+      long nowMillis) {
     Optional<Refused> first = checkSplit(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT);
     first =
         first.isPresent() ? first : checkSplit(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT);
@@ -122,12 +126,12 @@ final class Vetting {
     } else if (!context.config().permits(order.scope())) {
       return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL);
     }
-    first = checkOtherSide(request, order, drawn);
+    first = checkOtherSide(client, order, drawn);
     first = first.isPresent() ? first : checkRoutes(order);
     if (first.isPresent()) {
       return first;
     } else if (parties.days().namesAClosedDay(order)
-        && !parties.days().inheritsItsDay(request.client(), request.reference(), order)) {
+        && !parties.days().inheritsItsDay(client, reference, order)) {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
     }
     return checkTimes(parties.days().timed(order, nowMillis), nowMillis)
@@ -241,16 +245,16 @@ final class Vetting {
   }
 
   private Optional<Refused> checkOtherSide(
-      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+      ClientId client, Order.Settle order, @Nullable HashLock drawn) {
     if (order.byName() != null) {
       return unless(order.ticket() == null, Refusal.TICKET_BY_NAME, Field.TICKET)
           .or(() -> unless(!order.scope().isInternal(), Refusal.INTERNAL_BY_NAME, Field.INTERNAL))
-          .or(() -> checkCounterparty(request, order));
+          .or(() -> checkCounterparty(client, order));
     }
-    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order);
+    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(client, order);
   }
 
-  private Optional<Refused> checkCounterparty(Command.Instruct request, Order.Settle order) {
+  private Optional<Refused> checkCounterparty(ClientId client, Order.Settle order) {
     Counterparty other = parties.naming().counterpartyOf(order);
     if (other == null) {
       String name = requireNonNull(order.names().counterparty()).value();
@@ -266,7 +270,7 @@ final class Vetting {
             : Refusal.COUNTERPARTY_REVOKED;
     return reason != null
         ? refuse(reason, Field.COUNTERPARTY)
-        : checkAllegement(request, order, other);
+        : checkAllegement(client, order, other);
   }
 
   private boolean isInThisInstitution(String name) {
@@ -280,21 +284,11 @@ final class Vetting {
 
   /** A desk is not told which term differs, or it could probe for other desks' trades. */
   private Optional<Refused> checkAllegement(
-      Command.Instruct request, Order.Settle order, Counterparty other) {
+      ClientId client, Order.Settle order, Counterparty other) {
     long allegement = requireNonNull(order.byName()).allegement();
-    if (allegement == 0) {
-      return PASSED;
-    }
     // After a loss, the number may be one that the lost books gave.
-    Secret own = request.secret();
-    LostMatches.Word word =
-        own == null
-            ? LostMatches.Word.UNMATCHED
-            : parties.naming().lostMatchOf(other.number(), own);
-    if (word == LostMatches.Word.MATCHED || parties.lostWork().mayHaveLegsAbove()) {
+    if (allegement == 0 || context.isInQuarantine()) {
       return PASSED;
-    } else if (word == LostMatches.Word.NOT_HEARD) {
-      return refuse(Refusal.ATTEMPT_UNDER_WAY, Field.ALLEGEMENT);
     }
     List<Field> differences =
         parties
@@ -303,7 +297,7 @@ final class Vetting {
             .allegements()
             .differences(other.number(), allegement, MatchTerms.of(order));
     if (differences == null
-        || (!differences.isEmpty() && !credentials.subtreeOf(request.client()).isWhole())) {
+        || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);
     }
     if (differences.isEmpty()
@@ -380,24 +374,15 @@ final class Vetting {
 
   /** A desk is told only of its own use of a ticket. */
   private boolean knowsIsTaken(ClientId client, HashLock hash) {
-    return knowsIsTaken(client, hash, row -> new Rivals(parties, archive).mayHaveGivenWay(row));
-  }
-
-  /** Whether an order that has passed is let in only because it may be the one that settled. */
-  boolean isOnlyARival(ClientId client, Order.Settle order) {
-    return context.isInQuarantine()
-        && order.ticket() != null
-        && knowsIsTaken(client, order.ticket().hash(), PartyRow::isCancelRequested);
-  }
-
-  private boolean knowsIsTaken(ClientId client, HashLock hash, Predicate<PartyRow> givesWay) {
     boolean seesAll = credentials.subtreeOf(client).isWhole();
     return parties
                 .table()
                 .firstPlayer(
                     hash,
                     false,
-                    row -> (seesAll || row.client().equals(client)) && !givesWay.test(row))
+                    row ->
+                        (seesAll || row.client().equals(client))
+                            && !new Rivals(parties, archive).mayHaveGivenWay(row))
             != null
         || (seesAll ? archive.hasPlayed(hash, false) : archive.hasPlayed(client, hash, false));
   }

@@ -236,8 +236,7 @@ public final class Admission {
 
   private Evidence.Own own(boolean firstStart) {
     boolean hasReferee = log.ledger().recovery().protection().referee() != null;
-    return new Evidence.Own(
-        standing(), context.store().isDoubted(), firstStart, hasReferee, log.ledger().nowMillis());
+    return new Evidence.Own(standing(), context.store().isDoubted(), firstStart, hasReferee);
   }
 
   ReplicaStanding standing() {
@@ -253,8 +252,7 @@ public final class Admission {
         restored,
         context.store().timeMillis(),
         log.runAtEnd(),
-        savedAndUnanswered(),
-        log.halt());
+        savedAndUnanswered());
   }
 
   private RaftGroup raft() {

@@ -59,7 +59,6 @@ final class Start {
   }
 
   void advance() {
-    evidence(false).deadEnd().ifPresent(rejoin::setAside);
     Evidence evidence = evidence(false);
     Verdict verdict = StartRule.decide(evidence);
     if (verdict instanceof Verdict.AwaitKeeper) {

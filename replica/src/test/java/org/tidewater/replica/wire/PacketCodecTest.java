@@ -119,8 +119,7 @@ class PacketCodecTest {
                     true,
                     9,
                     TAG,
-                    Losses.NONE,
-                    null)),
+                    Losses.NONE)),
             new LinkFrame.Swap(1, TAG, CoverTag.BLANK),
             new LinkFrame.Swapped(2, TAG),
             new LinkFrame.Messages(

@@ -34,7 +34,6 @@ import org.tidewater.replica.seal.LedgerKey;
  *
  * @param latecomers are not in their parents' configuration, and must be admitted
  * @param keepers of every ledger, or of none
- * @param alwaysBookmarks otherwise only a ledger with a keeper places any
  */
 public record Layout(
     Topology topology,
@@ -43,8 +42,7 @@ public record Layout(
     Ladder ladder,
     Limits limits,
     List<LedgerName> latecomers,
-    Map<LedgerName, HostId> keepers,
-    boolean alwaysBookmarks) {
+    Map<LedgerName, HostId> keepers) {
   /** Small enough that a short run fills segments, takes snapshots and copies them. */
   public static final Tuning SMALL = new Tuning(32_768, 131_072, 32, 200);
 
@@ -53,8 +51,7 @@ public record Layout(
     Topology topology = sketch.topology();
     Map<LedgerName, List<HostId>> hosts = new TreeMap<>();
     topology.names().forEach(ledger -> hosts.put(ledger, hostsCalled(ledger.value(), 3)));
-    return new Layout(
-        topology, hosts, SMALL, Ladder.DEFAULT, Limits.DEFAULT, List.of(), Map.of(), false);
+    return new Layout(topology, hosts, SMALL, Ladder.DEFAULT, Limits.DEFAULT, List.of(), Map.of());
   }
 
   public static List<HostId> hostsCalled(String prefix, int count) {
@@ -65,24 +62,19 @@ public record Layout(
   public Layout placing(String ledger, List<HostId> members) {
     Map<LedgerName, List<HostId>> placed = new TreeMap<>(hosts);
     placed.put(new LedgerName(ledger), members);
-    return new Layout(
-        topology, placed, tuning, ladder, limits, latecomers, keepers, alwaysBookmarks);
+    return new Layout(topology, placed, tuning, ladder, limits, latecomers, keepers);
   }
 
   public Layout with(Tuning other) {
-    return new Layout(topology, hosts, other, ladder, limits, latecomers, keepers, alwaysBookmarks);
+    return new Layout(topology, hosts, other, ladder, limits, latecomers, keepers);
   }
 
   public Layout with(Limits other) {
-    return new Layout(topology, hosts, tuning, ladder, other, latecomers, keepers, alwaysBookmarks);
+    return new Layout(topology, hosts, tuning, ladder, other, latecomers, keepers);
   }
 
   public Layout joiningLate(List<LedgerName> ledgers) {
-    return new Layout(topology, hosts, tuning, ladder, limits, ledgers, keepers, alwaysBookmarks);
-  }
-
-  public Layout bookmarked() {
-    return new Layout(topology, hosts, tuning, ladder, limits, latecomers, keepers, true);
+    return new Layout(topology, hosts, tuning, ladder, limits, ledgers, keepers);
   }
 
   /** Gives each ledger a keeper of its own, or all the same one. */
@@ -91,7 +83,7 @@ public record Layout(
     topology
         .names()
         .forEach(ledger -> placed.put(ledger, new HostId(shared ? "keeper" : ledger + "/keeper")));
-    return new Layout(topology, hosts, tuning, ladder, limits, latecomers, placed, alwaysBookmarks);
+    return new Layout(topology, hosts, tuning, ladder, limits, latecomers, placed);
   }
 
   /** What each of a ledger's parents is told about it. */
@@ -125,13 +117,14 @@ public record Layout(
 
   private ReplicaConfig keptAt(HostId host, ReplicaConfig replica) {
     HostId keeper = keepers.get(replica.name());
-    LedgerKey key = keyOf(replica.name());
-    Sealer bookmarks = key.sealer(LedgerKey.Use.BOOKMARK, new SplittableRandom(host.hashCode()));
     if (keeper == null) {
-      return alwaysBookmarks ? replica.bookmarkedWith(bookmarks) : replica;
+      return replica;
     }
+    LedgerKey key = keyOf(replica.name());
     Sealer sealer = key.sealer(LedgerKey.Use.KEEP, new SplittableRandom(host.hashCode()));
-    return replica.keptBy(new KeeperConfig(keeper, sealer)).bookmarkedWith(bookmarks);
+    return replica
+        .keptBy(new KeeperConfig(keeper, sealer))
+        .bookmarkedWith(key.sealer(LedgerKey.Use.BOOKMARK, new SplittableRandom(host.hashCode())));
   }
 
   public static LedgerKey keyOf(LedgerName ledger) {
