@@ -50,6 +50,9 @@ final class Applier {
     if (command instanceof Command.Stop stop) {
       parts.succession.apply(stop); // Books that serve nobody may need a new release the most.
       return Result.DONE;
+    } else if (command instanceof Command.Levelling change) {
+      parts.succession.apply(change);
+      return Result.DONE;
     }
     if (!parts.recovery.admits(command)) {
       return new Result.Refused(Refusal.WITHHELD, Field.NONE);
@@ -79,7 +82,7 @@ final class Applier {
       case Command.Widen widen -> parts.parties.widen(widen);
       case Command.SyncTime sync ->
           parts.lag.syncs().note(sync.millis(), parts.context.nowMillis());
-      case Command.Tick _, Command.Stop _ -> {}
+      case Command.Tick _, Command.Stop _, Command.Levelling _ -> {}
     }
     parts.context.runErrands();
     if (!(command instanceof Command.Recovering) && !idle) {

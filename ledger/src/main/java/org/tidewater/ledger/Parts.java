@@ -149,7 +149,11 @@ final class Parts {
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
             journal.sections(),
-            List.of(context.seals().ticketMarks(), suspense.section(), reception.mutualMoves()),
+            List.of(
+                context.seals().ticketMarks(),
+                suspense.section(),
+                reception.mutualMoves(),
+                reception.lostWork().quarantines().section()),
             rebuild.sections())
         .flatMap(List::stream)
         .toList();

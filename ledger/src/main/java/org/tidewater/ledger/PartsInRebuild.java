@@ -61,6 +61,7 @@ record PartsInRebuild(Parts parts) implements Workings {
     parts.precautions.outdateReleases(timeMillis);
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
+    parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
     parts.reception.lostWork().forgetRecords();
   }
 
@@ -77,7 +78,7 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public void holdLookAlikes(HashLock hash) {
-    parts.reception.lostWork().holdLookAlikes(hash);
+    parts.reception.lostWork().quarantines().holdLookAlikes(hash);
   }
 
   @Override

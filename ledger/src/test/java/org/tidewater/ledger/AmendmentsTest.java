@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -127,6 +128,30 @@ class AmendmentsTest extends NamedDesks {
     assertAll(Status.CANCELLED, amended);
     passHours(16 * 24);
     assertThat(amended.now()).isNull();
+  }
+
+  /** Books in which 0.4.0 has forgotten it are those of a ledger that never had it. */
+  @Test
+  @ExpectedToFail(
+      value = "upgraded-amended-payment-is-paid-twice",
+      withExceptions = AssertionError.class)
+  void norDoesTheFirstVersionOfOneThatWasForgottenBeforeTheUpgradeAct() {
+    List<byte[]> books = net.ledgers.get("alpha").snapshot();
+    Handle amended = due(20 * 86_400).send();
+    due(60).amend(amended, 1);
+    amended.cancel();
+    net.goBack("alpha", withoutSection(books, "old-amendments"));
+
+    Result copy =
+        net.apply(
+            "alpha",
+            new Command.Instruct(
+                TestNetwork.CLIENT,
+                amended.first.reference(),
+                amended.first.order(),
+                net.drawSecret()));
+
+    assertThat(copy instanceof Result.Accepted accepted && accepted.created()).isFalse();
   }
 
   private static List<byte[]> withoutSection(List<byte[]> books, String unwanted) {

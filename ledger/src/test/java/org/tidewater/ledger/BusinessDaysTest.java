@@ -535,4 +535,32 @@ class BusinessDaysTest extends NamedDesks {
     assertAll(Status.SETTLED, sale);
     assertThat(fails("alpha")).containsExactly("-1 LATE_INSTRUCTION", "0 UNMATCHED");
   }
+
+  @Test
+  void evenIfTheSaleHasSinceMatchedAPurchaseWithADeadline() {
+    Handle sale = on(FRIDAY, sale()).send();
+    goPast(FRIDAY, 16);
+    on(FRIDAY, purchase()).with(draft -> draft.until = net.in(5 * 86_400_000L)).send();
+    talkLater();
+    assertThat(isMatched(sale)).isTrue();
+    publish(18);
+    talk();
+    assertAll(Status.SETTLED, sale);
+    assertThat(fails("alpha")).isEmpty();
+  }
+
+  @Test
+  void orHasBeenMovedToAnotherDayAndBack() {
+    Handle sale = on(FRIDAY, sale()).send();
+    talk();
+    goPast(FRIDAY, 16);
+    on(FRIDAY + 7, sale()).amend(sale, 1);
+    publish(18);
+    talk();
+    on(FRIDAY, sale()).amend(sale, 2);
+    Handle purchase = on(FRIDAY, purchase()).send();
+    talkLater();
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(fails("alpha")).isEmpty();
+  }
 }

@@ -3,8 +3,11 @@ package org.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
@@ -119,6 +122,33 @@ class CardsTest {
     assertThat(
             net.apply("alpha", new Carding.Add(Cards.of("gamma", 1), List.of(old), old.inward())))
         .isEqualTo(refused(Refusal.CARDS_CHANGED));
+  }
+
+  @Test
+  void noCopyOfARefusedRevocationActsOnACardThatIsAddedLater() {
+    ClientId sender = new ClientId("operator");
+    LongFunction<Carding> revoke =
+        after -> new Carding.Revoke(new PartyName("beta"), 1, new Carding.Try(sender, after));
+    assertThat(net.apply("alpha", revoke.apply(0)))
+        .isEqualTo(refused(Refusal.UNKNOWN_COUNTERPARTY));
+    Cards.exchange(net, "alpha", "beta");
+    net.restoreTwin("alpha");
+
+    assertThat(net.apply("alpha", revoke.apply(0)))
+        .isEqualTo(refused(Refusal.REVOCATION_WAS_REFUSED));
+    assertThat(at("alpha", "beta").isLive()).isTrue();
+    net.apply("alpha", revoke.apply(net.ledgers.get("alpha").lastRefusal(sender)));
+    assertThat(at("alpha", "beta").isLive()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "refused-revocation-acts-later", withExceptions = AssertionError.class)
+  void noCopyOfARefusedCardIsAddedLater() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, "BETAGB2L"));
+    Result first = Cards.add(net, "alpha", Cards.of("gamma", 1, "BETAGB2L"));
+    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+
+    assertThat(Cards.add(net, "alpha", Cards.of("gamma", 1, "BETAGB2L"))).hasSameClassAs(first);
   }
 
   @Test

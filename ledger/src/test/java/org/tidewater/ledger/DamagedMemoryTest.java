@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.Access;
@@ -48,10 +49,13 @@ import org.tidewater.protocol.value.Tree;
 class DamagedMemoryTest {
   private record Table(String owner, Object array) {}
 
+  private record Counter(Object owner, Field field) {}
+
   private final TestNetwork net = TestNetwork.standard();
   private final List<Reference> references = new ArrayList<>();
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<Table> arrays = new ArrayList<>();
+  private final List<Counter> counters = new ArrayList<>();
   private final Random random = new Random(1);
 
   @ParameterizedTest
@@ -100,6 +104,34 @@ class DamagedMemoryTest {
     assertThatThrownBy(() -> ledger.balances(new BalanceQuery(null, null, null, 5, null, 99)))
         .isInstanceOf(DamagedMemoryError.class);
     assertThatThrownBy(ledger::snapshot).isInstanceOf(DamagedMemoryError.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "diverged-answers-first", withExceptions = AssertionError.class)
+  void noFlippedBitOfAPlainNumberIsRead() throws IllegalAccessException {
+    trade();
+    Ledger ledger = net.ledgers.get("alpha");
+    List<Supplier<?>> reads = reads(ledger).stream().skip(1).toList();
+    List<?> sound = reads.stream().map(Supplier::get).toList();
+    long digest = ledger.digest();
+    collect("", ledger);
+
+    Set<String> wrong = new TreeSet<>();
+    for (Counter counter : counters) {
+      long value = counter.field().getLong(counter.owner());
+      counter.field().setLong(counter.owner(), value ^ 1);
+      try {
+        if (ledger.digest() == digest
+            && !reads.stream().map(Supplier::get).toList().equals(sound)) {
+          wrong.add(counter.owner().getClass().getSimpleName() + "." + counter.field().getName());
+        }
+      } catch (DamagedMemoryError | RuntimeException _) {
+        // The read fails, which is right.
+      }
+      counter.field().setLong(counter.owner(), value);
+    }
+
+    assertThat(wrong).as("of %d numbers", counters.size()).isEmpty();
   }
 
   /** A record's fields cannot be set, so the damaged one is built beside its old checksum. */
@@ -191,6 +223,9 @@ class DamagedMemoryTest {
         type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
+          if (field.getType() == long.class && !Modifier.isFinal(field.getModifiers())) {
+            counters.add(new Counter(object, field));
+          }
           collect(type.getSimpleName() + "." + field.getName(), field.get(object));
         }
       }

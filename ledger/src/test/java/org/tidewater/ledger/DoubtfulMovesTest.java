@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,46 @@ class DoubtfulMovesTest extends RebuildFixture {
     List.of(out, back).forEach(one -> decideMove("beta", one.reference(), true));
 
     assertThat(net.balance("beta", EURO)).isZero();
+  }
+
+  @Test
+  void theLastApprovalOfARingThatDoesNotFitIsRefused() {
+    Command.Instruct out = move("out", EURO, 1_500);
+    Command.Instruct back = fromOther("back", TestNetwork.MAIN, 400);
+    rebuild("beta");
+    List.of(out, back).forEach(one -> net.apply("beta", one));
+
+    assertThat(decideMove("beta", out.reference(), true)).isEqualTo(Result.DONE);
+    assertThat(decideMove("beta", back.reference(), true))
+        .isInstanceOfSatisfying(
+            Result.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Refusal.INSUFFICIENT_BALANCE));
+    assertThat(net.apply("beta", back)).isEqualTo(IN_DOUBT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "batch-of-mutual-moves-is-stuck", withExceptions = AssertionError.class)
+  void aBatchCanBeApprovedThoughAnotherMoveStandsInItsRing() {
+    AccountPath third = new AccountPath("third");
+    List<Command.Instruct> batch =
+        List.of(
+            move("out", EURO, 1_400),
+            fromOther("aside", third, 100),
+            fromOther("back", TestNetwork.MAIN, 400));
+    rebuild("beta");
+    net.apply("beta", new Command.Open(third));
+    List<Command> entry = new ArrayList<>(batch);
+    entry.addFirst(new Command.InOrder(batch.size(), TestNetwork.CLIENT, null));
+    net.withTwin("beta").forEach(ledger -> ledger.applyAll(net.in(0).epochMillis(), entry));
+
+    batch.forEach(one -> decideMove("beta", one.reference(), true));
+
+    assertThat(net.balance("beta", EURO)).isZero();
+  }
+
+  private static Command.Instruct fromOther(String reference, AccountPath to, long cents) {
+    Order order = new Order.Move(OTHER, to, new Leg(EURO, new Amount(cents)));
+    return new Command.Instruct(TestNetwork.CLIENT, new Reference(reference), order, null);
   }
 
   @Test

@@ -490,6 +490,20 @@ class FourEyesTest {
     assertThat(waiting()).isEqualTo(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHoldDoesNotHideTheWaitForApproval(boolean startsHeld) {
+    as(ann, payment(startsHeld));
+    as(ann, new Control.Hold(DESK, REFERENCE, true));
+    net.restoreTwin("beta");
+    assertThat(books().lookUp(DESK, REFERENCE).standing().cause())
+        .isEqualTo(Standing.Cause.APPROVAL_AND_HOLD);
+
+    as(bob, new Approving.Decide(waiting(), true));
+    assertThat(status()).isEqualTo(Status.HELD);
+    assertThat(books().lookUp(DESK, REFERENCE).standing().cause()).isEqualTo(Standing.Cause.HOLD);
+  }
+
   @Test
   void noCopyOfARefusedReleaseActsAfterTheApproval() {
     as(ann, payment(true));

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
@@ -169,6 +170,32 @@ class FundsMailTest {
     assertThat(net.ledgers.get(one).allegements(0, 1)).isEmpty();
     assertAreRefused(one, other);
     assertThat(net.submit(one, saleTo("beta"))).isInstanceOf(Result.Accepted.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norByACommonIdJustAfterAddingTheCards(boolean doorsAreOpen) {
+    net.fund("fund1", SHARE, 1);
+    net.fund("fund2", EURO, 1);
+    net.hops.clear();
+    Cards.exchange(net, "fund1", "fund2");
+    net.hold(hop -> hop.message() instanceof Message.Inside);
+    net.pass(doorsAreOpen ? 300 : 0);
+
+    ByName id = new ByName(new CommonId("X"), 0, 0, 0);
+    for (Side side : Side.values()) {
+      boolean sells = side == Side.DELIVER;
+      net.instruct(
+          sells ? "fund1" : "fund2",
+          new Order.Settle(
+                  side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
+              .named(new PartyNames(null, new PartyName(sells ? "fund2" : "fund1"), id)));
+    }
+    net.assertEverythingEnds();
+
+    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Settled);
+    assertThat(net.hops.stream().anyMatch(hop -> hop.message() instanceof Message.Expect))
+        .isEqualTo(doorsAreOpen);
   }
 
   @Test

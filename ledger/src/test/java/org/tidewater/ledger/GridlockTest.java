@@ -14,10 +14,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Deadline;
@@ -82,8 +84,25 @@ class GridlockTest {
     assertThat(contestsLostBehind(crowded, TRADES, 0)).isZero();
   }
 
-  /** On each of fifteen accounts, sales of priority 1 and 9 need the same share. */
-  private long contestsLostBehind(String crowded, int unmatchedReceipts, long dueMillis) {
+  @Test
+  void andIfTheReceiptsWereInstructedFirst() {
+    Order receipt = Orders.receipt(split(SHARE, 1), deadline).deferred(dateMillis, false);
+    for (int i = 0; i < TRADES; i++) {
+      net.instruct("beta", receipt);
+    }
+    assertThat(lost(contests())).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "no-room-loses-priority", withExceptions = AssertionError.class)
+  void andBehindPurchasesWhoseSellersAreOnHold() {
+    Order held = Orders.sale(split(SHARE, 1), deadline, 0).deferred(dateMillis, true);
+    buy(Stream.generate(() -> net.instruct("alpha", held)).limit(TRADES).toList(), false);
+    assertThat(lost(contests())).isZero();
+  }
+
+  /** On each of fifteen accounts, sales of priority 1 and 9 need one share. Returns the latter. */
+  private List<Handle> contests() {
     List<Handle> higher = new ArrayList<>();
     for (AccountPath account : Orders.open(net, "alpha", "desk/%d", 15)) {
       Split share = Orders.spread(SHARE, List.of(account), 1);
@@ -96,12 +115,24 @@ class GridlockTest {
       buy(sales, false);
       higher.add(sales.getLast());
     }
+    return higher;
+  }
+
+  private long contestsLostBehind(String crowded, int unmatchedReceipts, long dueMillis) {
+    List<Handle> higher = contests();
     Order receipt =
         Orders.receipt(split(crowded.equals("beta") ? SHARE : EURO, 1), deadline)
             .deferred(dueMillis, false);
-    for (int i = 0; i < unmatchedReceipts; i++) {
-      net.submit(crowded, receipt);
-    }
+    long accepted =
+        Stream.generate(() -> net.submit(crowded, receipt))
+            .limit(unmatchedReceipts)
+            .filter(Result.Accepted.class::isInstance)
+            .count();
+    assertThat(accepted).isEqualTo(unmatchedReceipts);
+    return lost(higher);
+  }
+
+  private long lost(List<Handle> higher) {
     net.pass(50_000);
     return higher.stream().filter(sale -> sale.status() != SETTLED).count();
   }

@@ -6,7 +6,6 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -28,6 +27,9 @@ import org.tidewater.protocol.value.Ticket;
 class LevelsTest {
   private static final Rules NEXT = new Rules(2, new Dialect(1, 2, 1, 2));
   private static final Message.Speaks SECOND = new Message.Speaks(2, 2);
+
+  private static final LedgerName ALPHA = new LedgerName("alpha");
+  private static final LedgerName CUSTODIAN = new LedgerName("cust1");
 
   private final TestNetwork net = TestNetwork.ofTheFirstLevel();
 
@@ -112,14 +114,67 @@ class LevelsTest {
     net.assertEverythingEnds();
   }
 
-  @Test
-  @ExpectedToFail(value = "no-way-back-though-unused", withExceptions = AssertionError.class)
-  void aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks() {
-    LedgerConfig before = net.ledgers.get("alpha").config();
-    net.upgrade(NEXT, "alpha");
+  private static Rules speaking(int highest) {
+    return new Rules(10 + highest, new Dialect(1, highest, 1, 1));
+  }
+
+  private String whyAlphaCannotGoBackTo(int highest) {
     Ledger books = net.ledgers.get("alpha");
-    Ledger trial = Ledger.restore(before, books.snapshot(), books.shelf(), Salt.NONE);
-    assertThat(trial.levels().whyUnfit(new LedgerName("cust1"))).isNull();
+    LedgerConfig earlier = books.config().under(speaking(highest));
+    return Ledger.restore(earlier, books.snapshot(), books.shelf(), Salt.NONE)
+        .levels()
+        .whyUnfit(CUSTODIAN);
+  }
+
+  private void promise(String... ledgers) {
+    for (String ledger : ledgers) {
+      net.apply(ledger, new Command.Levelling.Promise());
+      net.run();
+      assertThat(levels(ledger).owesPromise()).isFalse();
+    }
+  }
+
+  @Test
+  void aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks() {
+    net.upgrade(speaking(3), "alpha");
+    promise("alpha", "cust1");
+    assertThat(whyAlphaCannotGoBackTo(2)).isNull();
+
+    net.upgrade(speaking(3), "cust1");
+    promise("cust1");
+    assertThat(levels("cust1").with(ALPHA)).as("alpha has only offered it").isEqualTo(2);
+    assertThat(whyAlphaCannotGoBackTo(2)).isNull();
+
+    promise("alpha");
+    assertThat(levels("cust1").with(ALPHA)).isEqualTo(3);
+    assertThat(whyAlphaCannotGoBackTo(2)).contains("cust1", "level 3");
+  }
+
+  @Test
+  void itPromisesNoMoreThanItsNeighbourSpeaks() {
+    net.upgrade(speaking(4), "alpha");
+    net.upgrade(speaking(3), "cust1");
+    promise("alpha", "cust1");
+    assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
+        .containsOnly(3);
+    assertThat(whyAlphaCannotGoBackTo(3)).isNull();
+
+    net.upgrade(speaking(4), "cust1");
+    assertThat(levels("cust1").with(ALPHA)).isEqualTo(3);
+    promise("alpha", "cust1");
+    assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
+        .containsOnly(4);
+  }
+
+  @Test
+  void aRouteRisesOnlyOnceItsLevelIsPromised() {
+    String[] route = {"M", "C", "cust1", "bank1", "alpha"};
+    net.upgrade(speaking(3), route);
+    assertThat(levels("alpha").route()).isEqualTo(2);
+
+    promise(route);
+
+    assertThat(levels("alpha").route()).isEqualTo(3);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -543,6 +544,25 @@ class MatchingTest extends NamedDesks {
               return sale().shares(n + 11L).with(draft -> draft.held = areHeld).send();
             })
             .toList();
+    assertTheLastWaitsAndHoldsUpNobody(sales);
+  }
+
+  @Test
+  void soDoThoseThatComeAsFastAsTheLedgerTakesThem() {
+    List<Handle> sales = new ArrayList<>();
+    while (sales.size() <= Matching.MOST_ALLEGEMENTS) {
+      Result answer = net.submit("alpha", sale().shares(sales.size() + 11L).order());
+      if (answer instanceof Result.Accepted accepted) {
+        sales.add(net.new Handle("alpha", accepted));
+      } else {
+        assertThat(answer).isEqualTo(new Result.Refused(Refusal.OVERLOADED, Field.NONE));
+        net.pass(200);
+      }
+    }
+    assertTheLastWaitsAndHoldsUpNobody(sales);
+  }
+
+  private void assertTheLastWaitsAndHoldsUpNobody(List<Handle> sales) {
     Handle other = sale().with(draft -> draft.counterparty = "gamma").send();
     new Draft("gamma", Side.RECEIVE, "alpha").send();
     net.pass(30_000);

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
@@ -22,6 +23,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Scope;
@@ -139,6 +141,47 @@ class NamedPartyTest extends NamedDesks {
     assertThat(
             net.apply("alpha", new Command.Instruct(CLIENT, sale.first.reference(), order, null)))
         .isEqualTo(new Result.Accepted(sale.now(), false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,FUNDGB2L,BETAGB2L,BETAGB2L,FUNDGB2L,",
+    "true,,BETAGB2L,,FUNDGB2L,",
+    "true,,BETAGB2L,The beta Trust,The fund1 Trust,",
+    "true,,BETAGB2L,,ALPHGB2L,OTHER_ISSUER",
+    "false,FUNDGB2L,BETAGB2L,BETAGB2L,FUNDGB2L,"
+  })
+  void soTheyAreFromCardsUnderOtherNames(
+      boolean areNew,
+      String seller,
+      String sellersOther,
+      String buyer,
+      String buyersOther,
+      Refusal refusal) {
+    for (String whose : List.of("fund1", "beta")) {
+      Card plain = Cards.of(whose, 1, bicOf(whose));
+      Card card =
+          new Card(new PartyName("The " + whose + " Trust"), plain.aliases(), 1, plain.key());
+      Cards.add(
+          net,
+          whose.equals("beta") ? "fund1" : "beta",
+          areNew ? card.within(net.ledgers.get(whose).directory().institution(), whose) : card);
+    }
+    Handle sale = net.instruct("fund1", sale().order().named(names(seller, sellersOther)));
+
+    Result result =
+        net.submit(
+            "beta",
+            TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0).named(names(buyer, buyersOther)));
+
+    assertThat(result instanceof Result.Refused refused ? refused.reason() : null)
+        .isEqualTo(refusal);
+  }
+
+  @Test
+  @ExpectedToFail(value = "name-on-card-refuses-ticket", withExceptions = AssertionError.class)
+  void eachSideMayCallTheOtherByTheNameOnItsCard() {
+    soTheyAreFromCardsUnderOtherNames(true, null, "The beta Trust", null, "The fund1 Trust", null);
   }
 
   private static PartyNames names(String party, String counterparty) {

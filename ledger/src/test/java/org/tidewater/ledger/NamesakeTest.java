@@ -125,6 +125,24 @@ class NamesakeTest extends NamedDesks {
     assertThat((threads.getCurrentThreadAllocatedBytes() - before) / 50).isLessThan(500_000);
   }
 
+  @Test
+  void norDoesOneThatIsRefusedForGuessesOfItsOwnIsin() {
+    IntStream.range(0, 50).forEach(n -> purchase().shares(1).cents(1_000L * (n + 1)).send());
+    talk();
+    IntStream.range(0, 10_000).forEach(n -> sale().id("X" + n).shares(2_001).cents(900_000).send());
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (Allegement one : allegements("alpha")) {
+      Draft acceptance = sale().shares(1).cents(one.terms().cashUnits());
+      acceptance.allegement = one.id();
+      assertThat(net.submit("alpha", acceptance.order()))
+          .isEqualTo(new Result.Refused(Refusal.ALLEGEMENT_DISPUTED, Field.ALLEGEMENT));
+    }
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / 50).isLessThan(500_000);
+  }
+
   /** The desks' other unmatched instructions lie between the two in every index. */
   @ParameterizedTest
   @CsvSource({"0,70,70000", "9,10,70000", "9,70,10000"})

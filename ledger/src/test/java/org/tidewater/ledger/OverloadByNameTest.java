@@ -59,6 +59,27 @@ class OverloadByNameTest {
     assertNoneIsLostOrLate(model);
   }
 
+  @Test
+  void aColdStartAtEightTimesWhatItFirstCarries() {
+    startCold(10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "cold-start-expires", withExceptions = AssertionError.class)
+  void andOneAtTwelveTimes() {
+    startCold(15);
+  }
+
+  private static void startCold(int parts) {
+    LoadModel model = new LoadModel(24, Bottleneck.LONG_TURNS, 1_000, 30).byName(true);
+    model.restsTogether = true;
+    model.slowSpell(parts, 800, 10_000);
+    model.slowSpell(3, 800, 10_000);
+    model.offer(800, 8_000);
+
+    assertNoneIsLostOrLate(model);
+  }
+
   /** A dated trade needs notes even if it has an id. */
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
@@ -86,23 +107,23 @@ class OverloadByNameTest {
     assertNoneIsLostOrLate(model);
   }
 
-  @Test
-  @ExpectedToFail(value = "first-second-of-a-flood", withExceptions = AssertionError.class)
-  void evenAtSixTimesWhatItsCustodianCanCarry() {
-    aFloodOfABuyingBranch(Bottleneck.BUYERS_CUSTODIAN, 6, true);
+  /** The seller sees no lag, and must not give up its guesses while their buyers are in line. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 10})
+  void evenAtManyTimesWhatItsCustodianCanCarry(int times) {
+    aFloodOfABuyingBranch(Bottleneck.BUYERS_CUSTODIAN, times, true);
   }
 
-  @Test
-  void oneInWhichMostSellersAreAway() {
-    floodWithMostSellersAway(true, 1_200);
+  @ParameterizedTest
+  @CsvSource({"true, 1200", "false, 1200", "false, 1000", "false, 800"})
+  void oneInWhichMostSellersAreAway(boolean hasIds, int rate) {
+    floodWithMostSellersAway(hasIds, rate);
   }
 
-  /** At any one rate, unrelated changes move the loss between none and hundreds. */
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
-  void andThatWithNoIds() {
-    List.of(1_200, 800, 1_000, 1_500, 2_000, 3_000)
-        .forEach(rate -> floodWithMostSellersAway(false, rate));
+  void andAStillGreaterOneWithNoIds() {
+    List.of(1_500, 2_000, 3_000).forEach(rate -> floodWithMostSellersAway(false, rate));
   }
 
   private static void floodWithMostSellersAway(boolean hasIds, int rate) {

@@ -393,15 +393,21 @@ class OverloadTest {
     }
   }
 
-  /** At a fifth it loses none to two, so a slower spell follows. */
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void norDoesEitherWithNoIds() {
-    for (int parts : List.of(5, 10)) {
-      for (boolean ofTheDisks : List.of(false, true)) {
-        assertThat(count(afterALongSpell(parts, ofTheDisks, false), OverloadTest::wasLost))
-            .isZero();
-      }
+    assertNoneWithNoIdIsLostInALongSpell(5);
+  }
+
+  @Test
+  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
+  void norDoesOneAtATenth() {
+    assertNoneWithNoIdIsLostInALongSpell(10);
+  }
+
+  private static void assertNoneWithNoIdIsLostInALongSpell(int parts) {
+    for (boolean ofTheDisks : List.of(false, true)) {
+      assertThat(count(afterALongSpell(parts, ofTheDisks, false), OverloadTest::wasLost)).isZero();
     }
   }
 
@@ -435,10 +441,10 @@ class OverloadTest {
 
   /** No link lags here: the pair's channel is what cannot carry them. */
   @ParameterizedTest
-  @ValueSource(ints = {15, 20, 30})
-  void norDoesOneBetweenTwoDesks(int commitMillis) {
-    LoadModel model =
-        new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);
+  @CsvSource({"15, true", "20, true", "30, true", "15, false", "30, false"})
+  void norDoesOneBetweenTwoDesks(int commitMillis, boolean hasTrunk) {
+    LoadModel desks = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis);
+    LoadModel model = hasTrunk ? desks.byName(false) : desks.withCards(false);
     model.restsTogether = true;
     model.offerTo("i1", 3_300, 12_000);
     model.offer(0, 21_000);

@@ -433,6 +433,55 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
+  void aTicketsSecondUseThatHadBeenRefusedNeverPays() {
+    Handle sale =
+        net.instruct(
+            "alpha", order(Side.DELIVER, MAIN, deadline).deferred(SettlementDate.NONE, true));
+    Order.Settle order = TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0);
+    Reference first = instruct("first", order);
+    Reference second = instruct("second", order);
+    send(new Command.Cancel(CLIENT, first));
+
+    rebuildTogether(List.of("beta", "bank2", "C"), "bank1");
+    List.copyOf(sent).forEach(this::send);
+    hear("C", "bank1");
+    net.apply("C", new Command.Restrict(new LedgerName("bank1"), false, Revision.ANY));
+    net.apply("beta", new Control.Hold(CLIENT, second, false));
+    goOn("beta");
+    net.apply("alpha", new Control.Hold(CLIENT, sale.first.reference(), false));
+    net.pass(20_000);
+
+    assertThat(omnibus("cust2", "beta", SHARE)).isZero();
+  }
+
+  @Test
+  void aGuessIsHeldAsACopyThoughItComesAfterTheQuarantine() {
+    CommonId id = new CommonId("exec-1");
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, id));
+    Order.Settle first = byName(Side.RECEIVE, MAIN, id);
+    Reference purchase = instruct("one", first);
+    rebuild("beta");
+    goOn("beta");
+
+    send(request(purchase, order(Side.RECEIVE, MAIN, net.in(300_000)).named(first.names())));
+
+    assertThat(lookUp(purchase).standing().cause()).isEqualTo(Standing.Cause.LOOK_ALIKE);
+  }
+
+  @Test
+  void norDoesARefusedSecondUseKeepTheFirstFromItsLegs() {
+    Order.Settle order = TestNetwork.answer(net.sell("alpha", 40, 400).ticket(), Scope.NETWORK, 0);
+    Reference first = instruct("first", order);
+    Reference second = instruct("second", order);
+
+    loseAndSendAgain("beta");
+    goOn("beta");
+
+    assertThat(List.of(statusOf(first), statusOf(second)))
+        .containsExactly(Status.SETTLED, Status.CANCELLED);
+  }
+
+  @Test
   void aGuessUnderAnEarlierCardTakesItsLegs() {
     CommonId id = new CommonId("exec-1");
     net.instruct("alpha", byName(Side.DELIVER, MAIN, id));

@@ -211,6 +211,96 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     assertThat(status("alpha")).isEqualTo(Status.EXPIRED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"alpha, false", "alpha, true", "beta, false", "beta, true"})
+  void aCancelThatIsSentAgainStillNeedsTheOtherSide(String lost, boolean isOtherAway) {
+    String other = otherThan(lost);
+    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
+    send(other, held(side(other, deadline, 0, 0)));
+    cancel(lost);
+    net.hold(hop -> isOtherAway && hop.from().equals(other));
+    rebuildTogether(List.of(lost));
+    net.pass(10_000);
+    net.apply(lost, own);
+    cancel(lost);
+    net.restoreTwin(lost);
+    goOn(lost);
+    net.release();
+    net.pass(60_000);
+    assertItSettlesOnceReleased(lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void oneThatHadNoMatchEndsOnceTheOtherSideIsHeardAndMatchesNothing(String lost) {
+    String other = otherThan(lost);
+    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
+    cancel(lost);
+    send(other, side(other, deadline, 0, 0));
+    net.hold(hop -> hop.from().equals(other));
+    rebuildTogether(List.of(lost));
+    net.apply(lost, own);
+    cancel(lost);
+    goOn(lost);
+    net.release();
+    net.pass(60_000);
+    assertThat(status(lost)).isEqualTo(Status.CANCELLED);
+    assertThat(net.ledgers.get(other).lookUp(CLIENT, TRADE).isUnmatched()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void anAmendmentOfAMatchedTradeIsRefusedAgain(String lost) {
+    String other = otherThan(lost);
+    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
+    send(other, held(side(other, deadline, 0, 0)));
+    Command.Instruct amended =
+        new Command.Instruct(CLIENT, TRADE, side(lost, deadline, 1, 0), net.drawSecret());
+    Result first = net.apply(lost, amended);
+    net.hold(hop -> hop.from().equals(other));
+    rebuildTogether(List.of(lost));
+    net.apply(lost, own);
+    assertThat(net.apply(lost, amended))
+        .matches(answer -> answer instanceof Result.Refused no && no.reason().putsOff());
+    net.release();
+    net.pass(10_000);
+    assertThat(net.apply(lost, amended)).isEqualTo(first);
+    assertItSettlesOnceReleased(lost);
+  }
+
+  @Test
+  void aSecondAcceptanceOfOneAllegementIsRefusedAgain() {
+    send("alpha", held(side("alpha", deadline, 0, 0)));
+    long allegement = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
+    net.instruct("alpha", side("alpha", deadline, 0, 0));
+    Command.Instruct purchase = send("beta", side("beta", deadline, 0, allegement));
+    Command.Instruct second =
+        new Command.Instruct(CLIENT, new Reference("second"), purchase.order(), net.drawSecret());
+    Result first = net.apply("beta", second);
+    rebuildTogether(List.of("beta"));
+    net.pass(10_000);
+    net.apply("beta", purchase);
+    assertThat(net.apply("beta", second)).isInstanceOf(Result.Refused.class).isEqualTo(first);
+    assertItSettlesOnceReleased("beta");
+  }
+
+  @Test
+  void aVersionThatWasAmendedClaimsNoOtherTradesLegs() {
+    Command.Instruct first = send("alpha", withAnId(side("alpha", deadline, 0, 0)));
+    Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));
+    send("beta", side("beta", deadline, 0, 0));
+    Command.Instruct namesake =
+        new Command.Instruct(CLIENT, new Reference("namesake"), first.order(), net.drawSecret());
+    net.apply("alpha", namesake);
+    net.instruct("beta", withAnId(side("beta", deadline, 0, 0)));
+    net.pass(5_000);
+    rebuild("alpha");
+    List.of(first, amended, namesake).forEach(again -> net.apply("alpha", again));
+    goOn("alpha");
+    assertThat(status("alpha")).isEqualTo(Status.SETTLED);
+    assertThat(net.ledgers.get("alpha").rebuild().suspense().size()).isZero();
+  }
+
   @Test
   void aSaleClaimsItsLegsThoughItsBuyerWasRevokedAfterwards() {
     Command.Instruct sale = send("alpha", side("alpha", deadline, 0, 0));

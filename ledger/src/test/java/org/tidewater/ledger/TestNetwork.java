@@ -386,8 +386,11 @@ final class TestNetwork {
     final Instruction first;
 
     Handle(String ledger, Order order) {
+      this(ledger, submit(ledger, order));
+    }
+
+    Handle(String ledger, Result result) {
       this.ledger = ledger;
-      Result result = submit(ledger, order);
       assertThat(result).isInstanceOf(Result.Accepted.class);
       this.first = ((Result.Accepted) result).instruction();
     }

@@ -33,6 +33,7 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
@@ -105,6 +106,10 @@ class TrunkTest {
 
   @Test
   void aBoxDoesNotShowWhenItsPairLastSpoke() {
+    assertBoxesAreYoung();
+  }
+
+  private void assertBoxesAreYoung() {
     Correspondent beta = new Correspondent(net, "beta");
     for (String ledger : List.of("alpha", "fund1")) {
       Cards.exchange(net, new Correspondent(net, ledger).name, "beta");
@@ -124,6 +129,10 @@ class TrunkTest {
 
   @Test
   void aFirstCallDoesNotShowWhichFundAddedTheCard() {
+    assertNoNewDoorIsCalled();
+  }
+
+  private void assertNoNewDoorIsCalled() {
     Cards.exchange(net, "fund1", "beta");
     net.pass(3_000);
     net.hops.clear();
@@ -186,13 +195,54 @@ class TrunkTest {
     net.pass(1_000);
 
     assertThat(net.hops.stream().filter(hop -> hop.toString().equals("cust1>alpha Note")).count())
-        .isLessThan(1_100);
+        .isLessThan(20);
     assertThat(ours.getFirst().heard).containsExactly("beta 0");
     net.release();
     net.pass(4_000);
     ours.subList(1, ours.size())
         .forEach(fund -> assertThat(fund.heard).isEqualTo(range("beta", 0, 1_000)));
     assertSilence();
+  }
+
+  @Test
+  @ExpectedToFail(value = "funds-file-blocks-trunk", withExceptions = AssertionError.class)
+  void norDoTheyGetItsUrgentTradesRefused() {
+    net.fund("beta", SHARE, 100);
+    net.fund("alpha", EURO, 100);
+    OURS.forEach(name -> Cards.exchange(net, name, "beta"));
+    net.pass(3_000);
+    net.hold(hop -> hop.message() instanceof Message.Note);
+    for (int sale = 0; sale < 6_000; sale++) {
+      net.instruct("beta", saleTo(OURS.get(1 + sale % 3)));
+    }
+    List<TestNetwork.Handle> urgent = new ArrayList<>();
+
+    // Notes go one way at a time, so a round trip takes 400 ms.
+    for (int step = 0; step < 30; step++) {
+      String waits = step % 2 == 0 ? "alpha" : "beta";
+      net.hold(hop -> hop.to().equals(waits) && hop.message() instanceof Message.Note);
+      net.pass(200);
+      for (Side side : step >= 8 && step < 16 ? Side.values() : new Side[0]) {
+        boolean sells = side == Side.DELIVER;
+        urgent.add(
+            net.instruct(
+                sells ? "beta" : "alpha",
+                new Order.Settle(
+                        side,
+                        split(SHARE, step),
+                        split(EURO, step),
+                        net.in(11_000),
+                        Scope.NETWORK,
+                        0,
+                        null)
+                    .named(
+                        new PartyNames(
+                            null, new PartyName(sells ? "alpha" : "beta"), ByName.PLAIN))));
+      }
+    }
+
+    assertThat(allegedAt("fund1")).as("the flood goes on").isBetween(100, 1_999);
+    assertThat(urgent).extracting(TestNetwork.Handle::status).containsOnly(Status.SETTLED);
   }
 
   @Test
@@ -274,6 +324,61 @@ class TrunkTest {
     net.instruct("beta", saleTo("alpha"));
     net.pass(500);
     assertThat(allegedAt("alpha")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void pairsThatKeepTheirOldCardsShareATrunkOnceBothSidesAreUpgraded(
+      boolean oursFirst, boolean hadSpoken) {
+    net = TestNetwork.ofTheFirstLevel();
+    List<String> funds = List.of("fund1", "fund2");
+    List<TestNetwork.Handle> alleged = new ArrayList<>();
+    for (String fund : funds) {
+      Cards.exchange(net, fund, "beta");
+      if (hadSpoken) {
+        alleged.add(net.instruct("beta", saleTo(fund)));
+      }
+    }
+    Cards.withInstitutionKeys(net).pass(3_000);
+    List<?> before = net.ledgers.get("fund1").allegements(0, 10);
+    String[][] sides = {{"alpha", "fund1", "fund2"}, {"beta"}};
+    for (int side : oursFirst ? List.of(0, 1) : List.of(1, 0)) {
+      net.upgrade(Rules.UNSTAMPED, sides[side]);
+      net.pass(8_000);
+    }
+    assertThat(net.ledgers.get("fund1").allegements(0, 10)).isEqualTo(before);
+    alleged.forEach(TestNetwork.Handle::cancel);
+    net.pass(8_000);
+    net.hops.clear();
+
+    funds.forEach(fund -> net.instruct("beta", saleTo(fund)));
+    net.pass(3_000);
+
+    assertThat(funds).allMatch(fund -> allegedAt(fund) == 1);
+    assertThat(boxesWrittenTo()).isNotEmpty().noneMatch(box -> box.address().isDoor());
+    assertThat(net.hops.stream().map(Hop::toString))
+        .contains("alpha>fund1 Parcel", "alpha>fund2 Parcel")
+        .doesNotContain("alpha>fund1 Note", "alpha>fund2 Note");
+    net.assertEverythingEnds();
+  }
+
+  @Test
+  @ExpectedToFail(value = "doors-show-cards", withExceptions = AssertionError.class)
+  void norDoesACallShowTheFundWhileItsCounterpartyIsNotUpgraded() {
+    leaveBetaOld();
+    assertNoNewDoorIsCalled();
+  }
+
+  @Test
+  @ExpectedToFail(value = "box-age-sorts-trades-by-fund", withExceptions = AssertionError.class)
+  void norDoesABox() {
+    leaveBetaOld();
+    assertBoxesAreYoung();
+  }
+
+  private void leaveBetaOld() {
+    net = Cards.withInstitutionKeys(TestNetwork.ofTheFirstLevel());
+    net.upgrade(Rules.UNSTAMPED, "alpha", "fund1", "fund2");
   }
 
   @Test

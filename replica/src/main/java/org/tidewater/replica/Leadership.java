@@ -76,6 +76,7 @@ final class Leadership {
   private long haltIndex;
 
   private boolean opened;
+  private long promiseIndex;
 
   private final Set<LedgerName> forgotten = new HashSet<>();
   private long rollCallMillis;
@@ -363,6 +364,9 @@ final class Leadership {
     if (cover.start().isProved()) {
       guard.prove();
     }
+    if (cover.isStranded(nowMillis)) {
+      guard.awaitReferee();
+    }
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
     if (guard.needsEntry() && !entries.isStopping() && isIdle() && confirmation.isWhole()) {
       findingsIndex =
@@ -398,10 +402,19 @@ final class Leadership {
         && !handover.isUnderWay()
         && !guard.needsEntry()
         && member.appliedIndex() >= findingsIndex) {
+      promiseLevels();
       due = Math.min(due, work.propose(nowMillis));
     }
     work.watchOrRest();
     return Math.min(due, barriers.step(nowMillis));
+  }
+
+  private void promiseLevels() {
+    if (ledger.levels().owesPromise()
+        && !member.departure().isStaged()
+        && member.appliedIndex() >= promiseIndex) {
+      promiseIndex = entries.log(new Command.Levelling.Promise());
+    }
   }
 
   /**

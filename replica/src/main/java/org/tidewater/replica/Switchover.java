@@ -29,6 +29,7 @@ public final class Switchover {
   private final HostContext loop;
   private final Store store;
   private final Map<LedgerName, HostedReplica> replicas = new LinkedHashMap<>();
+  private final Set<LedgerName> unprepared = new TreeSet<>();
 
   Switchover(HostContext loop, List<HostedReplica> hosted) {
     this.loop = loop;
@@ -43,19 +44,44 @@ public final class Switchover {
   /** Writes snapshots to rehearse on. Little history or log is then left for the switch itself. */
   public void prepare() {
     replicas.forEach((name, replica) -> {
-      if (replica.member().admission().isEstablished() && !store.of(name).isWritingSnapshot()) {
-        store.of(name).snapshot(() -> {});
+      replica.member().departure().stage();
+      if (replica.member().admission().isEstablished()) {
+        unprepared.add(name);
       }
     });
+    beginSnapshots();
   }
 
+  /** One that was under way already may be of books that had promised less. */
+  private void beginSnapshots() {
+    for (LedgerName name : List.copyOf(unprepared)) {
+      if (!store.of(name).isWritingSnapshot()) {
+        unprepared.remove(name);
+        store.of(name).snapshot(() -> {});
+      }
+    }
+  }
+
+  /** The staged release was withdrawn or refused. */
+  public void abandon() {
+    members().forEach(member -> member.departure().unstage());
+  }
+
+  public boolean mustRehearseAgain() {
+    return members().anyMatch(member -> member.departure().isRehearsalStale());
+  }
+
+  /** Call it until they are written. */
   public boolean isPrepared() {
+    beginSnapshots();
     return replicas.keySet().stream().noneMatch(name -> store.of(name).isWritingSnapshot());
   }
 
-  /** Proposes the Stop once. Returns false unless that ledger is led from here. */
+  /**
+   * Proposes the Stop once. Returns false unless that ledger is led from here, and as rehearsed.
+   */
   public boolean begin(LedgerName ledger, long next) {
-    return requireNonNull(replicas.get(ledger)).stop(next);
+    return !mustRehearseAgain() && requireNonNull(replicas.get(ledger)).stop(next);
   }
 
   /** Asks each ledger's leader for the same. Call it until the host is ready. */

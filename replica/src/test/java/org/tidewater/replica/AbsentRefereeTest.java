@@ -22,8 +22,7 @@ class AbsentRefereeTest extends KeptNetwork {
     return frame.from().ledger().equals(from) && frame.to().ledger().equals(to);
   }
 
-  @Test
-  void aLedgerThatCrashesWithASecretPassesItOnWithoutItsReferee() {
+  private void loseRefereeWhileTheDepositoryHoldsASecret() {
     rig.run(2_000);
     rig.drop =
         frame ->
@@ -33,6 +32,28 @@ class AbsentRefereeTest extends KeptNetwork {
     Orders.trade(rig, "trade");
     rig.runUntil(() -> rig.sentSince(rig.nowMillis - 1).stream().anyMatch(rig.drop));
     rig.group(RESERVE).forEach(Machine::kill);
+  }
+
+  @Test
+  void aLedgerWhoseKeeperRestartsPassesOnASecretWithoutItsReferee() {
+    loseRefereeWhileTheDepositoryHoldsASecret();
+    keeper.stop();
+    keeper.start();
+    rig.run(8_000);
+    rig.drop = _ -> false;
+
+    Orders.awaitStatus(rig, SELLER, "trade", Status.SETTLED);
+    assertThat(rig.leader(CSD).replica().inspect().recovery().protection().isInForce()).isTrue();
+    assertServesNobody(CSD);
+
+    rig.group(RESERVE).forEach(Machine::start);
+    ALL.forEach(ledger -> open(ledger, "served"));
+    assertTrades("later");
+  }
+
+  @Test
+  void aLedgerThatCrashesWithASecretPassesItOnWithoutItsReferee() {
+    loseRefereeWhileTheDepositoryHoldsASecret();
     restart(CSD);
     rig.drop = _ -> false;
 

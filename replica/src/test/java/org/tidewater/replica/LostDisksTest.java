@@ -82,6 +82,57 @@ class LostDisksTest extends KeptNetwork {
   }
 
   @Test
+  void twoRightDisksServeBesideOneThatHasHalted() {
+    Machine halted = haltAndPutTwoDisksBack(SELLER);
+
+    await(SELLER, State.COVERED);
+    assertReads(SELLER, "confirmed");
+    assertThat(halted.replica().fitness()).isEqualTo(Fitness.DIVERGED);
+  }
+
+  @Test
+  void rightDisksServeThoughTheyReplaceOldOnesOneAtATime() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "confirmed");
+    rig.run(6_000);
+    List<MemoryDisk> right = group.stream().map(machine -> machine.disk).toList();
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    rollBack.run();
+    await(SELLER, State.HALTED);
+    rig.settled();
+
+    for (Machine machine : group) {
+      machine.restartWith(right.get(group.indexOf(machine)));
+      rig.run(3_000);
+    }
+
+    assertHas(SELLER, "confirmed");
+  }
+
+  @Test
+  void oldDisksThatOutnumberAHaltedOneHaltInTheirTurn() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "early");
+    rig.run(6_000);
+    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
+    open(SELLER, "confirmed");
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    rollBack.run();
+    await(SELLER, State.HALTED);
+    rig.settled();
+
+    group.subList(0, 2).forEach(one -> one.restartWith(old.get(group.indexOf(one))));
+    rig.run(8_000);
+
+    await(SELLER, State.HALTED);
+    assertServesNobody(SELLER);
+  }
+
+  @Test
   void rightDisksThatHaveMetAHaltedOneServeOnceThatIsEmptied() {
     Machine halted = haltAndPutTwoDisksBack(SELLER);
 

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.config.Rules;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus;
+import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.config.Arrival;
+import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.LinkFrame;
 
 /** A covered ledger goes over to other rules. The rig's machines stand in for processes. */
@@ -66,6 +70,84 @@ class SwitchTest extends KeptNetwork {
 
   private CoverTag tag(LedgerName ledger) {
     return rig.leader(ledger).replica().inspect().recovery().protection().run();
+  }
+
+  private static Rules speaking(int highest) {
+    return new Rules(highest, new Dialect(1, highest, 1, 1));
+  }
+
+  private int levelToSeller() {
+    return rig.leader(Rig.CSD).replica().inspect().levels().with(Rig.SELLER);
+  }
+
+  @Test
+  void noLevelIsPromisedWhileAReleaseIsStaged() {
+    upgrade(Rig.SELLER, speaking(3));
+    open(Rig.SELLER, "offered");
+    rig.group(Rig.SELLER).forEach(machine -> machine.host.switchover().prepare());
+    upgrade(Rig.CSD, speaking(3));
+    rig.run(3_000);
+    assertThat(levelToSeller()).isEqualTo(2);
+
+    upgrade(Rig.SELLER, speaking(2));
+    assertTrades("back");
+    assertThat(levelToSeller()).isEqualTo(2);
+
+    upgrade(Rig.SELLER, speaking(3));
+    rig.runUntil(() -> levelToSeller() == 3);
+  }
+
+  @Test
+  void aRehearsalIsVoidOnceALeaderWithNothingStagedHasPromised() {
+    upgrade(Rig.SELLER, speaking(3));
+    open(Rig.SELLER, "offered");
+    rig.group(Rig.SELLER).forEach(machine -> machine.host.switchover().prepare());
+    upgrade(Rig.CSD, speaking(3));
+    rig.leader(Rig.SELLER).host.switchover().abandon();
+    rig.runUntil(() -> levelToSeller() == 3);
+    rig.leader(Rig.SELLER).kill();
+    open(Rig.SELLER, "promised");
+
+    Switchover next = rig.leader(Rig.SELLER).host.switchover();
+
+    assertThat(next.mustRehearseAgain()).isTrue();
+    assertThat(next.begin(Rig.SELLER, FIRST.stamp())).isFalse();
+  }
+
+  /** Only the edition in its question shows that a release speaks the first level. */
+  @Test
+  void aNeighbourThatIsRebuiltUnderTheFirstLevelIsSentNothingAboveIt() {
+    Runnable rollBack = snapshot(Rig.SELLER);
+    upgrade(Rig.SELLER, speaking(3));
+    rig.runUntil(() -> levelToSeller() == 2);
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    Rules first = new Rules(FIRST.stamp(), speaking(1).dialect());
+    for (Machine machine : rig.group(Rig.SELLER)) {
+      machine.config = machine.config.under(first).after(Arrival.stored(Map.of()));
+    }
+    rollBack.run();
+    rig.drop = SwitchTest::asksAtTheFirstLevelInstead;
+    await(Rig.SELLER, State.HALTED);
+    rig.runUntil(() -> rig.leader(Rig.SELLER).replica().acceptLoss());
+    rig.runUntil(() -> rig.leader(Rig.SELLER).replica().rebuild());
+
+    await(Rig.SELLER, State.COVERED);
+
+    assertThat(levelToSeller()).isEqualTo(1);
+  }
+
+  private static boolean asksAtTheFirstLevelInstead(Rig.Sent sent) {
+    Envelope own = sent.envelope();
+    if (!(own.frame() instanceof LinkFrame.Testify asked) || asked.edition() != 2) {
+      return false;
+    }
+    var earlier = new LinkFrame.Testify(asked.request(), 0, asked.page());
+    new Rig.Sent(
+            0, sent.from(), sent.to(), new Envelope(own.to(), own.from(), own.replica(), earlier))
+        .deliver();
+    return true;
   }
 
   @Test

@@ -111,24 +111,73 @@ class PrivacyTest {
         .hasValueSatisfying(line -> assertThat(line).contains("packet", "alice-custodian"));
   }
 
+  /** Funds have keys of their own, so {@code OnePartyTest} varies those, and who instructs. */
+  @Test
+  void norDoesItShowWhetherASideIsHeldOrShortOrWhichAccountOfABlockIs() {
+    List<String> held = outside(1, sim -> dealLate(sim, new Inside(1, 1), false));
+
+    assertThat(held).hasSizeGreaterThan(1_000);
+    for (Inside inside : List.of(new Inside(1, 1), new Inside(7, 3))) {
+      assertThat(firstDifference(held, outside(1, sim -> dealLate(sim, inside, true))))
+          .as("%s", inside)
+          .isEmpty();
+    }
+  }
+
+  /** By ticket, by common id and by notes, as the seller and as the buyer. */
+  private static void dealLate(Simulation sim, Inside inside, boolean isShort) {
+    AccountPath reserve = new AccountPath(ClientHistory.marker(ALICE) + "reserve");
+    AccountPath last = inside.paths().getLast();
+    prepare(sim, inside, reserve);
+    sim.exchangeCards("alice", "bob");
+    for (Asset asset : List.of(SHARES, CASH)) {
+      Leg leg = new Leg(asset, new Amount(isShort ? 10_000_000 / inside.accounts() : 1));
+      sim.clients().instruct(sim.clients().prepare(ALICE, new Order.Move(last, reserve, leg)));
+    }
+    List<SimulatedParty> late = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      sim.runFor(700);
+      boolean sells = i % 2 == 0;
+      Deal deal = agree(sim, inside, 7_000L * (i + 1), 70_000L * (i + 1), sells);
+      if (i >= 2) {
+        deal = deal.byName(new ByName(i < 4 ? new CommonId("late-" + i) : null, 0, 0, 0));
+      }
+      late.add(sells ? deal.maker() : deal.taker());
+      late.getLast().defer(0, !isShort);
+      sim.clients().instruct(deal);
+    }
+    sim.runFor(9_000);
+    assertThat(late).allMatch(party -> party.isAccepted() && !party.isOver());
+    // The receipts of the last two came before their matches.
+    assertThat(late.subList(0, 4))
+        .extracting(party -> party.known().orElseThrow().status())
+        .containsOnly(isShort ? Status.SHORT : Status.HELD);
+  }
+
   private static Optional<String> firstDifference(List<String> one, List<String> other) {
     int at = Arrays.mismatch(one.toArray(), other.toArray());
     return at < 0
         ? Optional.empty()
-        : Optional.of(at < other.size() ? other.get(at) : "it ends early");
+        : Optional.of(
+            at < other.size()
+                ? other.get(at) + " for " + one.get(Math.min(at, one.size() - 1))
+                : "it ends early");
   }
 
   /** Every packet, log line, file and figure at every machine but Alice's. */
   private static List<String> outside(long seed, Inside inside, Consumer<Simulation> leak) {
+    return outside(seed, leak.andThen(sim -> act(sim, inside, new Dice(seed))));
+  }
+
+  private static List<String> outside(long seed, Consumer<Simulation> story) {
     Simulation sim = new Simulation(Scripts.aliceAndBob(), seed);
     holdTimingEqual(sim);
-    leak.accept(sim);
     List<SimulatedMachine> strangers = new ArrayList<>(sim.cluster().machines());
     strangers.removeAll(sim.group("alice"));
     Recorder recorder = new Recorder(sim.world().timeline());
     strangers.forEach(machine -> machine.watch(recorder));
 
-    act(sim, inside, new Dice(seed));
+    story.accept(sim);
     for (SimulatedMachine machine : strangers) {
       machine.drive().contents().forEach((name, text) -> recorder.add(machine, name + " " + text));
     }
@@ -144,15 +193,19 @@ class PrivacyTest {
     }
   }
 
-  private static void act(Simulation sim, Inside inside, Dice dice) {
+  private static void prepare(Simulation sim, Inside inside, AccountPath... more) {
     sim.boot();
-    sim.open(Map.of(ALICE, inside.paths()));
+    sim.open(Map.of(ALICE, Stream.concat(inside.paths().stream(), Stream.of(more)).toList()));
     sim.fund(
         List.of(
             DealSide.of(ALICE, inside.spread(SHARES, 10_000_000)),
             DealSide.of(ALICE, inside.spread(CASH, 10_000_000))));
     sim.fund("bob", SHARES, 1_000_000);
     sim.fund("bob", CASH, 1_000_000);
+  }
+
+  private static void act(Simulation sim, Inside inside, Dice dice) {
+    prepare(sim, inside);
     dealByName(sim, inside, dice.fork("by name"));
     List<Deal> deals = Stream.generate(() -> agree(sim, inside, dice)).limit(DEALS).toList();
     for (Deal deal : deals) {
@@ -181,15 +234,19 @@ class PrivacyTest {
   }
 
   private static Deal agree(Simulation sim, Inside inside, Dice dice) {
-    long quantity = dice.between(1_000, 5_000);
-    long amount = dice.between(1_000, 5_000);
+    return agree(
+        sim, inside, dice.between(1_000, 5_000), dice.between(1_000, 5_000), dice.nextBoolean());
+  }
+
+  private static Deal agree(
+      Simulation sim, Inside inside, long quantity, long amount, boolean sells) {
     DealSide alice =
         new DealSide(
             ALICE, inside.spread(SHARES, quantity), inside.spread(CASH, amount), inside.depth());
     DealSide bob =
         stake(sim.ledger("bob"), Simulation.mainAccount(sim.ledger("bob")), quantity, amount);
     Deadline deadline = sim.deadlineIn(60_000);
-    return dice.nextBoolean()
+    return sells
         ? sim.clients().agree(alice, bob, deadline)
         : sim.clients().agree(bob, alice, deadline);
   }

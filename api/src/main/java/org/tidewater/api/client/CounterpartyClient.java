@@ -52,7 +52,7 @@ public final class CounterpartyClient {
 
   /** Stops trusting a counterparty's cards up to this generation. */
   public CompletableFuture<Done> revoke(String name, int generation) {
-    return ledger.post(
+    return ledger.postAfresh(
         "counterparties/revoke", new Counterparty.Revocation(name, generation), DONE);
   }
 

@@ -257,6 +257,11 @@ public final class LedgerClient implements AutoCloseable {
     return new Call<T>(session, lane, path, null, reader).start();
   }
 
+  <T> CompletableFuture<T> postAfresh(String path, Object body, ObjectReader reader) {
+    return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO)
+        .thenCompose(newTry -> post(newTry, body, reader));
+  }
+
   <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {
     return new Call<T>(
             session, Session.Lane.WRITES, path, Json.MAPPER.writeValueAsBytes(body), reader)

@@ -253,7 +253,9 @@ final class RecoveryWatch {
     }
     notes.put(
         ledger,
-        RebuildWatch.drainNote(fresh) + (silent.isEmpty() ? "" : " So far, " + unheard + "."));
+        RebuildWatch.drainNote(fresh)
+            + (silent.isEmpty() ? "" : " So far, " + unheard + ".")
+            + RebuildWatch.releaseNote(leader));
     if (fresh.alarms().containsKey("rebuilt")) {
       rebuilt.put(ledger, RebuildWatch.summary(now.ledger(), leader.suspense(null).join()));
     }

@@ -59,7 +59,8 @@ public final class RebuildCommand extends LedgerCommand {
                 ? RebuildWatch.summary(now.ledger(), left)
                 : now.ledger()
                     + " is serving, and no neighbour has a message that it lacks. Nothing was rebuilt.")
-            + RebuildWatch.drainNote(now));
+            + RebuildWatch.drainNote(now)
+            + RebuildWatch.releaseNote(operator));
     return true;
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Suspense;
+import org.tidewater.server.config.RunningRules;
 
 /** Takes books that have gone back in time through a rebuild, a step at a time. */
 public final class RebuildWatch {
@@ -69,6 +70,13 @@ public final class RebuildWatch {
         + " is being rebuilt, and waits to hear from "
         + String.join(", ", now.unheard())
         + (isChild ? ". To go on without a child that is gone, use 'tidewater excuse'" : "");
+  }
+
+  /** A line to add if other rules serve the ledger, as on disks from before an upgrade. */
+  public static String releaseNote(OperatorClient operator) {
+    return operator.upgradeState().join().rules().equals(RunningRules.RULES.toString())
+        ? ""
+        : "\nIt runs the release that wrote its data, and not this one. If that is the earlier, run 'tidewater upgrade'";
   }
 
   /** A line to add to what is said of a ledger that has lost work, or nothing. */

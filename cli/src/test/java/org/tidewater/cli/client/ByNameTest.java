@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.InstructionField;
@@ -176,6 +177,21 @@ class ByNameTest {
 
     assertThat(termsOf("'+44").quantity()).isEqualTo("65");
     assertThat(termsOf("+44").quantity()).isEqualTo("75");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rerun-after-new-deadline-conflicts",
+      withExceptions = AssertionError.class)
+  void aCommandCanBeRunAgainOnceItsDeadlineIsAmended() {
+    String command = sell("prolonged", 57, "5700") + " --deadline 1h";
+    live.succeed(command);
+    live.succeed(
+        "amend prolonged --ledger alder --deadline "
+            + LocalDate.now(ZoneOffset.UTC).plusDays(2)
+            + "T12:00:00Z");
+
+    assertThat(live.succeed(command)).contains("sent before");
   }
 
   @Test

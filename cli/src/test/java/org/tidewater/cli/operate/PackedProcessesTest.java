@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
@@ -197,6 +198,37 @@ class PackedProcessesTest {
       assertThat(run("limits --raise memory_mib=1000 --ledger " + ledgers.getFirst()).exitCode())
           .isOne();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "raise-skips-unreachable-replica", withExceptions = AssertionError.class)
+  void noRaiseOutgrowsTheHeapOfAReplicaThatNobodyCanReach() throws Exception {
+    giveMoreHeapToAllButTheLast();
+    network.processes().getLast().kill();
+
+    assertThat(run("limits --raise memory_mib=2000 --ledger " + ledgers.getFirst()).exitCode())
+        .isOne();
+  }
+
+  @Test
+  @ExpectedToFail(value = "raise-skips-unsure-replica", withExceptions = AssertionError.class)
+  void norDoesOneThatIsSentWithoutBeingPrepared() throws Exception {
+    giveMoreHeapToAllButTheLast();
+    try (Connector connector = new Connector(1)) {
+      OperatorClient roomy = operator(connector, ledgers.getFirst(), 0);
+
+      assertThatThrownBy(() -> roomy.raiseLimit("memory_mib", 2000).join())
+          .hasMessageContaining("has a heap of");
+    }
+  }
+
+  private void giveMoreHeapToAllButTheLast() throws IOException, InterruptedException {
+    for (NodeProcess process : network.processes().subList(0, 2)) {
+      process.kill();
+      Files.writeString(
+          process.home().resolve(NetworkFolder.JVM_OPTIONS), "-Xmx6g\n", StandardOpenOption.APPEND);
+    }
+    network.startAndAwait(_ -> {});
   }
 
   private void readdressLast(int port) throws IOException {

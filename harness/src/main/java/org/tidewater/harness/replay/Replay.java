@@ -230,12 +230,12 @@ public final class Replay implements PreparedReplay {
       schedule.endAfterTrade();
     }
     while (!resends.isEmpty() && resends.element().atMillis() <= nowMillis) {
-      enqueue(resends.remove().instruction());
+      enqueueAhead(resends.remove().instruction());
     }
     while (schedule.isDue(nowMillis) && schedule.released() - answers.count() < mostOpen) {
       int instruction = schedule.release();
       if (TradeSide.of(instruction) == TradeSide.SELLER || goesByName(instruction)) {
-        enqueue(instruction);
+        stir(instruction).add(instruction);
       } else {
         buyersWaiting[TradeSide.tradeOf(instruction)] = true;
         releaseBuyer(TradeSide.tradeOf(instruction));
@@ -276,17 +276,21 @@ public final class Replay implements PreparedReplay {
     }
     if (tickets[trade] != null) {
       buyersWaiting[trade] = false;
-      enqueue(TradeSide.BUYER.instruction(trade));
+      enqueueAhead(TradeSide.BUYER.instruction(trade));
     } else if (sellersRefused.get(trade)) {
       buyersWaiting[trade] = false;
       refuse(trade, TradeSide.BUYER, NO_TICKET, trades.get(trade).buyerAtMillis());
     }
   }
 
-  private void enqueue(int instruction) {
+  private void enqueueAhead(int instruction) {
+    stir(instruction).addAhead(instruction);
+  }
+
+  private SendQueue stir(int instruction) {
     SendQueue sendQueue = targets.of(instruction).sendQueue();
-    sendQueue.add(instruction);
     stirred.add(sendQueue);
+    return sendQueue;
   }
 
   /** The requests are made on the client's thread, so that this one only keeps the time. */

@@ -34,6 +34,7 @@ final class SendQueue {
   private record PutOff(long expiryMillis, int seller) {}
 
   final LedgerName ledger;
+  private final Queue<Integer> overdue = new ArrayDeque<>();
   private final Queue<Integer> buyers = new ArrayDeque<>();
   private final Queue<Integer> sellers = new ArrayDeque<>();
   private final NavigableSet<PutOff> putOff =
@@ -50,6 +51,11 @@ final class SendQueue {
 
   void add(int instruction) {
     (TradeSide.of(instruction) == TradeSide.BUYER ? buyers : sellers).add(instruction);
+  }
+
+  /** One that fell due earlier must not wait here, behind a whole burst, until its deadline. */
+  void addAhead(int instruction) {
+    overdue.add(instruction);
   }
 
   void putOff(int seller, long expiryMillis, long nowMillis) {
@@ -72,7 +78,7 @@ final class SendQueue {
     while (hasPutOff() && putOff.first().expiryMillis() <= nowMillis) {
       int seller = putOff.removeFirst().seller();
       if (inDoubt.contains(seller)) {
-        sellers.add(seller);
+        addAhead(seller);
       } else {
         giveUp.accept(seller);
       }
@@ -89,7 +95,7 @@ final class SendQueue {
   }
 
   boolean isIdle() {
-    return buyers.isEmpty() && sellers.isEmpty() && !hasPutOff();
+    return waiting() == 0 && !hasPutOff();
   }
 
   /** Until then, a few instructions wait for company. */
@@ -98,15 +104,19 @@ final class SendQueue {
   }
 
   boolean canSend(long nowMillis) {
-    int waiting = buyers.size() + sellers.size();
+    int waiting = waiting();
     return waiting >= (nowMillis < gatherUntilMillis ? WORTH_SENDING : 1)
         && inFlight < (waiting < LONG_BATCH ? BATCHES_IN_FLIGHT : LONG_BATCHES_IN_FLIGHT);
   }
 
+  private int waiting() {
+    return overdue.size() + buyers.size() + sellers.size();
+  }
+
   int[] takeBatch() {
-    int[] batch = new int[Math.min(buyers.size() + sellers.size(), Wire.MAX_BATCH_ITEMS)];
+    int[] batch = new int[Math.min(waiting(), Wire.MAX_BATCH_ITEMS)];
     for (int index = 0; index < batch.length; index++) {
-      batch[index] = buyers.isEmpty() ? sellers.remove() : buyers.remove();
+      batch[index] = (!overdue.isEmpty() ? overdue : buyers.isEmpty() ? sellers : buyers).remove();
     }
     inFlight++;
     return batch;

@@ -36,6 +36,18 @@ class SendQueueTest {
   }
 
   @Test
+  void oneThatIsSentAgainDoesNotWaitBehindABurst() {
+    IntStream.range(2, 5_000).forEach(trade -> sendQueue.add(BUYER.instruction(trade)));
+    sendQueue.addAhead(BUYER.instruction(0));
+    sendQueue.doubt(SELLER.instruction(1));
+    sendQueue.putOff(SELLER.instruction(1), 500, 0);
+
+    sendQueue.review(500, givenUp::add);
+
+    assertThat(sendQueue.takeBatch()).startsWith(BUYER.instruction(0), SELLER.instruction(1));
+  }
+
+  @Test
   void aSteadyFlowOfNewSellersDoesNotShutOutThosePutOff() {
     sendQueue.putOff(SELLER.instruction(0), 9_000, 0);
     sendQueue.add(SELLER.instruction(1));

@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -81,6 +82,10 @@ public record Subject(int kind, String owner, String text) {
   /** One that does not say which credential of that name it means. */
   public static Subject revocation(CredentialName name) {
     return new Subject(5, "", name.value());
+  }
+
+  public static Subject revocationOfCards(ClientId sender, PartyName name) {
+    return new Subject(31, sender.value(), name.key());
   }
 
   public static Subject child(LedgerName child) {

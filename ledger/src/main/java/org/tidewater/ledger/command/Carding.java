@@ -1,6 +1,7 @@
 package org.tidewater.ledger.command;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
@@ -19,7 +20,14 @@ public sealed interface Carding extends Command.Request {
   record Add(Card card, List<PairKey> keys, Secret entropy) implements Carding {}
 
   /** Stops trusting a counterparty's cards up to this generation, for good. */
-  record Revoke(PartyName name, int upToGeneration) implements Carding {}
+  record Revoke(PartyName name, int upToGeneration, @Nullable Try sent) implements Carding {
+    public Revoke(PartyName name, int upToGeneration) {
+      this(name, upToGeneration, null);
+    }
+  }
+
+  /** Who sent a request, and the last of its refusals that it had heard of. */
+  record Try(ClientId client, long afterRefusal) {}
 
   /** Starts this ledger's next card, once an {@link Add} has brought each counterparty's key. */
   record Rotate(int generation) implements Carding {}
@@ -34,8 +42,13 @@ public sealed interface Carding extends Command.Request {
         add.entropy().write(out.writeList(add.keys(), PairKey::write));
       }
       case Revoke revoke -> {
-        revoke.name().write(out.writeByte(2));
+        Try sent = revoke.sent();
+        revoke.name().write(out.writeByte(sent == null ? 2 : 5));
         out.writeInt(revoke.upToGeneration());
+        if (sent != null) {
+          sent.client().write(out);
+          out.writeLong(sent.afterRefusal());
+        }
       }
       case Rotate rotate -> out.writeByte(3).writeInt(rotate.generation());
       case Retire retire -> out.writeByte(4).writeInt(retire.upToGeneration());
@@ -49,6 +62,8 @@ public sealed interface Carding extends Command.Request {
       case 2 -> new Revoke(PartyName.read(in), in.readInt());
       case 3 -> new Rotate(in.readInt());
       case 4 -> new Retire(in.readInt());
+      case 5 ->
+          new Revoke(PartyName.read(in), in.readInt(), new Try(ClientId.read(in), in.readLong()));
       default -> throw new MalformedException("no such change of cards: " + tag);
     };
   }

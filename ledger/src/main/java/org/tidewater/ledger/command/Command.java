@@ -255,6 +255,17 @@ public sealed interface Command {
   /** The leader's disk takes this long over each sync, or so little that it counts as nothing. */
   record SyncTime(long millis) implements Command {}
 
+  /** What a leader logs about the levels that its links speak. It lets no time pass. */
+  sealed interface Levelling extends Command {
+    /**
+     * No release is staged, so the ledger promises each neighbour the level that both have offered.
+     */
+    record Promise() implements Levelling {}
+
+    /** That neighbour's books have gone back to a release that speaks only the first level. */
+    record WentBack(LedgerName neighbour) implements Levelling {}
+  }
+
   /**
    * The last entry that the rules {@code from} apply. Only blank ones follow, until the rules
    * {@code to} have taken over the books. Releases tell each other of it, so its layout never

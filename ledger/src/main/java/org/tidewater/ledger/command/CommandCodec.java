@@ -72,6 +72,8 @@ public final class CommandCodec {
           out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
       case Command.MemoryShare share ->
           out.writeByte(26).writeLong(share.roomBytes()).writeLong(share.takenBytes());
+      case Command.Levelling.Promise _ -> out.writeByte(71);
+      case Command.Levelling.WentBack back -> back.neighbour().write(out.writeByte(72));
       case Command.Stop stop -> stop.write(out.writeByte(70));
       case Command.Publish(var bulletin, var edition) -> {
         bulletin.write(out.writeByte(90));
@@ -160,6 +162,8 @@ public final class CommandCodec {
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
       case 90 -> new Command.Publish(Bulletin.read(in), Revision.read(in));
+      case 71 -> new Command.Levelling.Promise();
+      case 72 -> new Command.Levelling.WentBack(LedgerName.read(in));
       case 70 -> Command.Stop.read(in);
       case 80 -> Approving.read(in);
       case 65 -> Carding.read(in);

@@ -64,7 +64,7 @@ public enum Refusal {
       "it is matched, or waits only for the other ledger to confirm that, and cannot be amended; both sides cancel it, and instruct again"),
   /** Worth retrying. */
   ATTEMPT_UNDER_WAY(
-      "an attempt to match or settle it is under way, and it cannot be amended until that has ended"),
+      "an attempt to match or settle it is under way, or its counterparty has not been heard since a rebuild; send it again shortly"),
   BAD_SECRET("the instruction came without a fresh secret"),
   NAME_TAKEN("this ledger or one of its neighbours has that name; the newcomer needs another"),
   LADDER_DIFFERS("the newcomer's ladder differs from this ledger's, and a network has only one"),
@@ -84,6 +84,8 @@ public enum Refusal {
   CLIENT_CONFLICT("this client has another sub-tree, and a client's sub-tree never changes"),
   TOO_MANY_CREDENTIALS("the ledger has reached its limit of credentials or of clients"),
   NOT_AN_INSTITUTION("only an institution's or a fund's ledger has counterparties"),
+  REVOCATION_WAS_REFUSED(
+      "nothing was revoked: this name was unknown when you last revoked it; to try again, send after_refusal"),
   UNKNOWN_COUNTERPARTY("this ledger has no card with that name, BIC or LEI"),
   CARD_CONFLICT(
       "another counterparty has this card's key or one of its names, or this one has another key of the same or a later generation"),

@@ -94,6 +94,8 @@ public record Standing(
     /** It has no hold, and waits for the operator of a rebuilt ledger to clear the alarms. */
     QUARANTINE,
     /** It or another settled in books that were lost, and the operator must say which. */
-    RIVAL
+    RIVAL,
+    /** It waits for approval, and has a hold of its client's that outlasts that. */
+    APPROVAL_AND_HOLD
   }
 }

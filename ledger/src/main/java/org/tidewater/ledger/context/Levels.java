@@ -1,5 +1,8 @@
 package org.tidewater.ledger.context;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,16 +22,26 @@ import org.tidewater.protocol.value.Tree;
 /**
  * What each neighbour has said that it speaks, and what this ledger has told it. An outbox holds
  * encoded messages, so a type is sent only once the neighbour's SPEAKS for it has been applied.
+ *
+ * <p>Above {@link #BINDING_LEVEL} one SPEAKS only offers a level, and the same again promises it. A
+ * ledger promises only what the neighbour has offered too, and until then can go back to a release
+ * without it. {@code model/levels.pml} has this rule.
  */
 public final class Levels {
+  /** No release that speaks less can open these books, so there is no going back from it. */
+  private static final int BINDING_LEVEL = Dialect.PRIVATE_LEVEL;
+
   private final LedgerConfig config;
   private final Dialect dialect;
   private final Map<LedgerName, Speaks> heard = new TreeMap<>();
   private final Map<LedgerName, Speaks> told = new TreeMap<>();
+  private final Map<LedgerName, Integer> promisedBy = new TreeMap<>();
+  private final Map<LedgerName, Integer> promisedTo = new TreeMap<>();
 
-  // These two follow from the rest, and are not stored.
+  // These follow from the rest, and are not stored.
   private int route;
   private int linksTold;
+  private boolean owesPromise;
 
   Levels(LedgerConfig config) {
     this.config = config;
@@ -57,7 +70,18 @@ public final class Levels {
 
   /** The highest level whose messages may be sent to that neighbour. */
   public int with(LedgerName neighbour) {
-    return Math.min(dialect.highest(), heard.getOrDefault(neighbour, Speaks.FIRST).level());
+    return Math.min(dialect.highest(), promised(neighbour, heard, promisedBy));
+  }
+
+  private static int promised(
+      LedgerName neighbour, Map<LedgerName, Speaks> said, Map<LedgerName, Integer> repeated) {
+    int offered = said.getOrDefault(neighbour, Speaks.FIRST).level();
+    return repeated.getOrDefault(neighbour, Math.min(offered, BINDING_LEVEL));
+  }
+
+  /** The highest level that it has promised to any neighbour by saying it twice, or 0. */
+  public int highestPromised() {
+    return promisedTo.values().stream().reduce(0, Math::max);
   }
 
   /** Why such an instruction cannot go between here and a party whose route has that level. */
@@ -72,7 +96,7 @@ public final class Levels {
 
   /** Why this release must not take over these books, or null. */
   public @Nullable String whyUnfit(LedgerName neighbour) {
-    int promised = told.getOrDefault(neighbour, Speaks.FIRST).level();
+    int promised = promised(neighbour, told, promisedTo);
     if (promised > dialect.highest()) {
       return neighbour + " may send messages of level " + promised + ", which it does not speak";
     }
@@ -86,17 +110,33 @@ public final class Levels {
   }
 
   public void hear(LedgerName neighbour, Speaks speaks) {
-    heard.put(neighbour, speaks);
+    if (speaks.equals(heard.put(neighbour, speaks)) && speaks.level() > BINDING_LEVEL) {
+      promisedBy.merge(neighbour, speaks.level(), Math::max);
+    }
     review();
   }
 
   /** That link may have lost messages, so this ledger says again what it speaks. */
   public void forget(LedgerName neighbour) {
     told.remove(neighbour);
+    promisedTo.remove(neighbour);
+    promisedBy.remove(neighbour);
+    heard.computeIfPresent(neighbour, (_, last) -> atMost(BINDING_LEVEL, last));
     review();
   }
 
-  /** That neighbour is being rebuilt, perhaps under an earlier release. */
+  /** That neighbour no longer speaks what it said that it did. */
+  public void wentBack(LedgerName neighbour) {
+    heard.remove(neighbour);
+    promisedBy.remove(neighbour);
+    review();
+  }
+
+  private static Speaks atMost(int level, Speaks speaks) {
+    return new Speaks(Math.min(level, speaks.level()), Math.min(level, speaks.routeLevel()));
+  }
+
+  /** That neighbour may have been rebuilt under an earlier release. If not, it speaks again. */
   public void doubt(LedgerName neighbour) {
     heard.computeIfPresent(neighbour, (_, was) -> new Speaks(was.level(), Dialect.FIRST_LEVEL));
     review();
@@ -110,9 +150,12 @@ public final class Levels {
       if (branch != null && (tree == Tree.SECURITIES || dialect.concernsRoutes())) {
         LedgerName above = branch.parent() != null ? branch.parent() : config.otherRoot();
         route = Math.min(route, heard.getOrDefault(above, Speaks.FIRST).routeLevel());
+        route = Math.min(route, with(requireNonNull(above)));
       }
     }
     linksTold = 0;
+    owesPromise =
+        dialect.highest() > BINDING_LEVEL && heard.keySet().stream().anyMatch(this::isOwedPromise);
   }
 
   /** False only if none of so many links has {@linkplain #newsFor news}. */
@@ -124,11 +167,11 @@ public final class Levels {
   public @Nullable Speaks newsFor(LedgerName neighbour) {
     boolean isInHouse =
         config.role() == Role.INSTITUTION && (config.isFund() || !config.trusts(neighbour));
-    if (!dialect.concernsRoutes() && !isInHouse && !isAsked(neighbour)) {
+    boolean hasGoneBack = told.getOrDefault(neighbour, Speaks.FIRST).level() > dialect.highest();
+    if (!dialect.concernsRoutes() && !isInHouse && !isAsked(neighbour) && !hasGoneBack) {
       return null;
     }
-    Speaks now =
-        new Speaks(dialect.highest(), config.trusts(neighbour) ? dialect.highest() : route);
+    Speaks now = offerTo(neighbour);
     return now.equals(told.getOrDefault(neighbour, Speaks.FIRST)) ? null : now;
   }
 
@@ -174,6 +217,36 @@ public final class Levels {
     return own;
   }
 
+  private Speaks offerTo(LedgerName neighbour) {
+    return new Speaks(dialect.highest(), config.trusts(neighbour) ? dialect.highest() : route);
+  }
+
+  public boolean owesPromise() {
+    return owesPromise;
+  }
+
+  private boolean isOwedPromise(LedgerName neighbour) {
+    return sharedWith(neighbour).level() > promisedTo.getOrDefault(neighbour, BINDING_LEVEL);
+  }
+
+  private Speaks sharedWith(LedgerName neighbour) {
+    return atMost(heard.getOrDefault(neighbour, Speaks.FIRST).level(), offerTo(neighbour));
+  }
+
+  public void promise(BiConsumer<LedgerName, Speaks> link) {
+    for (LedgerName neighbour : heard.keySet()) {
+      if (isOwedPromise(neighbour)) {
+        Speaks shared = sharedWith(neighbour);
+        if (!shared.equals(told.put(neighbour, shared))) {
+          link.accept(neighbour, shared);
+        }
+        link.accept(neighbour, shared);
+        promisedTo.put(neighbour, shared.level());
+      }
+    }
+    review();
+  }
+
   /** Passes on each neighbour's news, once. */
   public void tell(List<LedgerName> neighbours, BiConsumer<LedgerName, Speaks> link) {
     for (LedgerName neighbour : neighbours) {
@@ -186,16 +259,27 @@ public final class Levels {
     linksTold = neighbours.size();
   }
 
-  private record Stored(Map<LedgerName, Speaks> heard, Map<LedgerName, Speaks> told) {}
+  private record Stored(
+      Map<LedgerName, Speaks> heard,
+      Map<LedgerName, Speaks> told,
+      @Nullable Map<LedgerName, Integer> promisedBy,
+      @Nullable Map<LedgerName, Integer> promisedTo) {}
 
   Section section() {
     return Section.ofRecord(
         "levels",
         Stored.class,
-        () -> new Stored(new TreeMap<>(heard), new TreeMap<>(told)),
+        () ->
+            new Stored(
+                new TreeMap<>(heard),
+                new TreeMap<>(told),
+                new TreeMap<>(promisedBy),
+                new TreeMap<>(promisedTo)),
         stored -> {
           heard.putAll(stored.heard());
           told.putAll(stored.told());
+          promisedBy.putAll(requireNonNullElse(stored.promisedBy(), Map.of()));
+          promisedTo.putAll(requireNonNullElse(stored.promisedTo(), Map.of()));
           review();
         });
   }

@@ -50,10 +50,13 @@ final class Incoming implements Counterparties.Listener {
   }
 
   private void hear(Counterparty from, Note note) {
+    matching.lostMatches.askIfInDoubt(from.number());
     matching.unanswered.forget(from.number(), note);
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
       onStrayConfirm(from.number(), known, confirm);
+    } else if (note instanceof Note.Answer && note.hash().equals(Note.NO_HASH)) {
+      matching.lostMatches.noteHeard(from.number());
     } else if (note instanceof Note.Hint hint) {
       endGuesses(matching.choices.guessesThatMiss(from.number(), matching.asListed(hint.terms())));
     } else if (note instanceof Note.Invite invite) {
@@ -213,7 +216,7 @@ final class Incoming implements Counterparties.Listener {
   private void whileTaking(Listing taker, Note note) {
     if (note instanceof Note.Confirm confirm && !principals.hasUsed(confirm.settling())) {
       matching.confirmed(taker);
-      outgoing.owe(taker, Owed.AGREE);
+      outgoing.repeat(taker, Owed.AGREE);
       principals.matched(taker.party(), confirm.settling(), taker.agreed());
     } else if (note instanceof Note.Withdraw || note instanceof Note.Confirm) {
       matching.release(taker);
@@ -293,11 +296,16 @@ final class Incoming implements Counterparties.Listener {
   }
 
   @Override
+  public boolean hasAllegements(Counterparty with) {
+    return listings.countOfTheirs(with.number()) > 0 || matching.outgoing.hasOffered(with.number());
+  }
+
+  @Override
   public void restarted(Counterparty with) {
     if (context.isInQuarantine()) {
       listings.skipLostNumbers();
     }
-    matching.unanswered.outdate(with.number());
+    matching.lostMatches.restarted(with.number());
     matching.epochs.begin(with.number());
   }
 

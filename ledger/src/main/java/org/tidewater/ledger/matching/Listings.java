@@ -110,11 +110,13 @@ final class Listings {
 
   /** The ticket that was matched with this taker in books that have been lost. */
   @Nullable Listing reservedFor(Listing taker) {
-    long word = taker.offer().word0();
+    return reservedFor(taker.pair(), taker.offer());
+  }
+
+  @Nullable Listing reservedFor(int pair, HashLock offer) {
+    long word = offer.word0();
     return youngest(
-        reserved,
-        digestOfTaker(taker.pair(), word),
-        one -> one.pair() == taker.pair() && one.taker() == word);
+        reserved, digestOfTaker(pair, word), one -> one.pair() == pair && one.taker() == word);
   }
 
   void remove(Listing listing) {

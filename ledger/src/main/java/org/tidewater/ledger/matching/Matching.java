@@ -39,6 +39,7 @@ public final class Matching {
   final Room room;
   final Epochs epochs;
   final Unanswered unanswered;
+  final LostMatches lostMatches;
   final Crossings crossings;
   final Heirs heirs = new Heirs();
 
@@ -65,6 +66,7 @@ public final class Matching {
     unanswered =
         new Unanswered(
             context, listings, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
+    lostMatches = new LostMatches(counterparties, listings, outgoing, unanswered);
     allegements = new Allegements(counterparties, listings, fit, epochs);
     counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -85,15 +87,8 @@ public final class Matching {
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
   }
 
-  /** It may have matched under this hash in books that were lost, so no note of it is denied. */
-  public void mayHaveOffered(long party, HashLock offer) {
-    Listing own = listings.ofParty(party);
-    listings.change(own, own.state(), offer);
-  }
-
-  /** A rebuild's new epoch ends its offer. A WITHDRAW would also deny any match that was lost. */
-  public void forgetOffer(long party) {
-    outgoing.setOffered(listings.ofParty(party), false);
+  public LostMatches lostMatches() {
+    return lostMatches;
   }
 
   public boolean knows(long party) {
@@ -162,11 +157,13 @@ public final class Matching {
   private void takeOrOffer(Listing own) {
     Listing reserved = listings.reservedFor(own);
     if (own.isIssuer()) {
-      if (!unanswered.hasTakeOf(own)) {
+      if (!unanswered.hasTakeOf(own.pair(), own.hash())) {
         outgoing.owe(own, Owed.OFFER);
       }
     } else if (reserved != null && choices.mayTake(own, reserved)) {
       take(own, reserved);
+    } else if (own.cancels()) {
+      lookAt(own, context.nowMillis());
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
       boolean mayWait = choices.patienceMillis(own.deadline(), own.listedMillis()) > 0;
       listings.setSecondLook(
@@ -215,6 +212,8 @@ public final class Matching {
     listings.setSecondLook(seeker, 0);
     if (seeker.state() == State.MATCHED) {
       remind(seeker);
+    } else if (seeker.cancels()) {
+      principals.cancelled(seeker.party());
     } else if (!(hasPassedOver && seek(seeker, false))
         && seeker.state() == State.OPEN
         && !seeker.isOffered()) {
@@ -328,6 +327,11 @@ public final class Matching {
   public boolean isBound(long party) {
     State state = listings.ofParty(party).state();
     return state == State.CONFIRMING || state == State.MATCHED;
+  }
+
+  /** For one that is about to open, and to find the match that it lost. */
+  public void cancelOnceMatched(long party) {
+    listings.ofParty(party).noteCancel();
   }
 
   /** One that has confirmed a taker first hears whether it is matched. */
@@ -453,6 +457,7 @@ public final class Matching {
         heirs.section(),
         epochs.section(),
         unanswered.section(),
+        lostMatches.section(),
         Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }
 

@@ -62,7 +62,7 @@ final class Unanswered {
   }
 
   /** Whether a match that was lost may yet be sent again. */
-  private boolean mayLackMatches() {
+  boolean mayLackMatches() {
     return context.isRaised(Alarm.REBUILT);
   }
 
@@ -77,7 +77,7 @@ final class Unanswered {
    */
   boolean putsOff(int pair, Note note) {
     Subject subject = Subject.of(pair, note);
-    if (!mayYetOpen(pair, subject.own())) {
+    if (note.hash().equals(Note.NO_HASH) || !mayYetOpen(pair, subject.own())) {
       return false;
     }
     if (heapBytes() < context.limits().memoryBytes() / PARTS_OF_MEMORY) {
@@ -93,8 +93,8 @@ final class Unanswered {
     }
   }
 
-  boolean hasTakeOf(Listing issuer) {
-    Kept take = kept.isEmpty() ? null : kept.get(new Subject(issuer.pair(), issuer.hash(), 0));
+  boolean hasTakeOf(int pair, HashLock ticket) {
+    Kept take = kept.isEmpty() ? null : kept.get(new Subject(pair, ticket, 0));
     return take != null && isCurrent(take);
   }
 
@@ -132,6 +132,10 @@ final class Unanswered {
 
   long nextTimerMillis() {
     return pace.nextMillis(Math.max(dueMillis(), context.nowMillis() + 1), context.nowMillis());
+  }
+
+  boolean isEmpty() {
+    return kept.isEmpty();
   }
 
   long heapBytes() {

@@ -8,6 +8,7 @@ import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 
 /** The ledger's last change of release, and the telling of its neighbours. */
@@ -27,6 +28,17 @@ public final class Succession {
     last = stop;
   }
 
+  public void apply(Command.Levelling change) {
+    switch (change) {
+      case Command.Levelling.Promise() -> levels.promise(this::send);
+      case Command.Levelling.WentBack(LedgerName neighbour) -> levels.wentBack(neighbour);
+    }
+  }
+
+  private void send(LedgerName neighbour, Message.Speaks speaks) {
+    links.get(neighbour).send(speaks);
+  }
+
   public Command.@Nullable Stop last() {
     return last;
   }
@@ -38,9 +50,7 @@ public final class Succession {
 
   public void tellNeighbours() {
     if (levels.mayHaveNews(links.count())) {
-      levels.tell(
-          links.all().stream().map(Link::neighbour).toList(),
-          (neighbour, speaks) -> links.get(neighbour).send(speaks));
+      levels.tell(links.all().stream().map(Link::neighbour).toList(), this::send);
     }
     // Only beside other messages, since a link that has not moved is evidence at a start.
     LedgerName custodian = tradesByName.getAsBoolean() ? levels.unasked() : null;

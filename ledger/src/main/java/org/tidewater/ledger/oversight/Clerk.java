@@ -32,8 +32,8 @@ public interface Clerk {
   /** Whether this reference has been accepted or refused. */
   boolean hasAnswered(ClientId client, Reference reference);
 
-  /** Lifts the hold of an open instruction that waited only for approval. */
-  Result markApproved(ClientId client, Reference reference);
+  /** Shows on an open instruction that it is approved, and {@code lifts} its hold. */
+  Result markApproved(ClientId client, Reference reference, boolean lifts);
 
   /** Shows on an open instruction that it was rejected. */
   void markRejected(ClientId client, Reference reference);

@@ -53,6 +53,22 @@ final class MutualMoves {
     return isApproved(one);
   }
 
+  /** Forgets the approval of one that did not fit, if no further approval could bring funds. */
+  boolean dropIfLast(Proposal one) {
+    Map<Boolean, List<Proposal>> waiting =
+        proposals
+            .waiting("", context.nowMillis())
+            .collect(Collectors.partitioningBy(this::isApproved));
+    Set<Pocket> sources =
+        movesIn(waiting.getOrDefault(true, List.of()).stream())
+            .map(move -> new Pocket(move.from(), move.leg().asset()))
+            .collect(Collectors.toCollection(TreeSet::new));
+    return waiting.getOrDefault(true, List.of()).contains(one)
+        && movesIn(waiting.getOrDefault(false, List.of()).stream())
+            .noneMatch(move -> sources.contains(new Pocket(move.to(), move.leg().asset())))
+        && approved.remove(one.digest());
+  }
+
   private boolean isInARing(Order.Move move) {
     Map<AccountPath, List<Order.Move>> bySource =
         movesIn(proposals.waiting("", context.nowMillis()))

@@ -453,7 +453,9 @@ public final class Oversight {
     }
     record(isRepeat ? null : Actions.of(sender, Verb.APPROVE, move));
     bookMutualMoves();
-    return true;
+    boolean fails = mutual.dropIfLast(move);
+    record(fails ? Actions.of(sender, Verb.FAIL, move) : null);
+    return !fails;
   }
 
   private Result refuseForNow(Approving.Decide word, Proposal proposal, Result.Refused refused) {
@@ -480,9 +482,8 @@ public final class Oversight {
     if (proposal.request() instanceof Command.Cancel(var client, var reference)) {
       // Any other hold on it stays, for whoever may release that.
       Standing standing = requireNonNull(clerk.lookUpBriefly(client, reference)).standing();
-      return standing != null && standing.cause() == Standing.Cause.APPROVAL
-          ? clerk.markApproved(client, reference)
-          : Result.DONE;
+      return clerk.markApproved(
+          client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
     }
     return carryOut(asListed(proposal.request()), proposal.maker());
   }

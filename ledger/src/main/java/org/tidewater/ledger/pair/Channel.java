@@ -9,6 +9,7 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -136,11 +137,32 @@ final class Channel implements Conduit {
     }
     unsent.add(body);
     post.queuedBodies++;
+    offer();
+    return true;
+  }
+
+  /** It has one more body to send. */
+  void offer() {
     if (stock.isEmpty() && granted.isEmpty()) {
       errand = Errand.CALL;
     }
     advance();
-    return true;
+  }
+
+  /** A parcel's place is fixed only once it is next, so a quiet pair waits behind no flood. */
+  private void takeParcel() {
+    ParcelQueue queue = unsent.isEmpty() ? post.waiting.get(counterparty.number()) : null;
+    if (queue != null && sent.size() < MOST_QUEUED) {
+      unsent.add(queue.remove().toBody());
+      if (queue.size() == 0) {
+        post.waiting.remove(counterparty.number());
+      }
+    }
+  }
+
+  private int backlog() {
+    ParcelQueue queue = post.waiting.get(counterparty.number());
+    return unsent.size() + (queue == null ? 0 : queue.size());
   }
 
   /**
@@ -291,6 +313,7 @@ final class Channel implements Conduit {
       return;
     }
     long nowMillis = post.context.nowMillis();
+    takeParcel();
     boolean isWaiting = (mustReach || queued() > 0) && !(wantsCall() && isBarred());
     if (!isWaiting) {
       failures = 0;
@@ -339,6 +362,18 @@ final class Channel implements Conduit {
   public void greet() {
     if (!stock.isEmpty()) {
       answerMillis = post.within(SOON_MILLIS);
+    }
+  }
+
+  /** Writes once, and asks for an answer, so that each side hears the other's institution. */
+  void introduce() {
+    if (errand == Errand.NONE && !isCalling) {
+      errand = stock.isEmpty() ? Errand.CALL : Errand.ASK;
+      wakeAt(
+          Math.min(
+              wakeMillis,
+              post.within(SOON_MILLIS + IDLE_CALL_MILLIS * post.contacts.size())
+                  + FIRST_CALL_MILLIS));
     }
   }
 
@@ -407,6 +442,7 @@ final class Channel implements Conduit {
       case BODY -> {
         write(Letter.Kind.BODY, boxesFor(note), unsent.element());
         sent.add(unsent.remove());
+        takeParcel();
       }
       case GRANT -> write(Letter.Kind.GRANT, boxesFor(note), NO_BODY);
     }
@@ -452,9 +488,14 @@ final class Channel implements Conduit {
       granted.add(box);
       boxes[i] = box.bits();
     }
+    CardKey own =
+        kind == Letter.Kind.BODY || post.circuits == null ? null : post.circuits.keyToTell();
+    if (own != null && boxes.length <= Letter.boxesBeside(Letter.bodyOf(own))) {
+      body = Letter.bodyOf(own);
+    }
     epoch = epoch == 0 ? drawEpoch() : epoch;
     answerMillis = Timers.NEVER;
-    int backlog = unsent.size() - (kind == Letter.Kind.BODY ? 1 : 0);
+    int backlog = backlog() - (kind == Letter.Kind.BODY ? 1 : 0);
     post.text.clear();
     new Letter(
             kind,

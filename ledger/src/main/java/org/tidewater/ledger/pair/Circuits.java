@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -16,9 +17,9 @@ import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * Decides which counterparties are reached by a {@link Circuit}. That takes a card with an
- * institution's key on both sides. A ledger that may have given out its own without one keeps the
- * pair's own channel, until a parcel shows that the other side has a circuit too.
+ * Decides which counterparties are reached by a {@link Circuit}. For that each side needs the
+ * other's institution's key. A ledger that may have given out its card without one keeps the pair's
+ * own channel and tells the key there, until a parcel shows that the other side has a circuit too.
  */
 final class Circuits implements Switchboard.Owner {
   private final Post post;
@@ -39,10 +40,40 @@ final class Circuits implements Switchboard.Owner {
     this.oldestGeneration = oldestGeneration;
     this.key = new InstitutionKey(post.context, post.mailbox.house());
     this.switchboard = new Switchboard(post, links, key, this);
+    post.circuits = this;
   }
 
   /** After any change to a counterparty's cards or keys. */
   void review(Contact contact) {
+    review(contact, null);
+    introduce(contact);
+  }
+
+  private void introduce(Contact contact) {
+    if (keyToTell() != null
+        && !contact.keys.isEmpty()
+        && contact.circuitInUse() == null
+        && !post.siblings.include(contact.number)) {
+      post.channel(contact.number).introduce();
+    }
+  }
+
+  /** Null unless a counterparty may hold a card of this ledger's without it. */
+  @Nullable CardKey keyToTell() {
+    return isOnOwnCards() ? null : key.get();
+  }
+
+  /** A note has given the key that the counterparty's card lacks. Later ones give it again. */
+  void learn(Contact contact, CardKey theirs) {
+    Counterparties.Listener listener = post.listener;
+    if (contact.circuit == null
+        && (listener == null || !listener.hasAllegements(new Counterparty(post, contact.number)))) {
+      review(contact, theirs);
+      introduce(contact);
+    }
+  }
+
+  private void review(Contact contact, @Nullable CardKey told) {
     if (!key.isKnown()) {
       return;
     }
@@ -58,7 +89,7 @@ final class Circuits implements Switchboard.Owner {
             .cards()
             .getLast()
             .institution()
-            .orElse(circuit == null ? null : circuit.institution);
+            .orElse(circuit == null ? told : circuit.institution);
     if (theirs == null) {
       return;
     } else if (theirs.equals(key.get())) {
@@ -96,7 +127,12 @@ final class Circuits implements Switchboard.Owner {
   /** They are for a counterparty that holds a card without the key, or goes back to one. */
   boolean needsDoors(Contact contact) {
     return !isOnOwnCards()
-        || (contact.circuitInUse() == null && !post.siblings.include(contact.number));
+        || ((contact.circuitInUse() == null || hasOnlyOldCards(contact))
+            && !post.siblings.include(contact.number));
+  }
+
+  private static boolean hasOnlyOldCards(Contact contact) {
+    return contact.keys.cards().stream().allMatch(card -> card.institution().isEmpty());
   }
 
   /** Its next card may be another ledger's. */

@@ -47,6 +47,11 @@ public final class Counterparties {
     /** For each body, in the order in which they were sent. */
     default void acknowledged(Counterparty by, byte[] body) {}
 
+    /** Whether either side has an allegement of the other's, whose id a restart would change. */
+    default boolean hasAllegements(Counterparty with) {
+      return false;
+    }
+
     /** A long queue has shortened, so a body that was turned away may be sent now. */
     void hasRoom(Counterparty to);
 

@@ -2,6 +2,7 @@ package org.tidewater.ledger.pair;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.MatchTerms;
@@ -9,8 +10,10 @@ import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.context.Invariant;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
@@ -57,6 +60,11 @@ public final class Counterparty extends Row {
     return isLive() ? contact().keys.cards().getLast().names() : List.of(name());
   }
 
+  /** As {@link Card#ledger}. */
+  public Optional<PartyName> ledger() {
+    return isLive() ? contact().keys.cards().getLast().ledger() : Optional.of(name());
+  }
+
   /** Whether it has a card that is not revoked. */
   public boolean isLive() {
     return is(LIVE);
@@ -65,6 +73,14 @@ public final class Counterparty extends Row {
   /** Whether it is in this ledger's own institution. */
   public boolean isInside() {
     return post.siblings.include(number());
+  }
+
+  /** A card of 0.4.0 shows a sibling only by its door, which opens a moment after it is added. */
+  public boolean mayBeInside() {
+    return isInside()
+        || (post.doorsMillis != Timers.NEVER
+            && contact().circuit == null
+            && !contact().keys.hasADoorOpen());
   }
 
   /** The newest that it is known to have too, or null once all its cards are revoked. */

@@ -234,6 +234,10 @@ final class Keyring {
     return false;
   }
 
+  boolean hasADoorOpen() {
+    return keys.stream().anyMatch(key -> key.isDoorOpen);
+  }
+
   void knock() {
     keys.forEach(
         key -> post.mailbox.house().knock(key.door, post.ciphers.door(key.pair.outward())));

@@ -17,6 +17,7 @@ import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
@@ -57,7 +58,13 @@ final class Post {
   /** One for each channel, by its counterparty's number. */
   final Timers timers = new Timers();
 
+  /** By its number, for each trunk that has parcels which wait for a box. */
+  final Map<Integer, ParcelQueue> waiting = new TreeMap<>();
+
   Counterparties.@Nullable Listener listener;
+
+  /** Null for trunks, which have nowhere to move to. */
+  @Nullable Circuits circuits;
 
   /** In all channels, for the reckoning of memory. */
   int queuedBodies;
@@ -184,6 +191,11 @@ final class Post {
         channel.receive(letter);
       } else if (!channel.isBarred()) {
         channel.called(letter);
+      }
+      Circuits moves = circuits;
+      CardKey theirs = letter.institution();
+      if (moves != null && theirs != null) {
+        context.later(() -> moves.learn(contact(number), theirs));
       }
     } catch (MalformedException e) {
       context.raise(Alarm.NOTE_UNREADABLE);

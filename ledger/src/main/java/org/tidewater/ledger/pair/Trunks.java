@@ -39,9 +39,6 @@ final class Trunks implements Counterparties.Listener {
   /** Circuits whose parcels came before anybody here had joined them, the oldest first. */
   private final SequencedSet<Long> missed = new LinkedHashSet<>();
 
-  /** By its number, for each trunk whose channel is full. */
-  private final Map<Integer, ParcelQueue> waiting = new TreeMap<>();
-
   Trunks(Post pairs, InstitutionKey key, Switchboard switchboard) {
     this.post = new Post(pairs, LABELS);
     this.key = key;
@@ -73,10 +70,8 @@ final class Trunks implements Counterparties.Listener {
       return false;
     }
     Channel channel = post.channel(contact.number);
-    boolean fits =
-        (channel.queued() < Conduit.MOST_QUEUED && !waiting.containsKey(contact.number))
-            ? channel.send(parcel.toBody())
-            : enqueue(contact.number, parcel);
+    boolean fits = enqueue(contact.number, parcel);
+    channel.offer();
     if (!fits && parcel.kind() == Parcel.Kind.RETURN) {
       post.context.later(() -> {
         channel.renew();
@@ -87,7 +82,7 @@ final class Trunks implements Counterparties.Listener {
   }
 
   private boolean enqueue(int trunk, Parcel parcel) {
-    ParcelQueue queue = waiting.computeIfAbsent(trunk, _ -> new ParcelQueue());
+    ParcelQueue queue = post.waiting.computeIfAbsent(trunk, _ -> new ParcelQueue());
     if (queue.size() >= MOST_QUEUED) {
       return false;
     }
@@ -132,22 +127,14 @@ final class Trunks implements Counterparties.Listener {
 
   @Override
   public void restarted(Counterparty with) {
-    ParcelQueue dropped = waiting.remove(with.number());
+    ParcelQueue dropped = post.waiting.remove(with.number());
     post.queuedBodies -= dropped == null ? 0 : dropped.size();
     switchboard.lostTrunk(keyOf(with));
   }
 
+  /** A channel takes parcels as it has boxes for them. */
   @Override
-  public void hasRoom(Counterparty to) {
-    ParcelQueue queue = waiting.get(to.number());
-    while (queue != null && queue.size() > 0 && to.queued() < Conduit.MOST_QUEUED) {
-      post.queuedBodies--;
-      var _ = post.channel(to.number()).send(queue.remove().toBody());
-    }
-    if (queue != null && queue.size() == 0) {
-      waiting.remove(to.number());
-    }
-  }
+  public void hasRoom(Counterparty to) {}
 
   /** Only a ledger's own card is ever revoked. */
   @Override
@@ -155,7 +142,7 @@ final class Trunks implements Counterparties.Listener {
 
   Frozen freeze() {
     Map<Integer, List<Parcel>> queues = new TreeMap<>();
-    waiting.forEach((trunk, queue) -> queues.put(trunk, queue.toList()));
+    post.waiting.forEach((trunk, queue) -> queues.put(trunk, queue.toList()));
     return Frozen.inOrder(
         Frozen.copyOf(out ->
             out.writeLong(post.doorsMillis)

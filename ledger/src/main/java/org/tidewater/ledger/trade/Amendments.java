@@ -42,7 +42,11 @@ record Amendments(Parties parties, PastRefusals refusals) {
     } else if (open == null) {
       return refuse(Refusal.NOTHING_TO_AMEND);
     }
-    return open.hasLock() || isBound(open) ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
+    return switch (parties.naming().lostMatchOf(open)) {
+      case MATCHED -> refuse(Refusal.ALREADY_MATCHED);
+      case NOT_HEARD -> refuse(Refusal.ATTEMPT_UNDER_WAY);
+      case UNMATCHED -> open.hasLock() || isBound(open) ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
+    };
   }
 
   private boolean isBound(PartyRow row) {

@@ -80,7 +80,9 @@ final class Arrivals {
     row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
     parties.lostWork().claim(row);
-    parties.party(row).setHold(parties.lostWork().isLookAlike(row) ? hold.asLookAlike() : hold);
+    parties
+        .party(row)
+        .setHold(parties.lostWork().isLookAlike(row, _ -> true) ? hold.asLookAlike() : hold);
     return row;
   }
 

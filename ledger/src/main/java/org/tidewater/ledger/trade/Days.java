@@ -164,6 +164,10 @@ final class Days {
    */
   Window review(PartyRow row) {
     if (row.dueDay() == 0) {
+      if (row.failedDay() != 0 || row.earlier() != null) {
+        withdrawFailIfExtended(
+            row, firstNotOver(row.cutOffSecond(calendar()), context.nowMillis()));
+      }
       return new Window(0, nextOpeningMillis(row), row.deadline());
     }
     int second = row.cutOffSecond(calendar());
@@ -173,15 +177,15 @@ final class Days {
       return new Window(row.day(), opensMillis, cutOff(row.day(), second));
     }
     int dueDay = dueDay(row.day(), second, () -> mayBeMatched(row), context.nowMillis());
-    if (row.failedDay() == dueDay && !isOver(dueDay, second, context.nowMillis())) {
-      withdrawFail(row);
-    }
     // Days that it has left behind were judged by the calendar of their time.
     int firstDay = context.nowMillis() == row.instructedMillis() ? row.day() : row.dueDay();
     for (int day = calendar().after(Math.max(firstDay - 1, row.failedDay()), 1);
         day <= dueDay && isOver(day, second, context.nowMillis());
         day = calendar().after(day, 1)) {
       recordFail(row, day, day != row.dueDay() && isOver(day, second, row.instructedMillis()));
+    }
+    if (!isOver(dueDay, second, context.nowMillis())) {
+      withdrawFailIfExtended(row, dueDay);
     }
     return new Window(dueDay, calendar().opensMillis(dueDay), cutOff(dueDay, second));
   }
@@ -286,11 +290,16 @@ final class Days {
     journal.record(lastFailOf(row).toAction());
   }
 
-  /** Its day has been extended, so it may yet settle on that day. */
-  private void withdrawFail(PartyRow row) {
-    int day = row.failedDay();
-    journal.record(lastFailOf(row).withdrawal());
+  /** For a day that is not over. If any version has failed on it, it has since been extended. */
+  private void withdrawFailIfExtended(PartyRow row, int day) {
     EarlierVersions earlier = row.earlier();
+    if (row.failedDay() != day) {
+      if (earlier == null || day < row.day() || !earlier.failedDays().contains(day)) {
+        return;
+      }
+      row.noteFail(day, earlier.lastCause());
+    }
+    journal.record(lastFailOf(row).withdrawal());
     if (earlier != null) {
       row.follow(earlier.without(day));
     }

@@ -49,6 +49,7 @@ record Dispatch(
       case Command.Instruct instruct -> intake.instruct(lostWork.marked(instruct));
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.Admit admit -> admit(admit.child());
+      case Carding.Revoke revoke -> refusals.guard(revoke, () -> counterparties.change(revoke));
       case Carding change -> counterparties.change(change);
       case Control control -> controls.apply(control, signer);
       case Access.Issue issue -> access.issue(issue);
@@ -63,8 +64,7 @@ record Dispatch(
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear ->
-          lostWork.quarantines().clearAlarms(clear.revision(), controls.proposals());
+      case Command.ClearAlarms clear -> lostWork.quarantines().clearAlarms(clear.revision());
     };
   }
 

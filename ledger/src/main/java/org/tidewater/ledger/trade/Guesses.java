@@ -61,6 +61,9 @@ final class Guesses {
       // But it has its chance first: its counterparty may be in line, and notes start it all again.
       long chanceMillis = Math.max(atMostAStall(backlogMillis()), lastsMillis / 2);
       lastsMillis = Math.max(chanceMillis, Math.min(lastsMillis, leftMillis - ampleMillis));
+    } else if (pacer.isBusy()) {
+      // The line may be at the counterparty alone, and show only in how long other guesses take.
+      lastsMillis = Math.max(lastsMillis, atMostAStall(backlogMillis()));
     }
     return sinceMillis + lastsMillis;
   }

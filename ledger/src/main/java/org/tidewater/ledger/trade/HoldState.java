@@ -23,7 +23,13 @@ import org.tidewater.protocol.wire.ByteWriter;
 record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   /** Snapshots store a hold's cause by its place here, from 1. */
   private static final List<Cause> CAUSES =
-      List.of(Cause.HOLD, Cause.APPROVAL, Cause.LOST_WORK, Cause.LOOK_ALIKE, Cause.REJECTED);
+      List.of(
+          Cause.HOLD,
+          Cause.APPROVAL,
+          Cause.LOST_WORK,
+          Cause.LOOK_ALIKE,
+          Cause.REJECTED,
+          Cause.APPROVAL_AND_HOLD);
 
   private static final long LEAP = 1_000_000;
 
@@ -35,8 +41,17 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
 
   HoldState awaitingApproval(Subtree sender) {
     return isHeld() && cause != Cause.APPROVAL
-        ? heldBy(sender)
+        ? heldBy(sender, Cause.APPROVAL_AND_HOLD)
         : new HoldState(sender, revision.next(), Cause.APPROVAL);
+  }
+
+  private boolean awaitsApproval() {
+    return cause == Cause.APPROVAL || cause == Cause.APPROVAL_AND_HOLD;
+  }
+
+  /** It is still held, until that is lifted too. */
+  HoldState approved() {
+    return awaitsApproval() ? new HoldState(placedBy, revision, Cause.HOLD) : this;
   }
 
   HoldState rejected() {
@@ -106,7 +121,7 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   }
 
   HoldState heldBy(Subtree sender) {
-    return heldBy(sender, Cause.HOLD);
+    return heldBy(sender, awaitsApproval() ? Cause.APPROVAL_AND_HOLD : Cause.HOLD);
   }
 
   /** Only a release ends the warning that it may have settled. */

@@ -116,7 +116,12 @@ record Intake(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     parties.allocator().pauses().stir(request.entropy());
     refusals.noteDate(request);
+    boolean isOnlyARival = vetting.isOnlyARival(request.client(), order);
     PartyRow row = startParty(request, order, drawn);
+    if (isOnlyARival && !row.isFinished() && !lostWork.isHalfFound(row)) {
+      // It may have been refused the first time, so it can take legs but never pay.
+      parties.party(row).cancelAlone();
+    }
     if (order.amendment() == 0 && !row.isFinished() && references.wasOvertakenByAControl(request)) {
       var _ = lostWork.cancel(row, credentials.subtreeOf(request.client()));
     }

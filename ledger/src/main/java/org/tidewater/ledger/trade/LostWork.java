@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class LostWork {
   private final Searches searches;
   private final Rebuild rebuild;
   private final Rivals rivals;
+  private final Quarantines quarantines;
 
   LostWork(Context context, Parties parties, Archive archive, Rebuild rebuild) {
     this.context = context;
@@ -48,11 +50,12 @@ public final class LostWork {
     this.rebuild = rebuild;
     this.rivals = new Rivals(parties, archive);
     this.traces = new Traces(context, parties.naming(), suspense, rivals);
+    this.quarantines = new Quarantines(context, parties, this, rivals, suspense.moves());
     parties.consult(this);
   }
 
   public Quarantines quarantines() {
-    return new Quarantines(context, parties, this, rivals, suspense.moves());
+    return quarantines;
   }
 
   boolean isRebuilding() {
@@ -281,6 +284,7 @@ public final class LostWork {
               case OVERLOADED,
                   NOT_A_BUSINESS_DAY,
                   COUNTERPARTY_REVOKED,
+                  ATTEMPT_UNDER_WAY,
                   UNKNOWN_ALLEGEMENT,
                   ALLEGEMENT_DIFFERS,
                   ALLEGEMENT_DISPUTED ->
@@ -333,22 +337,23 @@ public final class LostWork {
   }
 
   /** Whether a person must say if it is new, or has settled and lost its trace. */
-  boolean isLookAlike(PartyRow row) {
+  boolean isLookAlike(PartyRow row, Predicate<HashLock> among) {
     return suspense.wasEverUsed()
-        && ((mayLackItsMark(row) && traces.looksLikeAllocated(row.order())) || mayBeALateCopy(row));
+        && ((mayLackItsMark(row) && traces.looksLikeAllocated(row.order(), among))
+            || mayBeALateCopy(row, among));
   }
 
-  boolean mayBeAnUnmarkedCopy(PartyRow row) {
-    return (row.awaitsMatch() || !row.isByName())
-        && traces.isLikeAnUnclaimedSettlement(row.order());
+  boolean mayBeAnUnmarkedCopy(PartyRow row, Predicate<HashLock> among) {
+    return (row.awaitsMatch() || row.isGuessing() || !row.isByName())
+        && traces.isLikeAnUnclaimedSettlement(row.order(), among);
   }
 
   /** One that is in quarantine is judged at the end, when the others have claimed their legs. */
-  private boolean mayBeALateCopy(PartyRow row) {
+  private boolean mayBeALateCopy(PartyRow row, Predicate<HashLock> among) {
     return !row.quarantine().stops()
         && lacksALeg(row)
         && !isHalfFound(row)
-        && mayBeAnUnmarkedCopy(row);
+        && mayBeAnUnmarkedCopy(row, among);
   }
 
   /** Only the issuer can put a taker's mark in the secret, so the lack of one proves nothing. */
@@ -357,15 +362,6 @@ public final class LostWork {
         && !row.holdsSecret()
         && row.isOpen()
         && row.pairing() != NamedRow.Pairing.FOUND;
-  }
-
-  /** An operator has booked these legs, so their debit no longer stops a copy that was released. */
-  public void holdLookAlikes(HashLock hash) {
-    parties.holdAll(
-        row ->
-            (mayLackItsMark(row) && traces.looksLike(hash, row.order()))
-                || (traces.under(hash, row.order()) != null && mayBeALateCopy(row)),
-        (hold, _) -> hold.asLookAlike());
   }
 
   /** For an instruction that has just come. */

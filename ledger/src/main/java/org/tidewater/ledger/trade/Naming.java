@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.matching.Principals;
 import org.tidewater.ledger.pair.Counterparties;
@@ -98,7 +99,9 @@ public final class Naming implements Principals {
 
   private @Nullable HashLock tryGuess(
       PartyRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
-    if (isGuessable(order) && row.notBeforeMillis() <= context.nowMillis()) {
+    if (isGuessable(order)
+        && !other.mayBeInside()
+        && row.notBeforeMillis() <= context.nowMillis()) {
       Secret guess = other.guess(order.holdsSecret(), terms);
       HashLock hash = context.hasher().hash(guess);
       if (matching.isWorthAGuess(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
@@ -120,6 +123,29 @@ public final class Naming implements Principals {
 
   HashLock offerOf(PartyRow row) {
     return context.hasher().hash(Mark.stem(row.ownSecret()));
+  }
+
+  /** Whether one that has yet to open was matched in books that were lost. */
+  LostMatches.Word lostMatchOf(PartyRow row) {
+    return row.isGuessing() || row.pairing() == Pairing.WAITING
+        ? lostMatchOf(row.pair(), row.ownSecret())
+        : LostMatches.Word.UNMATCHED;
+  }
+
+  /** Whether it was let in to seek its legs, though it may have been refused the first time. */
+  boolean acceptsNothing(PartyRow row) {
+    ByName byName = row.pairing() == Pairing.WAITING ? row.order().byName() : null;
+    return byName != null
+        && byName.allegement() != 0
+        && lostMatchOf(row) != LostMatches.Word.MATCHED
+        && matching
+                .allegements()
+                .differences(row.pair(), byName.allegement(), MatchTerms.of(row.order()))
+            == null;
+  }
+
+  LostMatches.Word lostMatchOf(int pair, Secret own) {
+    return matching.lostMatches().wordOf(pair, context.hasher().hash(Mark.stem(own)));
   }
 
   /** As {@link Matching#bequeath}. */
@@ -167,7 +193,7 @@ public final class Naming implements Principals {
         requireNonNull(order.byName()).allegement() != 0,
         age);
     if (context.isInQuarantine() || row.quarantine() != Quarantine.NONE) {
-      matching.mayHaveOffered(row.number(), offerOf(row));
+      matching.lostMatches().mayHaveOffered(row.number(), offerOf(row));
     }
   }
 
@@ -230,6 +256,9 @@ public final class Naming implements Principals {
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
+    if (row.asksToCancel()) {
+      matching.cancelOnceMatched(row.number());
+    }
     matching.open(row.number(), row.hash(), requireNonNull(row.order().byName()).allegement());
   }
 

@@ -150,7 +150,7 @@ public final class Pacer {
     Lane lane = lane(routeOf(order));
     ByName byName = order.byName();
     boolean needsNotes = byName != null && byName.commonId() == null;
-    if (!(needsNotes || isOn(lane, ahead, nowMillis))
+    if (!(byName != null || isOn(lane, ahead, nowMillis))
         || !mayRefuse(order, context.rulebook().calendar(), nowMillis)) {
       return true;
     }
@@ -160,13 +160,19 @@ public final class Pacer {
       return true;
     } else if (needsNotes && leftMillis < millisByNotes(lane, order, nowMillis)) {
       return false;
+    } else if (byName != null
+        && lane.window().calmMillis() < Spell.LONGEST_WAKE_MILLIS
+        && leftMillis < context.ladder().shortestAttemptMillis()) {
+      // It may be a last retry, whose counterparty has turned to notes. A light ledger has no wake.
+      return false;
     } else if (mayHaveRefused(lane, nowMillis)
         && leftMillis < millisInACrowd(order, context.ladder())) {
       // The refused come back together, and bring the queue back. By name they may need notes too.
       return false;
     } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
       return false;
-    } else if (!isQueueing(lane, ahead, nowMillis) && !(needsNotes && isFillingUp(lane))) {
+    } else if (!isQueueing(lane, ahead, nowMillis)
+        && !(needsNotes && (isFillingUp(lane) || mayHaveRefused(lane, nowMillis)))) {
       return true;
     } else if (order.ticket() == null && leftMillis < millisOnTheWay(lane, nowMillis)) {
       return false;
@@ -342,6 +348,11 @@ public final class Pacer {
   /** Whether trades wait here, or many lately did. */
   boolean isOverloaded() {
     return hasLine(Route.TRADE) || lane(Route.TRADE).window().isAfterOverload(advancedMillis);
+  }
+
+  /** Whether many trades are open, and many have lately settled. */
+  boolean isBusy() {
+    return lane(Route.TRADE).window().isBusy();
   }
 
   boolean isInLine(PartyRow row) {

@@ -8,7 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
@@ -17,6 +17,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.Allocator;
@@ -136,16 +137,8 @@ public final class Parties {
   }
 
   /** No desk may release these holds. The oldest is first, and its errands run before the next. */
-  void holdAll(Predicate<PartyRow> wanted, BiFunction<HoldState, Subtree, HoldState> hold) {
-    long[] numbers =
-        table
-            .rows()
-            .slots()
-            .mapToObj(table::at)
-            .filter(wanted)
-            .mapToLong(table::enrol)
-            .sorted()
-            .toArray();
+  void holdAll(Stream<PartyRow> rows, BiFunction<HoldState, Subtree, HoldState> hold) {
+    long[] numbers = rows.mapToLong(table::enrol).sorted().toArray();
     for (long number : numbers) {
       PartyRow row = table.find(number);
       if (row != null && !row.isFinished()) {
@@ -174,6 +167,10 @@ public final class Parties {
 
   List<PartyRow> oldestFirst() {
     return PartyTable.oldestFirst(table.rows(), _ -> true);
+  }
+
+  Sweep newSweep() {
+    return wakeups.newSweep();
   }
 
   PartyTable table() {
@@ -309,6 +306,7 @@ public final class Parties {
     wakeups.runTimers();
     rescaling.runTimers();
     revocations.runTimers();
+    lostWork().quarantines().runTimers();
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();

@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.pair.BidProof;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.trade.PartyRow.Course;
@@ -68,8 +69,8 @@ final class Party implements Holder.Owner {
     parties.lostWork().begins(row);
     readiness().begins(row);
     if (!row.has(IN)) {
-      // Near the deadline every retry would get the same T, and a root takes each T once.
-      Cutoff latest = context.ladder().cutoff(context.nowMillis(), row.deadline());
+      // A retry may get the same T, and a root takes each T once.
+      Cutoff latest = context.ladder().bidCutoff(context.nowMillis(), row.deadline());
       lock(new Cutoff(Math.max(0, latest.epochMillis() - row.failures())));
       return Phase.LOCKED;
     }
@@ -115,6 +116,7 @@ final class Party implements Holder.Owner {
   @Override
   public void tell(Message.Down message) {
     parties.revocations().placeHolds(row);
+    parties.lostWork().quarantines().holdIfLookAlike(row);
     switch (message) {
       case Message.Ready ready -> onReady(ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(locked);
@@ -361,7 +363,11 @@ final class Party implements Holder.Owner {
 
   /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */
   void cancel(Subtree sender) {
-    if (row.hasListing()) {
+    if (row.quarantine() != Quarantine.RULED_OUT
+        && parties.naming().lostMatchOf(row) != LostMatches.Word.UNMATCHED) {
+      row.askToCancel();
+      setHold(row.hold().outlastsAnApproval() ? row.hold() : row.hold().heldBy(sender));
+    } else if (row.hasListing()) {
       row.askToCancel();
       parties.naming().matching().cancel(row.number());
       if (!row.isMatched() && row.isOpen() && !row.hold().outlastsAnApproval()) {

@@ -1,11 +1,13 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
 import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -30,6 +32,9 @@ final class PastRefusals {
       new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE);
   private static final Result.Refused TOO_SOON =
       new Result.Refused(Refusal.CONTROLLED_TOO_SOON, Field.NONE);
+
+  private static final Result.Refused REVOCATION_REFUSED =
+      new Result.Refused(Refusal.REVOCATION_WAS_REFUSED, Field.NONE);
 
   private final Archive archive;
 
@@ -76,9 +81,31 @@ final class PastRefusals {
   }
 
   /** A number that was never given out shows nothing of when its request was sent. */
+  private boolean isNewTry(ClientId client, long afterRefusal, StoredRefusal latest) {
+    return latest.number() <= afterRefusal && afterRefusal <= archive.lastRefusal(client);
+  }
+
   private boolean isNewTry(Command.Instruct request, StoredRefusal latest) {
-    return latest.number() <= request.afterRefusal()
-        && request.afterRefusal() <= archive.lastRefusal(request.client());
+    return isNewTry(request.client(), request.afterRefusal(), latest);
+  }
+
+  /** A revocation of an unknown name must not act on a card that is added later. */
+  Result guard(Carding.Revoke request, Supplier<Result> revoke) {
+    if (!(request.sent() instanceof Carding.Try(var client, var afterRefusal))) {
+      return revoke.get();
+    }
+    Subject subject = Subject.revocationOfCards(client, request.name());
+    StoredRefusal latest = archive.latestRefusal(subject);
+    Result result =
+        latest == null || isNewTry(client, afterRefusal, latest)
+            ? revoke.get()
+            : REVOCATION_REFUSED;
+    if (result instanceof Result.Refused refused) {
+      archive.add(
+          subject,
+          new StoredRefusal(countAfter(latest), archive.numberRefusal(client), refused, 0));
+    }
+    return result;
   }
 
   /** Even a refusal that is only repeated is numbered anew, since it too ends every earlier try. */

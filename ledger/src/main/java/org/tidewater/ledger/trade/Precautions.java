@@ -21,7 +21,7 @@ public final class Precautions {
   public void take() {
     reception.lostWork().quarantines().impose();
     // The hold that was lost may have been anyone's, so no desk may release this one.
-    parties.holdAll(_ -> true, HoldState::doubtedBy);
+    parties.holdAll(parties.oldestFirst().stream(), HoldState::doubtedBy);
     parties.allocator().pauses().policies().forgetAll();
     reception.credentials().revokeAllAfterRestore();
     reception.proposals().dropOperatorsRequests();
@@ -30,6 +30,6 @@ public final class Precautions {
 
   /** Follows {@link #take}, with the time at which the ledger serves again. */
   public void outdateReleases(long timeMillis) {
-    parties.holdAll(_ -> true, (hold, _) -> hold.afterLoss(timeMillis));
+    parties.holdAll(parties.oldestFirst().stream(), (hold, _) -> hold.afterLoss(timeMillis));
   }
 }

@@ -27,7 +27,8 @@ record Proofs(Counterparties counterparties, Levels levels) {
 
   /** For any lock but a bid. */
   boolean isFromCounterparty(PartyRow row, Message.Locked locked) {
-    return !row.isByName() || otherOf(row).hasProved(locked.attempt(), locked.proof());
+    return !row.isByName()
+        || (!guessesASibling(row) && otherOf(row).hasProved(locked.attempt(), locked.proof()));
   }
 
   /** The tag for a seller's lock, or null if it must decline the bid. */
@@ -36,7 +37,14 @@ record Proofs(Counterparties counterparties, Levels levels) {
     if (!row.isByName()) {
       return isCarried ? BidProof.byTicket(bid.proof()).sellersTag() : Tag.NONE;
     }
-    return isCarried ? otherOf(row).answerTo(bid.attempt(), bid.proof()) : null;
+    return isCarried && !guessesASibling(row)
+        ? otherOf(row).answerTo(bid.attempt(), bid.proof())
+        : null;
+  }
+
+  /** It began to guess while the word that the other is a sibling was on its way. */
+  private boolean guessesASibling(PartyRow row) {
+    return row.isGuessing() && otherOf(row).isInside();
   }
 
   private boolean hasKey(PartyRow row) {

@@ -208,8 +208,10 @@ public final class Reception implements Clerk {
   }
 
   @Override
-  public Result markApproved(ClientId client, Reference reference) {
-    return controls.lift(requireNonNull(parties.table().find(client, reference)));
+  public Result markApproved(ClientId client, Reference reference, boolean lifts) {
+    PartyRow row = requireNonNull(parties.table().find(client, reference));
+    row.setHold(row.hold().approved());
+    return lifts ? controls.lift(row) : Result.DONE;
   }
 
   /** 0.4.0 kept the request of an instruction that had ended unapproved. */

@@ -68,6 +68,19 @@ record Rivals(Parties parties, Archive archive) {
         && hasRival(row);
   }
 
+  /**
+   * Whether its client's earlier use of its ticket has no cancel, though all has been sent again.
+   */
+  boolean hadBeenRefused(PartyRow row) {
+    return row.isShadowed()
+        && !row.isFinished()
+        && parties.table().players(row.hash(), false).stream()
+            .anyMatch(one ->
+                one.number() < row.number()
+                    && one.client().equals(row.client())
+                    && !one.isCancelRequested());
+  }
+
   /** One by name may still turn out to have settled through its offer. */
   void ruleOut(PartyRow row) {
     row.become(Quarantine.RULED_OUT);

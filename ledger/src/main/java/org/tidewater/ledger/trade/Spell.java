@@ -9,7 +9,7 @@ final class Spell {
   private static final long KEPT_MILLIS = 2_000;
 
   private static final long WAKE_TIMES = 3;
-  private static final long LONGEST_WAKE_MILLIS = 20_000;
+  static final long LONGEST_WAKE_MILLIS = 20_000;
   private static final long LONGEST_STEP_MILLIS = 1_000;
 
   private long sinceMillis;

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.pair.Counterparty;
@@ -14,7 +15,11 @@ record TicketNames(PartyName ledger, Naming naming) {
         order.holdsSecret() && order.byName() == null ? naming.counterpartyOf(order) : null;
     return other == null || other.name().equals(order.names().counterparty())
         ? order
-        : order.named(order.names().between(new PartyNames.Ledgers(ledger, other.name())));
+        : other
+            .ledger()
+            .map(theirs ->
+                order.named(order.names().between(new PartyNames.Ledgers(ledger, theirs))))
+            .orElse(order);
   }
 
   boolean isFromCounterparty(Order.Settle order, Ticket ticket) {
@@ -24,7 +29,8 @@ record TicketNames(PartyName ledger, Naming naming) {
     }
     Counterparty other = naming.counterpartyOf(order);
     return other != null
-        && other.names().stream().anyMatch(name -> mayName(ticket.issuer(), name, ticket));
+        && Stream.concat(other.names().stream(), other.ledger().stream())
+            .anyMatch(name -> mayName(ticket.issuer(), name, ticket));
   }
 
   /** Where two ledgers name each other, the name in the ticket must be compared with something. */

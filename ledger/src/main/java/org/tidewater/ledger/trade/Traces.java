@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -44,7 +45,9 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
       return Stream.ofNullable(own).map(context.hasher()::hash);
     }
     Mark mark = naming.markOf(request.client(), request.reference(), own);
-    return Stream.concat(suspense.marks().withVersionOf(mark), naming.guessOf(order));
+    return Stream.concat(
+        suspense.marks().withVersionOf(mark),
+        showAnotherVersionOf(request) ? Stream.empty() : naming.guessOf(order));
   }
 
   @Nullable Found under(HashLock hash, Order.Settle order) {
@@ -80,13 +83,14 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
    * A hash changes with the deadline. So an order whose secret bears no mark may be the copy of a
    * settlement that nothing has claimed, if only their legs are alike.
    */
-  boolean isLikeAnUnclaimedSettlement(Order.Settle order) {
+  boolean isLikeAnUnclaimedSettlement(Order.Settle order, Predicate<HashLock> among) {
     Split first =
         Objects.requireNonNull(order.securities() != null ? order.securities() : order.cash());
     return suspense.withLeg(first.leg()).findAny().isPresent()
         && lacksAMark(order)
         && suspense
             .withLeg(first.leg())
+            .filter(among)
             .anyMatch(
                 hash -> under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
   }
@@ -98,14 +102,14 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
   }
 
   /** Whether it may be the copy of a taker whose legs an operator has booked. */
-  boolean looksLikeAllocated(Order.Settle order) {
+  boolean looksLikeAllocated(Order.Settle order, Predicate<HashLock> among) {
     return Stream.of(order.gives(), order.gets())
         .filter(Objects::nonNull)
         .flatMap(own -> suspense.allocatedLike(order.kind(), own.leg()))
-        .anyMatch(hash -> looksLike(hash, order));
+        .anyMatch(hash -> among.test(hash) && looksLike(hash, order));
   }
 
-  boolean looksLike(HashLock hash, Order.Settle order) {
+  private boolean looksLike(HashLock hash, Order.Settle order) {
     List<Settlement> legs = suspense.legsUnder(hash).stream().filter(Settlement::isTakers).toList();
     return !legs.isEmpty()
         && legs.stream().allMatch(one -> isLegOf(order, one))

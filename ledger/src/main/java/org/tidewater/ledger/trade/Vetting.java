@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
@@ -18,7 +19,6 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
@@ -27,6 +27,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.gazette.Publisher;
+import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
@@ -90,8 +91,7 @@ final class Vetting {
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
   Optional<Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
     return switch (request.order()) {
-      case Order.Settle settle ->
-          checkSettle(request.client(), request.reference(), settle, drawn, nowMillis);
+      case Order.Settle settle -> checkSettle(request, settle, drawn, nowMillis);
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -113,11 +113,7 @@ final class Vetting {
   }
 
   private Optional<Refused> checkSettle(
-      ClientId client,
-      Reference reference,
-      Order.Settle order,
-      @Nullable HashLock drawn,
-      long nowMillis) {
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn, long nowMillis) {
     Optional<Refused> first = checkSplit(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT);
     first =
         first.isPresent() ? first : checkSplit(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT);
@@ -126,12 +122,12 @@ final class Vetting {
     } else if (!context.config().permits(order.scope())) {
       return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL);
     }
-    first = checkOtherSide(client, order, drawn);
+    first = checkOtherSide(request, order, drawn);
     first = first.isPresent() ? first : checkRoutes(order);
     if (first.isPresent()) {
       return first;
     } else if (parties.days().namesAClosedDay(order)
-        && !parties.days().inheritsItsDay(client, reference, order)) {
+        && !parties.days().inheritsItsDay(request.client(), request.reference(), order)) {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
     }
     return checkTimes(parties.days().timed(order, nowMillis), nowMillis)
@@ -245,16 +241,16 @@ final class Vetting {
   }
 
   private Optional<Refused> checkOtherSide(
-      ClientId client, Order.Settle order, @Nullable HashLock drawn) {
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     if (order.byName() != null) {
       return unless(order.ticket() == null, Refusal.TICKET_BY_NAME, Field.TICKET)
           .or(() -> unless(!order.scope().isInternal(), Refusal.INTERNAL_BY_NAME, Field.INTERNAL))
-          .or(() -> checkCounterparty(client, order));
+          .or(() -> checkCounterparty(request, order));
     }
-    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(client, order);
+    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order);
   }
 
-  private Optional<Refused> checkCounterparty(ClientId client, Order.Settle order) {
+  private Optional<Refused> checkCounterparty(Command.Instruct request, Order.Settle order) {
     Counterparty other = parties.naming().counterpartyOf(order);
     if (other == null) {
       String name = requireNonNull(order.names().counterparty()).value();
@@ -270,7 +266,7 @@ final class Vetting {
             : Refusal.COUNTERPARTY_REVOKED;
     return reason != null
         ? refuse(reason, Field.COUNTERPARTY)
-        : checkAllegement(client, order, other);
+        : checkAllegement(request, order, other);
   }
 
   private boolean isInThisInstitution(String name) {
@@ -284,11 +280,21 @@ final class Vetting {
 
   /** A desk is not told which term differs, or it could probe for other desks' trades. */
   private Optional<Refused> checkAllegement(
-      ClientId client, Order.Settle order, Counterparty other) {
+      Command.Instruct request, Order.Settle order, Counterparty other) {
     long allegement = requireNonNull(order.byName()).allegement();
-    // After a loss, the number may be one that the lost books gave.
-    if (allegement == 0 || context.isInQuarantine()) {
+    if (allegement == 0) {
       return PASSED;
+    }
+    // After a loss, the number may be one that the lost books gave.
+    Secret own = request.secret();
+    LostMatches.Word word =
+        own == null
+            ? LostMatches.Word.UNMATCHED
+            : parties.naming().lostMatchOf(other.number(), own);
+    if (word == LostMatches.Word.MATCHED || parties.lostWork().mayHaveLegsAbove()) {
+      return PASSED;
+    } else if (word == LostMatches.Word.NOT_HEARD) {
+      return refuse(Refusal.ATTEMPT_UNDER_WAY, Field.ALLEGEMENT);
     }
     List<Field> differences =
         parties
@@ -297,7 +303,7 @@ final class Vetting {
             .allegements()
             .differences(other.number(), allegement, MatchTerms.of(order));
     if (differences == null
-        || (!differences.isEmpty() && !credentials.subtreeOf(client).isWhole())) {
+        || (!differences.isEmpty() && !credentials.subtreeOf(request.client()).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);
     }
     if (differences.isEmpty()
@@ -374,15 +380,24 @@ final class Vetting {
 
   /** A desk is told only of its own use of a ticket. */
   private boolean knowsIsTaken(ClientId client, HashLock hash) {
+    return knowsIsTaken(client, hash, row -> new Rivals(parties, archive).mayHaveGivenWay(row));
+  }
+
+  /** Whether an order that has passed is let in only because it may be the one that settled. */
+  boolean isOnlyARival(ClientId client, Order.Settle order) {
+    return context.isInQuarantine()
+        && order.ticket() != null
+        && knowsIsTaken(client, order.ticket().hash(), PartyRow::isCancelRequested);
+  }
+
+  private boolean knowsIsTaken(ClientId client, HashLock hash, Predicate<PartyRow> givesWay) {
     boolean seesAll = credentials.subtreeOf(client).isWhole();
     return parties
                 .table()
                 .firstPlayer(
                     hash,
                     false,
-                    row ->
-                        (seesAll || row.client().equals(client))
-                            && !new Rivals(parties, archive).mayHaveGivenWay(row))
+                    row -> (seesAll || row.client().equals(client)) && !givesWay.test(row))
             != null
         || (seesAll ? archive.hasPlayed(hash, false) : archive.hasPlayed(client, hash, false));
   }

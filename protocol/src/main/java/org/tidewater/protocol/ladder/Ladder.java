@@ -73,8 +73,8 @@ public record Ladder(
   }
 
   /**
-   * T for a bid that is made now. It is rounded down, or each ancestor could tell from it how long
-   * the lock had taken to arrive, and so how deep the buyer is.
+   * T for a bid, or a transfer's lock, that is made now. It is rounded down, or each ancestor could
+   * tell from it how long the lock had taken to arrive, and so how deep the payer is.
    */
   public Cutoff bidCutoff(long nowMillis, Deadline deadline) {
     long stepMillis = Math.max(1, longestAttemptMillis / 10);

@@ -2,6 +2,7 @@ package org.tidewater.protocol.value;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tidewater.protocol.wire.ByteReader;
@@ -18,7 +19,8 @@ public record Card(PartyName name, List<PartyName> aliases, int generation, Card
   public static final int MAX_ALIASES = 8;
 
   private static final String INSTITUTION = "institution:";
-  private static final Pattern OF_AN_INSTITUTION = Pattern.compile(INSTITUTION + "[0-9a-f]{64}");
+  private static final Pattern OF_AN_INSTITUTION =
+      Pattern.compile(INSTITUTION + "([0-9a-f]{64})(?::([\\w.-]+))?");
 
   public Card {
     aliases = List.copyOf(aliases);
@@ -41,11 +43,23 @@ public record Card(PartyName name, List<PartyName> aliases, int generation, Card
 
   /** The key that all ledgers of its institution share. A card of 0.4.0 has none. */
   public Optional<CardKey> institution() {
+    return marker().map(found -> CardKey.parse(found.group(1)).xor(key));
+  }
+
+  /** What its ledger calls itself, unless 0.4.0 printed it under a name that no ledger can have. */
+  public Optional<PartyName> ledger() {
+    String own = name.value();
+    return marker()
+        .map(found -> found.group(2))
+        .map(PartyName::new)
+        .or(() -> Optional.of(name).filter(_ -> Names.isName(own, 0, own.length(), own.length())));
+  }
+
+  private Optional<Matcher> marker() {
     return aliases.stream()
-        .map(PartyName::value)
-        .filter(Card::isInstitution)
-        .findFirst()
-        .map(alias -> CardKey.parse(alias.substring(INSTITUTION.length())).xor(key));
+        .map(alias -> OF_AN_INSTITUTION.matcher(alias.value()))
+        .filter(Matcher::matches)
+        .findFirst();
   }
 
   /**
@@ -53,7 +67,14 @@ public record Card(PartyName name, List<PartyName> aliases, int generation, Card
    * card's own, since 0.4.0 also refuses two cards that share an alias.
    */
   public Card within(CardKey institution) {
-    PartyName alias = new PartyName(INSTITUTION + institution.xor(key));
+    return within(institution, name.value());
+  }
+
+  /** A ledger does not know the names on its card, so tickets must call it by its own. */
+  public Card within(CardKey institution, String ledger) {
+    PartyName alias =
+        new PartyName(
+            INSTITUTION + institution.xor(key) + (ledger.equals(name.value()) ? "" : ":" + ledger));
     return new Card(name, Stream.concat(otherNames(), Stream.of(alias)).toList(), generation, key);
   }
 

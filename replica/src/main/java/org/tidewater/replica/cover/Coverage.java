@@ -231,6 +231,15 @@ public final class Coverage {
         && !(isUnlodged() && isHolderSilent(nowMillis));
   }
 
+  /** Whether a ledger that was running has a new run, and no referee to grant it. */
+  public boolean isStranded(long nowMillis) {
+    return recovery.isServing()
+        && start.isDone()
+        && protection.isCovered()
+        && !protection.isInForce()
+        && isHolderSilent(nowMillis);
+  }
+
   private boolean isUnlodged() {
     return protection.hasTurned()
         && !protection.isLodged()

@@ -236,7 +236,8 @@ public final class Admission {
 
   private Evidence.Own own(boolean firstStart) {
     boolean hasReferee = log.ledger().recovery().protection().referee() != null;
-    return new Evidence.Own(standing(), context.store().isDoubted(), firstStart, hasReferee);
+    return new Evidence.Own(
+        standing(), context.store().isDoubted(), firstStart, hasReferee, log.ledger().nowMillis());
   }
 
   ReplicaStanding standing() {
@@ -252,7 +253,8 @@ public final class Admission {
         restored,
         context.store().timeMillis(),
         log.runAtEnd(),
-        savedAndUnanswered());
+        savedAndUnanswered(),
+        log.halt());
   }
 
   private RaftGroup raft() {

@@ -8,6 +8,7 @@ import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.Entry;
@@ -20,6 +21,7 @@ import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
+import org.tidewater.replica.wire.ReplicaStanding;
 
 /** A replica's log, and the ledger that its committed entries make. A copy replaces both. */
 final class AppliedLog {
@@ -229,6 +231,14 @@ final class AppliedLog {
       }
     }
     return ledger.recovery().protection().judge(held) != Protection.Finding.UNKNOWN;
+  }
+
+  ReplicaStanding.@Nullable Halt halt() {
+    return ledger.recovery().stage() == Recovery.Stage.HALTED
+            && requireNonNull(raft.log().after(applied)).entries().stream()
+                .allMatch(entry -> entry.body().length == 0)
+        ? new ReplicaStanding.Halt(applied, ledger.nowMillis())
+        : null;
   }
 
   /** Only the blank entries of elections have been applied after this one. */

@@ -3,6 +3,7 @@ package org.tidewater.replica.member;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Rules;
@@ -48,6 +49,9 @@ public final class Departure {
   private boolean saving;
   private boolean saved;
 
+  /** What the books had promised their neighbours when a release was staged, while one is. */
+  private OptionalInt rehearsedLevel = OptionalInt.empty();
+
   Departure(
       RaftContext context,
       AppliedLog log,
@@ -68,6 +72,25 @@ public final class Departure {
   /** The Stop that ends these rules, once it is known to be committed. */
   public Command.@Nullable Stop stop() {
     return isStopped() ? log.ledger().lastStop() : heard;
+  }
+
+  /** A staged release is about to judge these books. It may speak fewer levels than they offer. */
+  public void stage() {
+    rehearsedLevel = OptionalInt.of(log.ledger().levels().highestPromised());
+  }
+
+  public void unstage() {
+    rehearsedLevel = OptionalInt.empty();
+    wake.run();
+  }
+
+  public boolean isStaged() {
+    return rehearsedLevel.isPresent();
+  }
+
+  /** Whether a leader with nothing staged has promised a higher level since. */
+  public boolean isRehearsalStale() {
+    return isStaged() && log.ledger().levels().highestPromised() > rehearsedLevel.getAsInt();
   }
 
   /** For a ready leader to propose. */

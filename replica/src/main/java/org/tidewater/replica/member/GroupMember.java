@@ -158,6 +158,7 @@ public final class GroupMember {
 
   private void handle(int peer, PeerMessage.Raft message) {
     if (!fitness.isRunning()
+        || admission.rejoin().shuns(peer, raft().last())
         || (message instanceof PeerMessage.VoteRequest && !admission.rejoin().isVoting())) {
       return;
     }

@@ -59,6 +59,7 @@ final class Start {
   }
 
   void advance() {
+    evidence(false).deadEnd().ifPresent(rejoin::setAside);
     Evidence evidence = evidence(false);
     Verdict verdict = StartRule.decide(evidence);
     if (verdict instanceof Verdict.AwaitKeeper) {

@@ -5,10 +5,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rebuild.Deposition;
 import org.tidewater.ledger.tape.PageLostException;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.cover.Proposer;
@@ -133,6 +136,12 @@ public final class WitnessStand {
                   + ": "
                   + asker
                   + " is being rebuilt, and asks what has passed between them");
+      return;
+    }
+    if (!Editions.readsLevelTwo(session.edition)
+        && ledger.links().get(asker).state() == Link.State.CUT
+        && ledger.levels().with(asker) > Dialect.FIRST_LEVEL) {
+      session.index = proposer.propose(new Command.Levelling.WentBack(asker));
       return;
     }
     if (session.deposition == null) {

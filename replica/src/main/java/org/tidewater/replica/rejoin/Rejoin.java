@@ -35,6 +35,7 @@ public final class Rejoin {
   private final Map<Integer, Report> reports = new TreeMap<>();
   private int round;
   private @Nullable Position goal;
+  private Position deadEnd = Position.START;
   private int highestTerm;
   private boolean voting;
   private long firstReportMillis = Long.MAX_VALUE;
@@ -125,7 +126,27 @@ public final class Rejoin {
   }
 
   private Stream<ReplicaStanding> standings() {
-    return reports.values().stream().map(Report::standing);
+    return reports.values().stream().map(this::weighed);
+  }
+
+  /** Peers that are halted no further on than this count as empty from now on. */
+  public void setAside(Position end) {
+    deadEnd = end;
+  }
+
+  /** Whether that peer could still win this replica's vote for a log that was set aside. */
+  public boolean shuns(int peer, Position last) {
+    Report report = deadEnd.isAfter(last) ? reports.get(peer) : null;
+    return report != null && isSetAside(report);
+  }
+
+  private boolean isSetAside(Report report) {
+    ReplicaStanding.Halt halt = report.standing().halt();
+    return halt != null && !halt.applied().isAfter(deadEnd);
+  }
+
+  private ReplicaStanding weighed(Report report) {
+    return isSetAside(report) ? report.standing().emptied() : report.standing();
   }
 
   public boolean heardEnough() {
@@ -161,7 +182,7 @@ public final class Rejoin {
     int best = Vote.NOBODY;
     Position bestLast = last;
     for (var entry : reports.entrySet()) {
-      ReplicaStanding standing = entry.getValue().standing();
+      ReplicaStanding standing = weighed(entry.getValue());
       if (nowMillis - entry.getValue().heardMillis() > FRESH_MILLIS) {
         continue;
       }

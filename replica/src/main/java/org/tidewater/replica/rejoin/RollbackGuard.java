@@ -358,6 +358,18 @@ public final class RollbackGuard {
     }
   }
 
+  /**
+   * Stops clients and new work until the referee answers, as after a start. Claims can then go on.
+   */
+  public void awaitReferee() {
+    Watch watch = watches.get(recovery.protection().referee());
+    if (watch != null && !watch.unheard) {
+      watch.unheard = true;
+      watch.enquire();
+      silences.add(new Command.Unheard(watch.neighbour));
+    }
+  }
+
   /** An operator's word stands in for each parent that is unheard. One may still answer later. */
   public void vouch() {
     for (Watch watch : trusted) {

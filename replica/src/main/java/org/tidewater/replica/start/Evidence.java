@@ -3,6 +3,7 @@ package org.tidewater.replica.start;
 import static java.util.Comparator.comparing;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
@@ -18,9 +19,14 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
    *
    * @param damaged its start found damage on its disk
    * @param firstStart something apart from its disk shows that it has never run
+   * @param millis the log's time in its books
    */
   public record Own(
-      ReplicaStanding standing, boolean damaged, boolean firstStart, boolean hasReferee) {}
+      ReplicaStanding standing,
+      boolean damaged,
+      boolean firstStart,
+      boolean hasReferee,
+      long millis) {}
 
   /**
    * The other replicas.
@@ -69,6 +75,36 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
   /** The replica whose log is most up to date. */
   public ReplicaStanding best() {
     return all().max(comparing(ReplicaStanding::last)).orElseThrow();
+  }
+
+  /**
+   * The end of a log that halted while the disks of a majority were missing, and that has no work
+   * beyond these books. Its later term must not outrank those disks, now that they are back.
+   */
+  public Optional<Position> deadEnd() {
+    return missedHalts()
+        .filter(halt -> own.millis() >= halt.millis())
+        .filter(halt -> isMajority(all().filter(one -> hasMissed(one, halt))))
+        .map(ReplicaStanding.Halt::applied)
+        .max(Position::compareTo);
+  }
+
+  /** Whether peers have halted without work that these books have. */
+  boolean isAheadOfAHalt() {
+    return missedHalts().anyMatch(halt -> own.millis() > halt.millis());
+  }
+
+  private Stream<ReplicaStanding.Halt> missedHalts() {
+    return peers.heard().stream()
+        .flatMap(peer -> Stream.ofNullable(peer.halt()))
+        .filter(halt -> hasMissed(own.standing(), halt));
+  }
+
+  private static boolean hasMissed(ReplicaStanding replica, ReplicaStanding.Halt halt) {
+    return !replica.restored()
+        && !isEmpty(replica)
+        && !isOld(replica)
+        && replica.last().term() < halt.applied().term();
   }
 
   public Position latestMark() {

@@ -26,6 +26,8 @@ public final class StartRule {
   public static Verdict decide(Evidence evidence) {
     if (evidence.vouched()) {
       return withVouch(evidence);
+    } else if (evidence.isAheadOfAHalt()) {
+      return new Verdict.AwaitPeers(); // To join them would fork it. More right disks may follow.
     } else if (evidence.isMajorityVoting()) {
       return Join.BY_WORKING_MAJORITY;
     } else if (!evidence.areAllHeard()) {

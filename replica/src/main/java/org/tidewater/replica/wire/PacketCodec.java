@@ -86,7 +86,8 @@ public final class PacketCodec {
     ReplicaStanding standing = hello.standing();
     boolean isLong =
         standing.mark().controls() != Mark.UNKNOWN_CONTROLS
-            || !standing.losses().equals(Losses.NONE);
+            || !standing.losses().equals(Losses.NONE)
+            || standing.halt() != null;
     hello.epoch().write(out.writeByte(isLong ? 10 : 1));
     hello.answering().write(out);
     out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
@@ -99,6 +100,12 @@ public final class PacketCodec {
     standing.run().write(out.writeBoolean(standing.restored()).writeLong(standing.savedMillis()));
     if (isLong) {
       standing.losses().write(out);
+      out.writeNullable(
+          standing.halt(),
+          (halt, _) -> {
+            halt.applied().write(out);
+            out.writeLong(halt.millis());
+          });
     }
   }
 
@@ -117,6 +124,11 @@ public final class PacketCodec {
             in.readBoolean(),
             in.readLong(),
             CoverTag.read(in),
-            isLong ? Losses.read(in) : Losses.NONE));
+            isLong ? Losses.read(in) : Losses.NONE,
+            isLong ? in.readNullable(PacketCodec::readHalt) : null));
+  }
+
+  private static ReplicaStanding.Halt readHalt(ByteReader in) {
+    return new ReplicaStanding.Halt(Position.read(in), in.readLong());
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.wire;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Mark;
@@ -16,6 +17,7 @@ import org.tidewater.replica.log.Vote;
  * @param savedMillis the agreed time that it last saved, or 0
  * @param run the keeper's run, if the last turn in its log covers the ledger
  * @param losses those that its disk has saved, and that its books have not answered for
+ * @param halt null unless its books are halted, and nothing in its log could end that
  */
 public record ReplicaStanding(
     int term,
@@ -26,4 +28,14 @@ public record ReplicaStanding(
     boolean restored,
     long savedMillis,
     CoverTag run,
-    Losses losses) {}
+    Losses losses,
+    @Nullable Halt halt) {
+  /** Halted books let no time pass, so {@code millis} is the time of their last work. */
+  public record Halt(Position applied, long millis) {}
+
+  /** What it would say if its disk were moved aside. */
+  public ReplicaStanding emptied() {
+    return new ReplicaStanding(
+        term, Position.START, Vote.NOBODY, false, mark, false, 0, CoverTag.NONE, Losses.NONE, null);
+  }
+}

@@ -47,6 +47,6 @@ class ReplacedPeerTest {
 
   private static ReplicaStanding standing(int term, Position last) {
     return new ReplicaStanding(
-        term, last, Vote.NOBODY, true, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE);
+        term, last, Vote.NOBODY, true, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE, null);
   }
 }

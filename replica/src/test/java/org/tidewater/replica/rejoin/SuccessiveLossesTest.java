@@ -79,7 +79,7 @@ class SuccessiveLossesTest {
 
   private static ReplicaStanding standing(Position last, boolean voting) {
     return new ReplicaStanding(
-        1, last, Vote.NOBODY, voting, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE);
+        1, last, Vote.NOBODY, voting, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE, null);
   }
 
   private boolean votesWith(Position last) {

@@ -119,7 +119,8 @@ class PacketCodecTest {
                     true,
                     9,
                     TAG,
-                    Losses.NONE)),
+                    Losses.NONE,
+                    null)),
             new LinkFrame.Swap(1, TAG, CoverTag.BLANK),
             new LinkFrame.Swapped(2, TAG),
             new LinkFrame.Messages(

@@ -45,6 +45,11 @@ public final class NodeMain {
     haltOnAnyError();
     String own = RunningRules.RULES.toString();
     String rules = LastSwitch.stagedRulesOf(configFile).orElse(own);
+    if (!rules.equals(own)) {
+      LOG.warn(
+          "its data has the rules {}, so it runs that release from its releases folder, and not this one. If that is the earlier, run 'tidewater upgrade'",
+          rules);
+    }
     Callable<?> release =
         rules.equals(own)
             ? () -> takeOver(configFile, Set.of(), false)

@@ -255,6 +255,10 @@ final class RunningHost implements AutoCloseable {
     loop.post(switchover()::prepare);
   }
 
+  void abandonSwitch() {
+    loop.post(switchover()::abandon);
+  }
+
   /** Has every ledger that it leads stop, and says whether the next rules may have the disk. */
   CompletableFuture<Boolean> leave(long next) {
     return ask(switchover -> {

@@ -108,9 +108,15 @@ final class Standby {
 
   private void warmIfStaged() {
     long stagedMillis = releases.stagedMillis();
-    if (stagedMillis != trial.stagedMillis() && (warmer == null || !warmer.isAlive())) {
+    if ((stagedMillis != trial.stagedMillis() || isTrialStale())
+        && (warmer == null || !warmer.isAlive())) {
       warmer = Thread.ofPlatform().daemon().name("standby").start(() -> warm(stagedMillis));
     }
+  }
+
+  private boolean isTrialStale() {
+    return trial.stage() == Stage.READY
+        && !onEveryHost(host -> host.ask(one -> !one.mustRehearseAgain()));
   }
 
   private void warm(long stagedMillis) {
@@ -118,6 +124,7 @@ final class Standby {
     try {
       rules = releases.named(Releases.NEXT).filter(named -> !named.equals(OWN)).orElse(null);
       if (rules == null) {
+        hosts.forEach(RunningHost::abandonSwitch);
         trial = new Trial(stagedMillis, Stage.NONE, null, null, null);
         return;
       }
@@ -139,6 +146,7 @@ final class Standby {
       trial = new Trial(stagedMillis, Stage.READY, rules, release, null);
     } catch (IOException | RuntimeException | InterruptedException e) {
       LOG.warn("the staged release cannot take over: {}", e.toString());
+      hosts.forEach(RunningHost::abandonSwitch);
       trial =
           new Trial(
               stagedMillis,

@@ -98,6 +98,7 @@ final class WaitingViews {
       case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
       case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
       case APPROVAL -> "a second person to approve it";
+      case APPROVAL_AND_HOLD -> "a second person to approve it, and then for you to release it";
       case REJECTED -> "the counterparty to cancel it too: it was rejected here, and cannot settle";
       case REBUILD -> "word of whether it settled before this ledger was rebuilt";
       case HOLD -> "you to release it from hold";
@@ -187,7 +188,7 @@ final class WaitingViews {
     return switch (cause) {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
-      case APPROVAL, REJECTED -> Waiting.Cause.APPROVAL;
+      case APPROVAL, APPROVAL_AND_HOLD, REJECTED -> Waiting.Cause.APPROVAL;
       case REBUILD, QUARANTINE, RIVAL -> Waiting.Cause.REBUILD;
       case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;

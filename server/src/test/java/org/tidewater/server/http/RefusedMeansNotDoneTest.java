@@ -25,6 +25,7 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
@@ -35,6 +36,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.ListedInstrument;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.text.Tokens;
@@ -349,6 +351,19 @@ class RefusedMeansNotDoneTest extends WithClient {
     assertThat(post("moves", MOVE.replace("\"1\"", "\"1.5\"")))
         .contains("unknown_instrument", "no decimals");
     assertThat(post("moves", MOVE)).contains("reference_conflict");
+  }
+
+  @Test
+  @ExpectedToFail(value = "fraction-refused-by-one-replica", withExceptions = AssertionError.class)
+  void noCopyOfAFileThatWasRefusedForAFractionActs() throws Exception {
+    String file = HEADER + row("f", "a", "").replace(ApiRig.ISIN + ",1,", "IE00B4L5Y983,1.5,");
+    int first = rig.send(OPERATOR, "POST", "files", file).statusCode();
+    client
+        .rulebook()
+        .list(List.of(new ListedInstrument("IE00B4L5Y983", ListedInstrument.Kind.UNITS, 1)))
+        .join();
+
+    assertThat(rig.send(OPERATOR, "POST", "files", file).statusCode()).isEqualTo(first);
   }
 
   @Test

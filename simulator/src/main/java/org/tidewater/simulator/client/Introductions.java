@@ -1,8 +1,10 @@
 package org.tidewater.simulator.client;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -34,6 +36,7 @@ public final class Introductions {
   private final SimulatedClients clients;
   private final Dice dice;
   private final Map<LedgerName, CardKey> institutions = new TreeMap<>();
+  private final Set<Set<LedgerName>> oldPairs = new HashSet<>();
 
   Introductions(Cluster cluster, ClientHistory history, SimulatedClients clients) {
     this.cluster = cluster;
@@ -51,6 +54,11 @@ public final class Introductions {
     return new PartyName(nameOf(ledger) + "-BIC");
   }
 
+  /** The two get each other's cards as 0.4.0 printed them, and so a channel of their own. */
+  public void useOldCards(LedgerName one, LedgerName other) {
+    oldPairs.add(Set.of(one, other));
+  }
+
   public void add(LedgerName at, LedgerName whose, int generation) {
     Card card =
         new Card(
@@ -60,7 +68,7 @@ public final class Introductions {
       later(() -> add(at, whose, generation));
       return;
     }
-    Card given = card.within(institution);
+    Card given = oldPairs.contains(Set.of(at, whose)) ? card : card.within(institution);
     change(at, directory -> List.of(keys(at).add(given, directory, dice)), () -> {});
   }
 

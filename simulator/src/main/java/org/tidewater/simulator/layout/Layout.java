@@ -34,6 +34,7 @@ import org.tidewater.replica.seal.LedgerKey;
  *
  * @param latecomers are not in their parents' configuration, and must be admitted
  * @param keepers of every ledger, or of none
+ * @param alwaysBookmarks otherwise only a ledger with a keeper places any
  */
 public record Layout(
     Topology topology,
@@ -42,7 +43,8 @@ public record Layout(
     Ladder ladder,
     Limits limits,
     List<LedgerName> latecomers,
-    Map<LedgerName, HostId> keepers) {
+    Map<LedgerName, HostId> keepers,
+    boolean alwaysBookmarks) {
   /** Small enough that a short run fills segments, takes snapshots and copies them. */
   public static final Tuning SMALL = new Tuning(32_768, 131_072, 32, 200);
 
@@ -51,7 +53,8 @@ public record Layout(
     Topology topology = sketch.topology();
     Map<LedgerName, List<HostId>> hosts = new TreeMap<>();
     topology.names().forEach(ledger -> hosts.put(ledger, hostsCalled(ledger.value(), 3)));
-    return new Layout(topology, hosts, SMALL, Ladder.DEFAULT, Limits.DEFAULT, List.of(), Map.of());
+    return new Layout(
+        topology, hosts, SMALL, Ladder.DEFAULT, Limits.DEFAULT, List.of(), Map.of(), false);
   }
 
   public static List<HostId> hostsCalled(String prefix, int count) {
@@ -62,19 +65,24 @@ public record Layout(
   public Layout placing(String ledger, List<HostId> members) {
     Map<LedgerName, List<HostId>> placed = new TreeMap<>(hosts);
     placed.put(new LedgerName(ledger), members);
-    return new Layout(topology, placed, tuning, ladder, limits, latecomers, keepers);
+    return new Layout(
+        topology, placed, tuning, ladder, limits, latecomers, keepers, alwaysBookmarks);
   }
 
   public Layout with(Tuning other) {
-    return new Layout(topology, hosts, other, ladder, limits, latecomers, keepers);
+    return new Layout(topology, hosts, other, ladder, limits, latecomers, keepers, alwaysBookmarks);
   }
 
   public Layout with(Limits other) {
-    return new Layout(topology, hosts, tuning, ladder, other, latecomers, keepers);
+    return new Layout(topology, hosts, tuning, ladder, other, latecomers, keepers, alwaysBookmarks);
   }
 
   public Layout joiningLate(List<LedgerName> ledgers) {
-    return new Layout(topology, hosts, tuning, ladder, limits, ledgers, keepers);
+    return new Layout(topology, hosts, tuning, ladder, limits, ledgers, keepers, alwaysBookmarks);
+  }
+
+  public Layout bookmarked() {
+    return new Layout(topology, hosts, tuning, ladder, limits, latecomers, keepers, true);
   }
 
   /** Gives each ledger a keeper of its own, or all the same one. */
@@ -83,7 +91,7 @@ public record Layout(
     topology
         .names()
         .forEach(ledger -> placed.put(ledger, new HostId(shared ? "keeper" : ledger + "/keeper")));
-    return new Layout(topology, hosts, tuning, ladder, limits, latecomers, placed);
+    return new Layout(topology, hosts, tuning, ladder, limits, latecomers, placed, alwaysBookmarks);
   }
 
   /** What each of a ledger's parents is told about it. */
@@ -117,14 +125,13 @@ public record Layout(
 
   private ReplicaConfig keptAt(HostId host, ReplicaConfig replica) {
     HostId keeper = keepers.get(replica.name());
-    if (keeper == null) {
-      return replica;
-    }
     LedgerKey key = keyOf(replica.name());
+    Sealer bookmarks = key.sealer(LedgerKey.Use.BOOKMARK, new SplittableRandom(host.hashCode()));
+    if (keeper == null) {
+      return alwaysBookmarks ? replica.bookmarkedWith(bookmarks) : replica;
+    }
     Sealer sealer = key.sealer(LedgerKey.Use.KEEP, new SplittableRandom(host.hashCode()));
-    return replica
-        .keptBy(new KeeperConfig(keeper, sealer))
-        .bookmarkedWith(key.sealer(LedgerKey.Use.BOOKMARK, new SplittableRandom(host.hashCode())));
+    return replica.keptBy(new KeeperConfig(keeper, sealer)).bookmarkedWith(bookmarks);
   }
 
   public static LedgerKey keyOf(LedgerName ledger) {

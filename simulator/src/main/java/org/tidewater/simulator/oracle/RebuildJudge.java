@@ -12,12 +12,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -200,17 +202,24 @@ public final class RebuildJudge {
    * What the outcomes take from accounts beyond what they bring. An instruction may have paid with
    * what an internal trade brought in, which was lost for good.
    */
-  public void forEachOverdraft(List<Paper> papers, BiConsumer<LedgerName, Split> action) {
-    balancesAfter(papers)
-        .forEach((pocket, units) -> {
-          if (units < 0
-              && !cluster.topology().names(LedgerKind.INSTITUTION).contains(pocket.ledger())) {
-            throw Promise.CONSERVATION.broken("the outcomes overdraw " + pocket);
-          } else if (units < 0 && !pocket.account().isOmnibus()) {
-            action.accept(
-                pocket.ledger(), Split.of(pocket.asset(), new Amount(-units), pocket.account()));
-          }
-        });
+  public void forEachOverdraft(
+      List<Paper> papers,
+      Predicate<Reference> isConfirmedMove,
+      BiConsumer<LedgerName, Split> action) {
+    Map<Pocket, Long> balances = balancesAfter(papers);
+    papers.stream()
+        .filter(paper -> isConfirmedMove.test(paper.request().reference()) && !isSettled(paper))
+        .forEach(
+            move -> post(move, null, (pocket, units) -> balances.merge(pocket, units, Long::sum)));
+    balances.forEach((pocket, units) -> {
+      if (units < 0
+          && !cluster.topology().names(LedgerKind.INSTITUTION).contains(pocket.ledger())) {
+        throw Promise.CONSERVATION.broken("the outcomes overdraw " + pocket);
+      } else if (units < 0 && !pocket.account().isOmnibus()) {
+        action.accept(
+            pocket.ledger(), Split.of(pocket.asset(), new Amount(-units), pocket.account()));
+      }
+    });
   }
 
   /** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */

@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.tidewater.ledger.LedgerReader;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
@@ -64,6 +62,8 @@ public final class LostBooks {
   public LostBooks(Dice dice) {
     this.dice = dice;
     Layout layout = RandomNetworks.drawUnpacked(dice.fork("shape"));
+    // Without bookmarks, old disks run on as they do when the parent has lost those.
+    layout = dice.fork("bookmarks").nextBoolean() ? layout.bookmarked() : layout;
     simulation = new Simulation(dice.nextBoolean() ? layout.kept(false) : layout, dice.nextLong());
     simulation.clients().stopFollowing();
     simulation.oracle().transcript().stop();
@@ -101,13 +101,10 @@ public final class LostBooks {
         operators.clearAlarms();
       }
       simulation.oracle().audit();
-      clients.sendAllAgain();
-      if (keepsToTheRunbook) {
-        clients.sendRefusedMovesAgain();
-      }
+      clients.sendAllAgain(keepsToTheRunbook);
       operators.clearAlarms();
       clients.chooseAmongRivals();
-      var _ = operators.decideMoves();
+      operators.decideMoves();
     }
     isOver = true;
     operators.demandEmptySuspense(entry -> entry.owner() != null);
@@ -139,24 +136,12 @@ public final class LostBooks {
     }
   }
 
-  /** Nothing is paid in but what a confirmed move needs, or the outcomes prove to be overdrawn. */
+  /** Nothing is paid in but what the outcomes and the confirmed moves prove to be overdrawn. */
   private void makeGoodLostInternalTrades() {
-    Map<LedgerName, List<Order.Move>> unfunded = operators.decideMoves();
-    for (int tries = 0; tries < 3 && !unfunded.isEmpty(); tries++) {
-      fundOverdrafts();
-      unfunded.forEach((ledger, moves) ->
-          moves.forEach(move ->
-              clients.topUp(
-                  ledger, Split.of(move.leg().asset(), move.leg().amount(), move.from()))));
-      awaitOutcomes();
-      unfunded = operators.decideMoves();
-    }
-    fundOverdrafts();
-  }
-
-  private void fundOverdrafts() {
-    judge.forEachOverdraft(List.copyOf(clients.papers()), clients::topUp);
+    operators.decideMoves();
+    judge.forEachOverdraft(List.copyOf(clients.papers()), clients::wasBooked, clients::topUp);
     awaitOutcomes();
+    operators.decideMoves();
   }
 
   private void awaitOutcomes() {
@@ -245,7 +230,9 @@ public final class LostBooks {
         yield () -> faults.restore(ledger, backup);
       }
       case OLD_DISKS -> {
-        rolledBack.add(ledger);
+        if (!cluster.layout().alwaysBookmarks()) {
+          rolledBack.add(ledger);
+        }
         Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
         cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
         yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));

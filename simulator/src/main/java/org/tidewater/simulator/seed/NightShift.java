@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +56,9 @@ final class NightShift {
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
 
+  /** Those that have suspended a child, or that went back unnoticed by their marks. */
+  private final Set<LedgerName> mayHaveLostAControl = new HashSet<>();
+
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
     this.simulation = simulation;
@@ -77,6 +81,10 @@ final class NightShift {
     LedgerReader books = leader.inspect();
     Recovery recovery = books.recovery();
     if (recovery.isServing() && books.closures().isDraining()) {
+      if (!mayHaveLostAControl.contains(leader.name())) {
+        throw Promise.PROGRESS.broken(
+            leader.name() + " is drained, though nothing was ever forbidden there");
+      }
       leader.submit(
           List.of(new Command.Restrict(null, false, books.closures().of(null).revision())),
           _ -> {});
@@ -93,6 +101,7 @@ final class NightShift {
             yield recovery.standingAlarms().containsKey(Alarm.CHILD_AHEAD);
           }
           case HALTED -> {
+            mayHaveLostAControl.add(leader.name());
             leader.acceptLoss();
             yield false;
           }
@@ -100,13 +109,19 @@ final class NightShift {
           case BEHIND -> true;
           case FROM_BACKUP, REBUILDING -> false;
         };
+    if (rebuilds && !recovery.protection().isAdrift()) {
+      mayHaveLostAControl.add(leader.name());
+    }
     if (rebuilds && leader.rebuild()) {
       simulation.faults().count(FaultKind.REBUILD);
       waitedMillis.remove(leader.name());
     } else if (recovery.stage() == Recovery.Stage.REBUILDING && waited > PATIENCE_MILLIS) {
       books.rebuild().absent().stream()
           .filter(child -> recovery.whyNotExcusable(child) == null && !recovery.isExcused(child))
-          .forEach(leader::excuse);
+          .forEach(child -> {
+            mayHaveLostAControl.add(leader.name());
+            leader.excuse(child);
+          });
     }
   }
 
@@ -219,8 +234,8 @@ final class NightShift {
     return false;
   }
 
-  /** Asks the desks what each waiting move was first told. Returns those that still lack funds. */
-  Map<LedgerName, List<Order.Move>> decideMoves() {
+  /** Asks the desks what each waiting move was first told. */
+  void decideMoves() {
     Map<LedgerName, List<Order.Move>> before;
     Map<LedgerName, List<Order.Move>> waiting = Map.of();
     do {
@@ -238,7 +253,6 @@ final class NightShift {
       }
       simulation.runUntil("every move is decided", clients::isAnswered);
     } while (!waiting.equals(before));
-    return waiting;
   }
 
   /** Once clients have sent everything again, only what is {@code excused} may be left. */

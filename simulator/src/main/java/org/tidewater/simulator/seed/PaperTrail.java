@@ -1,6 +1,9 @@
 package org.tidewater.simulator.seed;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -67,6 +71,9 @@ final class PaperTrail {
 
   /** Each was cancelled, and its ticket or its terms were then used again. */
   private final Set<Reference> replaced = new HashSet<>();
+
+  /** For each refused move, how many papers had been sent when it was first answered. */
+  private final Map<Reference, Integer> sentBefore = new HashMap<>();
 
   private int pending;
 
@@ -361,26 +368,35 @@ final class PaperTrail {
   /**
    * With its controls. The operator then releases what is on hold, unless it is being cancelled.
    */
-  void sendAllAgain() {
+  void sendAllAgain(boolean withRefusedMoves) {
     for (RebuildJudge.Paper paper : List.copyOf(papers)) {
       if (replaced.contains(paper.request().reference())) {
         sendAgain(paper);
       }
     }
     simulation.runUntil("all that was replaced is sent again", this::isAnswered);
-    sendAgain(paper -> !isRefusedMove(paper));
+    List<RebuildJudge.Paper> all = List.copyOf(papers);
+    ToIntFunction<RebuildJudge.Paper> place =
+        move -> Math.min(all.size(), requireNonNull(sentBefore.get(move.request().reference())));
+    int sent = 0;
+    // Requests overlap, so a refused move keeps its place by when it was answered.
+    for (RebuildJudge.Paper move :
+        all.stream()
+            .filter(one -> withRefusedMoves && isRefusedMove(one))
+            .sorted(Comparator.comparingInt(place))
+            .toList()) {
+      sendAgain(all.subList(sent, place.applyAsInt(move)), paper -> !isRefusedMove(paper));
+      sendAgain(List.of(move), _ -> true);
+      sent = place.applyAsInt(move);
+    }
+    sendAgain(all.subList(sent, all.size()), paper -> !isRefusedMove(paper));
   }
 
   /**
    * A desk that is late with its trades must still send its moves before the alarms are cleared.
    */
   void sendBookedMovesAgain() {
-    sendAgain(paper -> wasBooked(paper.request().reference()));
-  }
-
-  /** They must follow whatever had taken their funds. */
-  void sendRefusedMovesAgain() {
-    sendAgain(this::isRefusedMove);
+    sendAgain(List.copyOf(papers), paper -> wasBooked(paper.request().reference()));
   }
 
   private boolean isRefusedMove(RebuildJudge.Paper paper) {
@@ -388,8 +404,8 @@ final class PaperTrail {
         && told.get(paper.request().reference()) == Status.CANCELLED;
   }
 
-  private void sendAgain(Predicate<RebuildJudge.Paper> which) {
-    List.copyOf(papers).stream().filter(which).forEach(this::sendAgain);
+  private void sendAgain(List<RebuildJudge.Paper> some, Predicate<RebuildJudge.Paper> which) {
+    some.stream().filter(which).forEach(this::sendAgain);
     simulation.runUntil("all is sent again", this::isAnswered);
   }
 
@@ -448,6 +464,7 @@ final class PaperTrail {
           if (paper.request().order() instanceof Order.Move
               && !(result instanceof Result.Refused refused
                   && refused.reason() == Refusal.MOVE_IN_DOUBT)) {
+            sentBefore.putIfAbsent(paper.request().reference(), papers.size());
             told.putIfAbsent(
                 paper.request().reference(),
                 result instanceof Result.Accepted ? Status.SETTLED : Status.CANCELLED);

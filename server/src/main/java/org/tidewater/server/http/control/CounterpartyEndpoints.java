@@ -15,6 +15,7 @@ import org.tidewater.api.json.Counterparty;
 import org.tidewater.api.json.CounterpartyCard;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Result;
@@ -76,7 +77,10 @@ public final class CounterpartyEndpoints {
         Write.submit(
             caller,
             new Carding.Revoke(
-                CardViews.name("name", asked.name()), CardViews.generation(asked.generation())),
+                CardViews.name("name", asked.name()),
+                CardViews.generation(asked.generation()),
+                new Carding.Try(
+                    caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0))),
             reply);
       }
       case ROTATE_CARD -> {
@@ -118,7 +122,8 @@ public final class CounterpartyEndpoints {
       SideJob.pause(BETWEEN_LOOKS_MILLIS);
       institution = job.read(LedgerReader::directory).institution();
     }
-    return CardViews.view(institution == null ? card : card.within(institution));
+    return CardViews.view(
+        institution == null ? card : card.within(institution, caller.replica().name().value()));
   }
 
   private boolean isFund() {
