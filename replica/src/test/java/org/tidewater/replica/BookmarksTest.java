@@ -119,6 +119,28 @@ class BookmarksTest extends KeptNetwork {
   }
 
   @Test
+  void aLedgerWithNoKeeperServesAfterASecondLossOnDisksThatShowTheFirst() {
+    Rig bare = Orders.funded(Rig.network(1));
+    List<Machine> group = bare.group(SELLER);
+    group.forEach(machine -> machine.placeBookmarks("seller"));
+    group.forEach(machine -> machine.restartWith(machine.disk));
+    bare.run(3_000);
+
+    for (int time = 0; time < 2; time++) {
+      List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
+      bare.commit(bare.leader(SELLER), Orders.open("local"));
+      group.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine))));
+      bare.run(5_000);
+      assertThat(bare.leader(SELLER).replica().fitness()).isEqualTo(Fitness.HALTED);
+      assertThat(bare.leader(SELLER).replica().acceptLoss()).isTrue();
+      bare.run(3_000);
+
+      assertThat(bare.leader(SELLER).replica().isOpen()).as("after loss %d", time + 1).isTrue();
+    }
+    bare.commit(bare.leader(SELLER), Orders.open("since"));
+  }
+
+  @Test
   void theLoggedBookmarkOfAHistoryThatWasGivenUpHaltsNobody() {
     haltByALoggedBookmark();
     rig.runUntil(() -> rig.leader(SELLER).replica().acceptLoss());

@@ -71,8 +71,9 @@ public final class StartProof {
     return stage == Stage.DONE;
   }
 
+  /** Books that were never kept take no turn, not even one that they owe since a loss. */
   void beginAgain() {
-    stage = isKept() || protection.owesTurn() ? Stage.UNTURNED : Stage.DONE;
+    stage = isKept() ? Stage.UNTURNED : Stage.DONE;
   }
 
   /** Just before a turn is logged. */
