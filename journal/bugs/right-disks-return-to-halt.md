@@ -16,7 +16,7 @@ The third still told its peers of the loss, and they saved it as their own. Its 
 
 A replica tells of a loss only until its books have answered for it. The right disks then serve once the halted one is moved aside, as the runbook has it.
 
-They used to stop as diverged until then. A halted replica's greeting now gives its last entry and the time of its last work. If a majority have missed the halt, each whose books are as late counts that replica as empty, and gives it no vote (`Evidence.deadEnd`).
+They used to stop as diverged until then. A halted replica's greeting now gives its last entry and the time of its last work. If a majority have missed the halt, each whose books are as late counts that replica as empty, and gives it no vote (`Evidence.deadEnd`). It first [asks its peers again](slow-starter-shuns-its-leader.md).
 The start is then judged as if an operator had moved that disk aside, so disks that only look right halt in their turn. The halted replica stops as diverged, and keeps its data.
 A right disk that is still in a minority waits, if it has later work than the halted books. The disks can so be put back one at a time. This rule is not in `model/start.pml`, whose logs have no terms.
 

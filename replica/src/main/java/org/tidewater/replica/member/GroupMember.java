@@ -158,8 +158,11 @@ public final class GroupMember {
 
   private void handle(int peer, PeerMessage.Raft message) {
     if (!fitness.isRunning()
-        || admission.rejoin().shuns(peer, raft().last())
         || (message instanceof PeerMessage.VoteRequest && !admission.rejoin().isVoting())) {
+      return;
+    }
+    if (admission.rejoin().shuns(peer, raft().last())) {
+      sessions.greetAll(); // Its halt may be over.
       return;
     }
     if (message instanceof PeerMessage.Invitation && !fitness.isLevel()) {

@@ -59,7 +59,6 @@ final class Start {
   }
 
   void advance() {
-    evidence(false).deadEnd().ifPresent(rejoin::setAside);
     Evidence evidence = evidence(false);
     Verdict verdict = StartRule.decide(evidence);
     if (verdict instanceof Verdict.AwaitKeeper) {
@@ -77,7 +76,7 @@ final class Start {
   }
 
   private static boolean needsKeeper(Verdict verdict) {
-    return !(verdict instanceof Verdict.AwaitPeers)
+    return !(verdict instanceof Verdict.AwaitPeers || verdict instanceof Verdict.SetAside)
         && verdict != Verdict.Join.BY_WORKING_MAJORITY
         && verdict != Verdict.Join.BY_RESTORE;
   }
@@ -87,6 +86,11 @@ final class Start {
     halted = verdict instanceof Verdict.Halt || (halted && verdict instanceof Verdict.Refuse);
     switch (verdict) {
       case Verdict.AwaitPeers _, Verdict.AwaitKeeper _ -> {}
+      case Verdict.SetAside(Position deadEnd) -> {
+        if (isConfirmed(verdict)) {
+          rejoin.setAside(deadEnd);
+        }
+      }
       case Verdict.Close close -> {
         if (!close.takes() || isConfirmed(close)) {
           requireNonNull(comeback).close(close.run(), close.takes());

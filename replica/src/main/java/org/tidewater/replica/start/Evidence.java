@@ -3,7 +3,6 @@ package org.tidewater.replica.start;
 import static java.util.Comparator.comparing;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
@@ -81,12 +80,13 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
    * The end of a log that halted while the disks of a majority were missing, and that has no work
    * beyond these books. Its later term must not outrank those disks, now that they are back.
    */
-  public Optional<Position> deadEnd() {
+  @Nullable Position deadEnd() {
     return missedHalts()
         .filter(halt -> own.millis() >= halt.millis())
         .filter(halt -> isMajority(all().filter(one -> hasMissed(one, halt))))
         .map(ReplicaStanding.Halt::applied)
-        .max(Position::compareTo);
+        .max(Position::compareTo)
+        .orElse(null);
   }
 
   /** Whether peers have halted without work that these books have. */

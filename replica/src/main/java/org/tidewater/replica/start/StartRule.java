@@ -24,8 +24,11 @@ public final class StartRule {
   private StartRule() {}
 
   public static Verdict decide(Evidence evidence) {
+    Position deadEnd = evidence.deadEnd();
     if (evidence.vouched()) {
       return withVouch(evidence);
+    } else if (deadEnd != null) {
+      return new Verdict.SetAside(deadEnd);
     } else if (evidence.isAheadOfAHalt()) {
       return new Verdict.AwaitPeers(); // To join them would fork it. More right disks may follow.
     } else if (evidence.isMajorityVoting()) {

@@ -12,6 +12,9 @@ public sealed interface Verdict {
   /** Too few have answered. */
   record AwaitPeers() implements Verdict {}
 
+  /** Counts as empty the peers that are halted no further on than this. */
+  record SetAside(Position deadEnd) implements Verdict {}
+
   record AwaitKeeper(@Nullable Obstacle obstacle) implements Verdict {}
 
   /** Lets nothing more leave under the keeper's runs. With {@code takes}, old machines give way. */
