@@ -8,7 +8,6 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 | Files | Seen twice: after a failover, or with 9,000 rows, a first upload calls its own rows `sent_before` |
 | Files | A sese.023 can pass with another firm's BIC beside a name |
 | Rebuilds | A move that was refused as `unknown_account` is booked, if the lost accounts are opened before it is sent again |
-| Rebuilds | A trader can reject a move that is in doubt, though only an operator can approve it |
 | Privacy | Each fund judges alone whether its guesses bid, so a run without bids may be one fund's |
 | Cards | If a copy of a new card loses its `institution:` alias, the pair stays `calling`, and nothing says why |
 | Cards | A pair whose old card is retired too early waits up to 20 s after the new one is added |
@@ -17,7 +16,6 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 | Commands | `certificate revoke --superseded` and `upgrade --cancel` overlook a silent replica |
 | Upgrades | Seen once: `upgrade` hung for over 200 s at a ledger with a keeper's folder and no `kept-by.json` |
 | Matching | Seen: a near miss can read "deadline is not given here and not given there" |
-| Matching | An acceptance that waits in an overload does not reserve its allegement, so two colleagues might both accept it |
 | Rebuilds | A move that awaits approval in a day-old backup may lapse for good, though it had been booked |
 | Rebuilds | A restore may undo a raised `postings_days`, or bring back a card's removed alias |
 | Rebuilds | The test for a possible copy may miss a trade with only its cash leg in suspense |

@@ -26,4 +26,4 @@ Silence is evidence only once the counterparty has said everything.
 ## Cost
 
 A rebuilt ledger exchanges two more notes with each counterparty. Until one has answered or is revoked, a cancel of a trade with it is only recorded, and an amendment or an acceptance gets `overloaded`.
-A counterparty repeats only open matches. If the trade has since expired, its refused amendment is taken, on hold. The runbook has the operator cancel it.
+A counterparty repeats only open matches. If the trade has since expired, its refused amendment looks like one that had been taken, so it [waits for the operator](bugs/refused-amendment-of-expired-trade.md).

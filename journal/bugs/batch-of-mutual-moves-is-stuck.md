@@ -14,8 +14,8 @@ The middle move is in no ring, so its approval is not kept, and it bars the thir
 
 ## Fix
 
-Not made. Reject the middle move, approve the ring, and enter that move anew.
+The approval of a short move is also kept if that move bars the rest of its batch, and a waiting move would pay into its account. The same mends a batch whose first move is now funded only by its last.
 
 ## Test
 
-`DoubtfulMovesTest.aBatchCanBeApprovedThoughAnotherMoveStandsInItsRing` is expected to fail.
+`DoubtfulMovesTest.aBatchCanBeApprovedThoughAnotherMoveStandsInItsRing` and `soCanOneWhoseFirstMoveIsNowFundedOnlyByItsLast`.

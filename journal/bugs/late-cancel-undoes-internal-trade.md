@@ -14,11 +14,14 @@ No neighbour saw the trade, so it has no legs in suspense. The quarantine stops 
 
 ## Fix
 
-**Open.** The ledger cannot work out the first answer. "It waited, and was cancelled" and "it settled, and the cancel was too late" leave the same backup and the same requests.
-It could ask its operator, as for a [move](refused-move-is-booked-after-rebuild.md). Every cancelled internal trade would then stay open until its desk had been asked, and a careless release would settle it. That was not built.
+The ledger cannot work out the first answer. "It waited, and was cancelled" and "it settled, and the cancel was too late" leave the same backup and the same requests. So it asks its operator.
 
-The desk knows which it was, so the runbook now leaves out a cancel that was answered `settled`. A trade that has been undone can be instructed anew.
+In a quarantine, the cancel of an internal instruction is only recorded. `clear-alarms` puts the instruction on hold anew, so no earlier release counts, however careless. The operator then cancels it again, or releases it if it had settled. With no ruling it ends `cancelled` at its deadline. Legs in suspense end the doubt by themselves.
+
+That covers every internal instruction, since a parent and its child may both be lost. Telling desks to leave such a cancel out was tried first, and is no fix.
+
+**Cost:** an internal instruction that had been cancelled is `held` until that ruling, and its ticket's next use waits as long.
 
 ## Test
 
-`QuarantineTest.aCancelThatCameTooLateForAnInternalTradeDoesNotCancelIt` is expected to fail.
+`DoubtfulCancelsTest` runs both histories. The simulator's operator gives the ruling too. The tester's script releases everything before `clear-alarms`, which must not settle a cancelled trade, so it needs one more release afterwards.

@@ -31,6 +31,7 @@ import org.tidewater.protocol.value.Leg;
 /** The same moves come again after a loss, whichever of them had been refused. */
 class DoubtfulMovesTest extends RebuildFixture {
   private static final AccountPath OTHER = new AccountPath("other");
+  private static final AccountPath THIRD = new AccountPath("third");
   private static final Result IN_DOUBT = new Result.Refused(Refusal.MOVE_IN_DOUBT, Field.NONE);
 
   private final Command.Instruct early = move("early", SHARE, 20);
@@ -169,23 +170,42 @@ class DoubtfulMovesTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "batch-of-mutual-moves-is-stuck", withExceptions = AssertionError.class)
   void aBatchCanBeApprovedThoughAnotherMoveStandsInItsRing() {
-    AccountPath third = new AccountPath("third");
-    List<Command.Instruct> batch =
+    approveInOrder(
         List.of(
             move("out", EURO, 1_400),
-            fromOther("aside", third, 100),
-            fromOther("back", TestNetwork.MAIN, 400));
+            fromOther("aside", THIRD, 100),
+            fromOther("back", TestNetwork.MAIN, 400)));
+
+    assertThat(net.balance("beta", EURO)).isZero();
+  }
+
+  @Test
+  void soCanOneWhoseFirstMoveIsNowFundedOnlyByItsLast() {
+    net.apply("beta", new Command.Open(THIRD));
+    net.apply("beta", move("before", EURO, 400));
+    backUp();
+
+    approveInOrder(
+        List.of(
+            new Command.Instruct(
+                TestNetwork.CLIENT,
+                new Reference("first"),
+                new Order.Move(TestNetwork.MAIN, THIRD, new Leg(EURO, new Amount(1_000))),
+                null),
+            fromOther("last", TestNetwork.MAIN, 400)));
+
+    assertThat(net.holding("beta", THIRD, EURO).balance().units()).isEqualTo(1_000);
+  }
+
+  private void approveInOrder(List<Command.Instruct> batch) {
     rebuild("beta");
-    net.apply("beta", new Command.Open(third));
+    net.apply("beta", new Command.Open(THIRD));
     List<Command> entry = new ArrayList<>(batch);
     entry.addFirst(new Command.InOrder(batch.size(), TestNetwork.CLIENT, null));
     net.withTwin("beta").forEach(ledger -> ledger.applyAll(net.in(0).epochMillis(), entry));
 
     batch.forEach(one -> decideMove("beta", one.reference(), true));
-
-    assertThat(net.balance("beta", EURO)).isZero();
   }
 
   private static Command.Instruct fromOther(String reference, AccountPath to, long cents) {
@@ -213,8 +233,9 @@ class DoubtfulMovesTest extends RebuildFixture {
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
   }
 
-  @Test
-  void noTraderCanApproveIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noTraderCanDecideIt(boolean approves) {
     rebuild("beta");
     net.apply("beta", early);
     String id =
@@ -230,7 +251,7 @@ class DoubtfulMovesTest extends RebuildFixture {
             net.apply(
                 "beta",
                 new Access.FromFile(
-                    new ClientId("colleague"), Rights.TRADER, new Approving.Decide(id, true))))
+                    new ClientId("colleague"), Rights.TRADER, new Approving.Decide(id, approves))))
         .extracting("reason")
         .isEqualTo(Refusal.FORBIDDEN);
   }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -402,34 +401,6 @@ class QuarantineTest extends RebuildFixture {
     goOn("beta");
 
     assertThat(lookUp(sale).standing().cause()).isEqualTo(Standing.Cause.LOOK_ALIKE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "late-cancel-undoes-internal-trade",
-      withExceptions = AssertionError.class)
-  void aCancelThatCameTooLateForAnInternalTradeDoesNotCancelIt() {
-    net.fund("beta", SHARE, 40);
-    backUp();
-    Reference sale =
-        instruct(
-            "sale",
-            new Order.Settle(
-                Side.DELIVER,
-                TestNetwork.split(SHARE, 40),
-                TestNetwork.split(EURO, 400),
-                deadline,
-                Scope.internal(0),
-                0,
-                null));
-    Reference purchase =
-        instruct("purchase", TestNetwork.answer(lookUp(sale).ticket(), Scope.internal(0), 0));
-    send(new Command.Cancel(CLIENT, purchase));
-    Status told = statusOf(purchase);
-
-    loseAndSendAgain("beta");
-
-    assertThat(statusOf(purchase)).isIn(told, Status.HELD);
   }
 
   @Test

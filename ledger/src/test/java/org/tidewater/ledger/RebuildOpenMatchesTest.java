@@ -17,9 +17,11 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
@@ -265,6 +267,53 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     net.release();
     net.pass(10_000);
     assertThat(net.apply(lost, amended)).isEqualTo(first);
+    assertItSettlesOnceReleased(lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alpha, false", "alpha, true", "beta, false", "beta, true"})
+  void oneWhoseTradeHasExpiredSinceMatchesNothingUntilTheOperatorRules(
+      String lost, boolean wasTaken) {
+    String other = otherThan(lost);
+    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
+    if (!wasTaken) {
+      send(other, held(side(other, net.in(30_000), 0, 0)));
+    }
+    Command.Instruct amended =
+        new Command.Instruct(CLIENT, TRADE, side(lost, deadline, 1, 0), net.drawSecret());
+    assertThat(net.apply(lost, amended) instanceof Result.Accepted).isEqualTo(wasTaken);
+    net.pass(40_000);
+    rebuildTogether(List.of(lost));
+    net.pass(10_000);
+    TestNetwork.Handle another = net.instruct(other, side(other, deadline, 0, 0));
+
+    List.of(own, amended, new Control.Hold(CLIENT, TRADE, false))
+        .forEach(request -> net.apply(lost, request));
+    net.restoreTwin(lost);
+    goOn(lost);
+    net.restoreTwin(lost);
+    assertThat(another.now().isUnmatched()).isTrue();
+
+    net.apply(
+        lost,
+        wasTaken ? new Control.Hold(CLIENT, TRADE, false) : new Command.Cancel(CLIENT, TRADE));
+    net.pass(10_000);
+    assertThat(status(lost)).isEqualTo(wasTaken ? Status.SETTLED : Status.CANCELLED);
+  }
+
+  /** A quarantine keeps it waiting, as an overload does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void anAcceptanceThatWaitsForItsTurnKeepsItsAllegement(String lost) {
+    rebuildTogether(List.of(lost));
+    send(otherThan(lost), side(otherThan(lost), deadline, 0, 0));
+    net.pass(10_000);
+    long allegement = net.ledgers.get(lost).allegements(0, 1).getFirst().id();
+    Command.Instruct first = send(lost, side(lost, deadline, 0, allegement));
+    net.restoreTwin(lost);
+
+    assertThat(net.submit(lost, first.order()))
+        .isEqualTo(new Result.Refused(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT));
     assertItSettlesOnceReleased(lost);
   }
 

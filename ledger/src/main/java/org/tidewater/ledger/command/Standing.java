@@ -96,6 +96,10 @@ public record Standing(
     /** It or another settled in books that were lost, and the operator must say which. */
     RIVAL,
     /** It waits for approval, and has a hold of its client's that outlasts that. */
-    APPROVAL_AND_HOLD
+    APPROVAL_AND_HOLD,
+    /** It is internal, and its cancel may have come too late in books that were lost. */
+    CANCEL_IN_DOUBT,
+    /** Its amendment may have been refused in books that were lost. */
+    AMENDMENT_IN_DOUBT
   }
 }

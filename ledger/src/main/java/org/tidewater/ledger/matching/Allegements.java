@@ -1,5 +1,7 @@
 package org.tidewater.ledger.matching;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
@@ -28,12 +30,26 @@ public final class Allegements {
     nearMisses = new NearMisses(fit, listings::alleged, pair -> counterparties.get(pair).name());
   }
 
-  /** What keeps these terms from one of that counterparty's allegements, or null if it has gone. */
-  public @Nullable List<Field> differences(int pair, long allegement, MatchTerms terms) {
+  /**
+   * What keeps these terms from one of that counterparty's allegements, or null if it has gone.
+   *
+   * @param party the one that asks, or that the asker amends; or 0
+   */
+  public @Nullable List<Field> differences(
+      int pair, long allegement, MatchTerms terms, long party) {
     Listing theirs = allegement(pair, allegement);
-    return theirs == null || theirs.isReserved() || listings.isOpen(theirs.acceptor())
+    return theirs == null
+            || theirs.isReserved()
+            || (theirs.acceptor() != party && listings.seeksAMatch(theirs.acceptor()))
         ? null
         : fit.differences(terms, theirs.terms());
+  }
+
+  /** An acceptance may wait long for its turn, and a second one must be refused meanwhile. */
+  public void keepFor(long party, int pair, long allegement, MatchTerms terms) {
+    if (List.of().equals(differences(pair, allegement, terms, party))) {
+      requireNonNull(allegement(pair, allegement)).setAcceptor(party);
+    }
   }
 
   /** Whether an unmatched instruction here may be meant as that allegement's other side. */

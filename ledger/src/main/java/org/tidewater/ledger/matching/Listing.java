@@ -286,7 +286,7 @@ final class Listing extends Row {
     set(ANSWERS, firstWord);
   }
 
-  /** Of an allegement: the party here that last accepted it and sent its own offer, or 0. */
+  /** Of an allegement: the party here that last accepted it, or 0. */
   long acceptor() {
     return get(ANSWERS);
   }

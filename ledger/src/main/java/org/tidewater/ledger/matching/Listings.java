@@ -266,10 +266,10 @@ final class Listings {
         != null;
   }
 
-  boolean isOpen(long party) {
-    return youngest(
-            byParty, digestOfParty(party), one -> one.party() == party && one.state() == State.OPEN)
-        != null;
+  /** Whether it is open, or waits for its turn to be. */
+  boolean seeksAMatch(long party) {
+    Listing own = party == 0 ? null : findOfParty(party);
+    return own != null && (own.state() == State.OPEN || own.state() == State.WAITING);
   }
 
   Listing ofParty(long party) {

@@ -45,12 +45,27 @@ final class MutualMoves {
     return approved.contains(one.digest());
   }
 
-  /** Keeps the approval of a move that is short, if waiting moves lead back to its account. */
+  /**
+   * Keeps the approval of a move that is short, if its funds may depend on that approval: waiting
+   * moves lead back to its account, or it bars the rest of its list while one would pay into it.
+   */
   boolean keepApproval(Proposal one) {
-    if (approved.size() < MOST && movesIn(Stream.of(one)).anyMatch(this::isInARing)) {
+    if (approved.size() < MOST
+        && movesIn(Stream.of(one))
+            .anyMatch(move -> isInARing(move) || (barsAnother(one) && awaitsACredit(move)))) {
       approved.add(one.digest());
     }
     return isApproved(one);
+  }
+
+  private boolean barsAnother(Proposal one) {
+    return !one.equals(proposals.ahead(proposals.endOf(one.place().queue()), context.nowMillis()));
+  }
+
+  private boolean awaitsACredit(Order.Move move) {
+    return movesIn(proposals.waiting("", context.nowMillis()))
+        .anyMatch(
+            one -> one.to().equals(move.from()) && one.leg().asset().equals(move.leg().asset()));
   }
 
   /** Forgets the approval of one that did not fit, if no further approval could bring funds. */

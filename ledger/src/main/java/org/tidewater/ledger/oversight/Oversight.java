@@ -342,13 +342,19 @@ public final class Oversight {
     return mayHaveLostItsAnswer(request, madeMillis) ? IN_DOUBT : AWAITS;
   }
 
-  /** A move in doubt takes an operator, who need be a second person only under four eyes. */
-  private @Nullable Refusal whyUnfitToApprove(Proposal proposal, Sender sender) {
+  /**
+   * A move in doubt takes an operator, who need be a second person only under four eyes. So does
+   * its rejection, since it may have been booked.
+   */
+  private @Nullable Refusal whyUnfit(Approving.Decide word, Proposal proposal, Sender sender) {
     boolean isInDoubt = mayHaveLostItsAnswer(proposal.request(), proposal.madeMillis());
-    if (isInDoubt && sender.rights() != Rights.OPERATOR) {
+    boolean isRepeatedRejection = !word.approves() && proposal.state() != Proposal.State.WAITING;
+    if (isInDoubt && sender.rights() != Rights.OPERATOR && !isRepeatedRejection) {
       return Refusal.FORBIDDEN;
     }
-    return sender.mayBe(proposal.maker()) && (!isInDoubt || proposals.rule().on())
+    return word.approves()
+            && sender.mayBe(proposal.maker())
+            && (!isInDoubt || proposals.rule().on())
         ? Refusal.OWN_PROPOSAL
         : null;
   }
@@ -399,7 +405,7 @@ public final class Oversight {
     if (proposal == null || !proposal.isFor(sender.rights(), sender.subtree())) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     }
-    Refusal unfit = word.approves() ? whyUnfitToApprove(proposal, sender) : null;
+    Refusal unfit = whyUnfit(word, proposal, sender);
     if (unfit != null) {
       return new Result.Refused(unfit, Field.NONE);
     } else if (proposal.state() != Proposal.State.WAITING) {

@@ -129,7 +129,12 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return new HoldState(
         placedBy != null && cause != Cause.APPROVAL && placedBy.covers(sender) ? placedBy : sender,
         revision.next(),
-        cause == Cause.LOOK_ALIKE || cause == Cause.REJECTED ? cause : next);
+        warns() ? cause : next);
+  }
+
+  /** Whether its cause comes before any other. */
+  boolean warns() {
+    return cause == Cause.LOOK_ALIKE || cause == Cause.REJECTED;
   }
 
   void write(ByteWriter out) {

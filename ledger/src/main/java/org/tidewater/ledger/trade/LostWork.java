@@ -200,7 +200,9 @@ public final class LostWork {
 
   /** One by name that has settled could be matched with another. */
   boolean mayMatch(PartyRow row) {
-    return seekLegs(row, false) && !row.quarantine().stops();
+    return seekLegs(row, false)
+        && !row.quarantine().stops()
+        && (!row.isInDoubt() || row.asksToCancel());
   }
 
   /** True once each has an answer. Until then it goes by a hash of which news will come. */
@@ -311,9 +313,22 @@ public final class LostWork {
         rivals.ruleOut(row);
         context.later(() -> offer(hash));
       }
+    } else if (mayHaveComeTooLate(row, sender)) {
+      row.setInDoubt(true);
+      return Result.DONE;
     }
     parties.party(row).cancel(sender);
     return Result.DONE;
+  }
+
+  /**
+   * An internal trade may have settled with no witness left, so a cancel that is sent again does
+   * not show that it had acted. Only the operator's, after the quarantine, does.
+   */
+  private static boolean mayHaveComeTooLate(PartyRow row, Subtree sender) {
+    return row.scope().isInternal()
+        && row.isOpen()
+        && (row.quarantine() == Quarantine.IN_FORCE || (row.isInDoubt() && !sender.isWhole()));
   }
 
   /** Whether a release would let one that has settled try again. */
@@ -371,6 +386,8 @@ public final class LostWork {
     }
     if (context.isInQuarantine()) {
       suspense.moves().note(row.order());
+      // It may have been refused for a match that has expired since, which nobody repeats.
+      row.setInDoubt(row.order().amendment() > 0);
     }
     // One that comes late may have a rival that comes later still.
     if (context.isInQuarantine()

@@ -140,7 +140,8 @@ public final class Naming implements Principals {
         && lostMatchOf(row) != LostMatches.Word.MATCHED
         && matching
                 .allegements()
-                .differences(row.pair(), byName.allegement(), MatchTerms.of(row.order()))
+                .differences(
+                    row.pair(), byName.allegement(), MatchTerms.of(row.order()), row.number())
             == null;
   }
 
@@ -185,13 +186,12 @@ public final class Naming implements Principals {
   }
 
   private void enter(PartyRow row, Order.Settle order, MatchTerms terms, long age) {
-    matching.enter(
-        table.enrol(row),
-        row.pair(),
-        terms,
-        row.isGuessing(),
-        requireNonNull(order.byName()).allegement() != 0,
-        age);
+    long allegement = requireNonNull(order.byName()).allegement();
+    matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing(), allegement != 0, age);
+    // The number that a lost match had may now mean another allegement.
+    if (allegement != 0 && lostMatchOf(row) != LostMatches.Word.MATCHED) {
+      matching.allegements().keepFor(row.number(), row.pair(), allegement, terms);
+    }
     if (context.isInQuarantine() || row.quarantine() != Quarantine.NONE) {
       matching.lostMatches().mayHaveOffered(row.number(), offerOf(row));
     }

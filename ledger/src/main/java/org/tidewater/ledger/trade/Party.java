@@ -418,7 +418,15 @@ final class Party implements Holder.Owner {
     }
     return !change.held() && parties.naming().isRevoked(row)
         ? new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE)
-        : row.hold().change(change, sender, this::setHold);
+        : row.hold().change(change, sender, this::takeHold);
+  }
+
+  /** A release after the quarantine is the operator's word on what was in doubt. */
+  private void takeHold(HoldState next) {
+    if (!next.isHeld() && !row.quarantine().stops()) {
+      row.setInDoubt(false);
+    }
+    setHold(next);
   }
 
   void setHold(HoldState next) {

@@ -67,6 +67,7 @@ final class PartyRow extends NamedRow {
   private static final Field PHASE = LAYOUT.bits(5);
   private static final Field REFUNDS = LAYOUT.bits(2);
   private static final Field TAGGED = LAYOUT.flag();
+  private static final Field IN_DOUBT = LAYOUT.flag();
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field STALLED = LAYOUT.word();
@@ -174,7 +175,7 @@ final class PartyRow extends NamedRow {
   }
 
   boolean isCancelRequested() {
-    return course() == Course.CANCELLING || asksToCancel();
+    return course() == Course.CANCELLING || asksToCancel() || hasCancelInDoubt();
   }
 
   boolean isFinished() {
@@ -263,6 +264,22 @@ final class PartyRow extends NamedRow {
 
   void become(Quarantine state) {
     set(QUARANTINE, state);
+  }
+
+  /**
+   * Whether a request that came for it in a quarantine may have had another answer the first time.
+   * That is the amendment of one by name, or the cancel of an internal one.
+   */
+  boolean isInDoubt() {
+    return is(IN_DOUBT);
+  }
+
+  void setInDoubt(boolean inDoubt) {
+    set(IN_DOUBT, inDoubt);
+  }
+
+  boolean hasCancelInDoubt() {
+    return isInDoubt() && !isByName();
   }
 
   /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
@@ -443,7 +460,7 @@ final class PartyRow extends NamedRow {
   Ending ending(long expiryMillis) {
     boolean paid = isBooked(Direction.OUT);
     boolean received = isBooked(Direction.IN);
-    boolean cancelling = course() == Course.CANCELLING;
+    boolean cancelling = course() == Course.CANCELLING || hasCancelInDoubt();
     Status status;
     if (!paid && !received) {
       status = cancelling ? Status.CANCELLED : Status.EXPIRED;

@@ -95,7 +95,11 @@ final class PartyViews {
   }
 
   private static Wait standingBy(PartyRow row, long nowMillis) {
-    if (row.isHeld()) {
+    if (row.isInDoubt() && !row.hold().warns()) {
+      return new Wait(
+          Status.HELD,
+          row.isByName() ? Standing.Cause.AMENDMENT_IN_DOUBT : Standing.Cause.CANCEL_IN_DOUBT);
+    } else if (row.isHeld()) {
       return new Wait(
           Status.HELD, row.hold().isHeld() ? row.hold().cause() : Standing.Cause.QUARANTINE);
     }

@@ -10,10 +10,10 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.DoubtfulMoves;
 import org.tidewater.protocol.value.HashLock;
@@ -98,8 +98,7 @@ public final class Quarantines {
     boolean isOwed =
         !allocated.isEmpty()
             && !row.isFinished()
-            && row.hold().cause() != Standing.Cause.LOOK_ALIKE
-            && row.hold().cause() != Standing.Cause.REJECTED
+            && !row.hold().warns()
             && lostWork.isLookAlike(row, allocated::contains);
     if (isOwed) {
       row.setHold(row.hold().asLookAlike());
@@ -147,6 +146,24 @@ public final class Quarantines {
         });
   }
 
+  /** Legs or a match end a doubt. Otherwise a new hold sees that no earlier release does. */
+  private void reviewDoubt(PartyRow row) {
+    if (!row.isInDoubt()) {
+      return;
+    }
+    boolean hasEvidence =
+        lostWork.isHalfFound(row)
+            || row.isMatched()
+            || parties.naming().lostMatchOf(row) == LostMatches.Word.MATCHED;
+    if (!hasEvidence) {
+      row.setHold(row.hold().heldBy(Subtree.WHOLE));
+      return;
+    } else if (row.hasCancelInDoubt()) {
+      row.become(PartyRow.Course.CANCELLING);
+    }
+    row.setInDoubt(false);
+  }
+
   private void lift(List<PartyRow> rows) {
     Predicate<Order.Settle> competesWithAMove =
         DoubtfulMoves.competingWith(
@@ -157,6 +174,7 @@ public final class Quarantines {
                 .filter(one -> lifting.protectsMoves() && one.request() instanceof Command.Instruct)
                 .map(one -> ((Command.Instruct) one.request()).order()));
     for (PartyRow row : rows) {
+      reviewDoubt(row);
       if (lostWork.isHalfFound(row) && !row.hold().isHeld()) {
         row.setHold(row.hold().heldBy(Subtree.WHOLE));
       } else if (lostWork.mayBeAnUnmarkedCopy(row, _ -> true)

@@ -204,7 +204,11 @@ public final class Reception implements Clerk {
   @Override
   public void markRejected(ClientId client, Reference reference) {
     PartyRow row = requireNonNull(parties.table().find(client, reference));
-    parties.party(row).setHold(row.hold().rejected());
+    if (row.hasCancelInDoubt()) {
+      parties.party(row).cancelAlone();
+    } else {
+      parties.party(row).setHold(row.hold().rejected());
+    }
   }
 
   @Override

@@ -296,12 +296,17 @@ final class Vetting {
     } else if (word == LostMatches.Word.NOT_HEARD) {
       return refuse(Refusal.ATTEMPT_UNDER_WAY, Field.ALLEGEMENT);
     }
+    PartyRow amended = parties.table().find(request.client(), request.reference());
     List<Field> differences =
         parties
             .naming()
             .matching()
             .allegements()
-            .differences(other.number(), allegement, MatchTerms.of(order));
+            .differences(
+                other.number(),
+                allegement,
+                MatchTerms.of(order),
+                amended == null ? 0 : amended.number());
     if (differences == null
         || (!differences.isEmpty() && !credentials.subtreeOf(request.client()).isWhole())) {
       return refuse(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT);

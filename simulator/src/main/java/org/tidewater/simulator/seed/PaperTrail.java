@@ -32,6 +32,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
@@ -71,6 +72,9 @@ final class PaperTrail {
 
   /** Each was cancelled, and its ticket or its terms were then used again. */
   private final Set<Reference> replaced = new HashSet<>();
+
+  /** Each had settled before its cancel came. */
+  private final Set<Reference> cancelledTooLate = new HashSet<>();
 
   /** For each refused move, how many papers had been sent when it was first answered. */
   private final Map<Reference, Integer> sentBefore = new HashMap<>();
@@ -338,6 +342,8 @@ final class PaperTrail {
               last -> {
                 if (last.status() == Status.CANCELLED) {
                   told.put(first.reference(), Status.CANCELLED);
+                } else if (last.status() == Status.SETTLED) {
+                  cancelledTooLate.add(first.reference());
                 }
                 if (isReplaced && last.status() == Status.CANCELLED) {
                   replaced.add(first.reference());
@@ -426,18 +432,37 @@ final class PaperTrail {
                 paper.ledger(), controls.getOrDefault(now.reference(), List.of()), now, release));
   }
 
-  /** The operator asks the desks which they had replaced, once every leg has been sought. */
+  /**
+   * The operator asks the desks which they had replaced, once every leg has been sought, and what
+   * each cancel that is in doubt was first told.
+   */
   void chooseAmongRivals() {
     simulation.runFor(replaced.isEmpty() ? 0 : SEARCH_MILLIS);
+    simulation.runUntil("every group is whole", simulation.cluster()::isWhole);
     for (RebuildJudge.Paper paper : List.copyOf(papers)) {
-      if (replaced.contains(paper.request().reference())) {
+      ClientId client = paper.request().client();
+      Reference reference = paper.request().reference();
+      if (replaced.contains(reference) || hasCancelInDoubt(paper)) {
         call(
             paper.ledger(),
-            new Command.Cancel(paper.request().client(), paper.request().reference()),
+            cancelledTooLate.contains(reference)
+                ? new Control.Hold(client, reference, false)
+                : new Command.Cancel(client, reference),
             _ -> {});
       }
     }
     simulation.runUntil("every rival is cancelled", this::isAnswered);
+  }
+
+  private boolean hasCancelInDoubt(RebuildJudge.Paper paper) {
+    Instruction now =
+        simulation
+            .cluster()
+            .books(paper.ledger())
+            .lookUp(paper.request().client(), paper.request().reference());
+    return now != null
+        && now.standing() != null
+        && now.standing().cause() == Standing.Cause.CANCEL_IN_DOUBT;
   }
 
   /** It may have been refused as too late, before its legs were handed down. */
