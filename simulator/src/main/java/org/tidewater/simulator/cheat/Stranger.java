@@ -52,7 +52,7 @@ public record Stranger(Simulation simulation, DealSide stake) {
         });
   }
 
-  /** Its bids bear the true buyer's proof, as if that buyer's bank had held a bid back. */
+  /** Half its bids bear the true buyer's proof, as if that buyer's bank had held a bid back. */
   private void borrowProofs(Deal deal, Set<HashLock> hashes) {
     Cluster cluster = simulation.cluster();
     Branch cash = requireNonNull(cluster.layout().config(stake.ledger()).branch(Tree.CASH));
@@ -62,6 +62,7 @@ public record Stranger(Simulation simulation, DealSide stake) {
             message instanceof Message.Lock bid
                     && bid.tag().isPresent()
                     && hashes.contains(bid.hash())
+                    && bid.hash().word0() % 2 == 0
                 ? new Message.Lock(
                     bid.attempt(),
                     bid.terms(),
