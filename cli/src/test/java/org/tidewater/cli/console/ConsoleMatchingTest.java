@@ -144,6 +144,34 @@ class ConsoleMatchingTest extends ConsoleFixture {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE - 2)
+  void aPaymentWithNoDateGoesByThePaymentsCutOff() throws InterruptedException {
+    fund(ALDER, "collector/main");
+    publishCutOffs("00:01", "23:59:59");
+    signIn(ALDER, live.network().profile(ALDER).token());
+    String before = SettlementDay.of(Instant.now()).toString();
+    browser.click("header", "New instruction");
+    browser.fill("#instruct", "action", "Collect", "reference", "undated");
+    browser.fill("#instruct", "currency", "USD", "amount", "5", "cash_account", "collector/main");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "undated");
+
+    assertThat(live.client(ALDER).lookUp("undated").join().instruction())
+        .extracting(InstructionRequest::settlementDate)
+        .isIn(before, SettlementDay.of(Instant.now()).toString());
+    live.client(ALDER).cancel("undated").join();
+    publishCutOffs("23:59:59", "23:59:59");
+  }
+
+  private static void publishCutOffs(String trades, String payments) throws InterruptedException {
+    live.succeed(
+        "calendar --ledger meridian --cut-off %s --payment-cut-off %s".formatted(trades, payments));
+    LiveNetwork.await(
+        "alder has heard",
+        () -> live.client(ALDER).rulebook().calendar().join().calendar().cutOff().equals(trades));
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE - 1)
   void theDepositoryPublishesAndADeskSeesItsFail() throws IOException, InterruptedException {
     String fund = "LU0274208692";

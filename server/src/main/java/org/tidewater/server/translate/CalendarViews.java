@@ -150,6 +150,8 @@ public final class CalendarViews {
             time(hours.payments())),
         rulebook.calendarEdition(),
         FailViews.date(day),
+        FailViews.date(calendar.firstOpenAfter(nowMillis, hours.freeDeliveries())),
+        FailViews.date(calendar.firstOpenAfter(nowMillis, hours.payments())),
         Instant.ofEpochMilli(calendar.opensMillis(day)),
         Instant.ofEpochMilli(calendar.millisAt(day, hours.trades())),
         ledger.config().role() == Role.DEPOSITORY);

@@ -49,7 +49,7 @@ export function offerInstructForm(session) {
     const needsDate = !typed.settlement_date && !typed.deadline && !typed.ticket;
     const reference = typed.reference.trim();
     const resent = doubts.has(reference);
-    if (needsDate && !(resent && days.has(reference))) days.set(reference, (await beforeSending(session.ledger.get('calendar'))).business_day);
+    if (needsDate && !(resent && days.has(reference))) days.set(reference, businessDay(await beforeSending(session.ledger.get('calendar')), ACTIONS[typed.action]));
     const terms = request(needsDate ? { ...typed, settlement_date: days.get(reference) } : typed, await beforeSending(listedDecimals(session.ledger, typed)));
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
     const ours = resent || terms.amendment || reference === drawn || await isUnused(session.ledger, reference);
@@ -73,6 +73,12 @@ export function offerInstructForm(session) {
     }
     open();
   };
+}
+
+/** Trades, free deliveries and payments each have a cut-off. */
+function businessDay(calendar, { securities, cash }) {
+  if (securities && cash) return calendar.business_day;
+  return securities ? calendar.free_business_day : calendar.payment_business_day;
 }
 
 /** Every console gives one allegement the same reference. */
