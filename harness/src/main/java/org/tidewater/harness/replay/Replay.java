@@ -230,12 +230,13 @@ public final class Replay implements PreparedReplay {
       schedule.endAfterTrade();
     }
     while (!resends.isEmpty() && resends.element().atMillis() <= nowMillis) {
-      enqueueAhead(resends.remove().instruction());
+      int again = resends.remove().instruction();
+      stir(again).addAhead(again);
     }
     while (schedule.isDue(nowMillis) && schedule.released() - answers.count() < mostOpen) {
       int instruction = schedule.release();
       if (TradeSide.of(instruction) == TradeSide.SELLER || goesByName(instruction)) {
-        stir(instruction).add(instruction);
+        enqueue(instruction);
       } else {
         buyersWaiting[TradeSide.tradeOf(instruction)] = true;
         releaseBuyer(TradeSide.tradeOf(instruction));
@@ -276,15 +277,15 @@ public final class Replay implements PreparedReplay {
     }
     if (tickets[trade] != null) {
       buyersWaiting[trade] = false;
-      enqueueAhead(TradeSide.BUYER.instruction(trade));
+      enqueue(TradeSide.BUYER.instruction(trade));
     } else if (sellersRefused.get(trade)) {
       buyersWaiting[trade] = false;
       refuse(trade, TradeSide.BUYER, NO_TICKET, trades.get(trade).buyerAtMillis());
     }
   }
 
-  private void enqueueAhead(int instruction) {
-    stir(instruction).addAhead(instruction);
+  private void enqueue(int instruction) {
+    stir(instruction).add(instruction);
   }
 
   private SendQueue stir(int instruction) {

@@ -53,7 +53,7 @@ final class SendQueue {
     (TradeSide.of(instruction) == TradeSide.BUYER ? buyers : sellers).add(instruction);
   }
 
-  /** One that fell due earlier must not wait here, behind a whole burst, until its deadline. */
+  /** A retry has waited its turn once, and must not wait behind the whole burst again. */
   void addAhead(int instruction) {
     overdue.add(instruction);
   }
