@@ -115,7 +115,11 @@ final class Wipe implements Scenario {
 
   private void recover(LocalNetwork network, Consumer<String> out) throws IOException {
     if (withKeeper) {
-      tidewater(network, out, "recover", "--accept-local-loss", "--rebuild");
+      String said = tidewater(network, out, "recover", "--accept-local-loss", "--rebuild");
+      if (!said.contains(ledger + " is rebuilt")) {
+        throw new IOException(
+            ledger + " lost nothing that a neighbour had seen, so no rebuild was tried");
+      }
     } else if (isCashRoot) {
       tidewater(network, out, "recover", "--accept-local-loss");
     } else {
@@ -126,7 +130,8 @@ final class Wipe implements Scenario {
     }
   }
 
-  private void tidewater(LocalNetwork network, Consumer<String> out, String... command)
+  /** Returns what the command printed. */
+  private String tidewater(LocalNetwork network, Consumer<String> out, String... command)
       throws IOException {
     List<String> words = new ArrayList<>(List.of(command));
     words.addAll(List.of("--ledger", ledger.value(), "--dir", network.folder().path().toString()));
@@ -142,6 +147,7 @@ final class Wipe implements Scenario {
       throw new IOException(
           ledger + " did not come back: '" + command[0] + "' exited with " + status);
     }
+    return said.toString();
   }
 
   @Override

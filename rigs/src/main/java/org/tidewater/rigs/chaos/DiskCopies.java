@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.tidewater.cli.local.NodeProcess;
 
 /** Copies of disks, kept to be put back later and to be searched. */
-final class DiskCopies {
+public final class DiskCopies {
   private final Path folder;
   private final Map<String, List<Path>> copies = new ConcurrentHashMap<>();
 
@@ -37,7 +37,8 @@ final class DiskCopies {
     copyTree(copy, process.dataDirectory());
   }
 
-  private static void copyTree(Path from, Path to) throws IOException {
+  /** Nothing may write to {@code from} meanwhile, and {@code to} must not exist. */
+  public static void copyTree(Path from, Path to) throws IOException {
     try (Stream<Path> tree = Files.walk(from)) {
       for (Path file : tree.toList()) {
         Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);

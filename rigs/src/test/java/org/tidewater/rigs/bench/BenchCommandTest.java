@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,18 @@ class BenchCommandTest {
   }
 
   @Test
+  void rebuildsALedgerWhoseKeeperWentBackToo() throws IOException {
+    // The first five are lost, since the wipe comes a third of the way to the last.
+    List<Trade> trades =
+        LongStream.of(1_000, 2_000, 3_000, 4_000, 5_000, 18_000)
+            .mapToObj(atMillis -> sale("at-" + atMillis, atMillis, 180_000))
+            .toList();
+
+    assertThat(bench(trades, trades.size(), "--wipe=alder", "--wipe-keeper"))
+        .contains("alder is rebuilt", "Legs in suspense: 0. Records held: 0.");
+  }
+
+  @Test
   void settlesNoDatedTradeBeforeItsDate() throws IOException {
     assertThat(benchOneLateTrade("--due=8")).contains("Burst:    1 of the 1 that fell due");
     String told = Files.readAllLines(folder.resolve("outcomes.csv")).getLast();
@@ -131,20 +144,26 @@ class BenchCommandTest {
 
   private String benchOneLateTrade(String fault, Trade... doomed) throws IOException {
     Trade late = sale("late", 5_000, 120_000);
+    return bench(Stream.concat(Stream.of(late), Stream.of(doomed)).toList(), 1, fault);
+  }
+
+  private String bench(List<Trade> trades, int funded, String... faults) throws IOException {
+    Trade first = trades.getFirst();
     WorkloadFiles.write(
         new Workload(
             Networks.tiny(),
             List.of(
-                new Holding(late.seller(), late.isin(), 1),
-                new Holding(late.buyer(), late.currency(), 1)),
-            Stream.concat(Stream.of(late), Stream.of(doomed)).toList()),
+                new Holding(first.seller(), first.isin(), funded),
+                new Holding(first.buyer(), first.currency(), funded)),
+            trades),
         folder);
-    String path = folder.toString();
+    Stream<String> command =
+        Stream.of("bench", "--workload=" + folder, "--out=" + folder, "--warm-up=0");
 
-    int exit = run("bench", "--workload", path, "--out", path, fault, "--warm-up", "0");
+    int exit = run(Stream.concat(command, Stream.of(faults)).toArray(String[]::new));
 
     assertThat(exit).as(printed.toString()).isZero();
-    assertThat(printed.toString()).contains("Settled:  1 of " + (1 + doomed.length) + " trades");
+    assertThat(printed.toString()).contains("Settled:  " + funded + " of " + trades.size() + " trades");
     return printed.toString();
   }
 
