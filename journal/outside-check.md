@@ -195,6 +195,17 @@ Small batches are synced on the loop, so these networks hardly try the sync besi
 
 One machine's timeline had its heading twice, since two replicas had both found it empty, and the checker stopped there. We deleted that line and judged the record again.
 
+## Runs of 0.5.0
+
+The first run on this release's code showed that two checks were wrong.
+
+- **A ledger's name on its card.** A card that is printed with `--name` now gives that too, so every counterparty's disk held a name that was forbidden. The scan now tells a name within that alias from one elsewhere, and only the first is allowed, and only at a counterparty.
+- **A statement of a span that was then lost.** A custodian gave a provisional statement 3 s before it lost its machines. Its rebuild dated those settlements at the span's end, as the manual says, so the last statement disagreed. Such a statement must now equal an unbroken stretch of the rebuilt postings, in all but their times and sequence numbers. If its period was already over when it was asked for, nothing shows where that stretch should end.
+
+| Commit | Run; load average | Result |
+|---|---|---|
+| `a45120b9` | Three, with power cuts and wrong clocks, at half the rate on six shared cores, seed 317361242; 50 to 70 | 65 of 79 passed. Two failures were those above. **The other twelve were of time:** 34 outcomes were heard late, 26 of 674 funded trades by name expired, the failovers took 7.9 s, and a new JVM took 45 s to answer. Six look-ups as they stood failed at an uncovered fund. The relays stalled 51 times. No trade had one leg, and no write was lost |
+
 ## Runs of 0.4.0
 
 Each is a single run with keepers, at ordinary priority, on eight cores that builds and tests shared.

@@ -11,6 +11,8 @@ from .network import MARKER, Network, card, marker
 FILE = "scans.jsonl"
 _BLOCK = 1 << 24
 _PAGE, _CONTENT = 4096, 4076
+_ALIAS = "institution:[0-9a-f]{64}:"
+"""What comes before a ledger's name on its card."""
 
 
 @dataclass
@@ -29,8 +31,13 @@ def telltales(network: Network) -> re.Pattern[str]:
     return re.compile("|".join([MARKER.pattern, *map(re.escape, network.ledgers)]))
 
 
+def on_its_card(ledger: str) -> str:
+    return f"{ledger} on its card"
+
+
 def scan(network: Network, process: Path, pid: int) -> Scan:
     pattern, found, size = telltales(network), set(), 0
+    carded = re.compile(f"{_ALIAS}({'|'.join(map(re.escape, network.ledgers))})")
     for path in process.rglob("*"):
         try:
             content = path.read_bytes()
@@ -38,7 +45,8 @@ def scan(network: Network, process: Path, pid: int) -> Scan:
             continue
         size += len(content)
         text = _without_trailers(path, content).rstrip(b"\0").decode("latin-1")
-        found.update(pattern.findall(text))
+        found.update(map(on_its_card, carded.findall(text)))
+        found.update(pattern.findall(carded.sub(" ", text)))
         if path.suffix == ".log":  # A log may not hold even its own ledger's markers.
             found.update(f"{mark} in a log" for mark in MARKER.findall(text))
     return Scan(process.name.rpartition("-")[0], process.stem, size, sorted(found), _in_memory(network, pid))

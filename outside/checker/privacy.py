@@ -4,7 +4,7 @@ import json
 import re
 
 from ..network import Network, keeper_of, marker
-from ..scan import telltales
+from ..scan import on_its_card, telltales
 from .evidence import Cases, Evidence
 
 _DESK = re.compile(r"mk[0-9a-f]{10}-(?:growth|income)")
@@ -22,7 +22,8 @@ def files_keep_secrets(evidence: Evidence) -> Cases:
             found = set(scans[process].found) if process in scans else set()
             # Its own names must be there, or the scan could not have seen anybody else's.
             missing = {ledger, *([marker(ledger)] if ledger in network.institutions else [])} - found
-            leaked = found - _allowed(network, ledger)
+            carded = {on_its_card(name) for name in (ledger, *network.counterparties(ledger))}
+            leaked = found - _allowed(network, ledger) - carded
             yield f"{process} holds {sorted(leaked)} and lacks {sorted(missing)}" if leaked or missing else None
         if keeper := scans.get(keeper_of(ledger)):
             sealed = {ledger} <= set(keeper.found) <= {ledger, *network.neighbours(ledger)}

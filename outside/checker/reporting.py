@@ -1,12 +1,19 @@
 """Events and statements: complete, in order, and the same wherever they are read."""
 
 import bisect
+import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import replace
 
 from ..network import units, within
-from ..record import Json, from_rfc3339
+from ..record import Call, Json, from_rfc3339
+from ..timeline import REBUILT
+from .books import Posting
 from .evidence import Cases, Evidence
 from .history import Key, outcomes
+
+_ANY = object()
 
 
 def streams_have_no_gaps(evidence: Evidence) -> Cases:
@@ -52,23 +59,46 @@ def statements_stand(evidence: Evidence) -> Cases:
     }
     for call in evidence.answered("statement"):
         if call.purpose == "statement" and call.ledger in times:
-            start, end = (
-                bisect.bisect_left(times[call.ledger], from_rfc3339(call.query[edge])) for edge in ("from", "to")
-            )
-            group, asset = call.query.get("account", call.client), call.query["asset"]
-            earlier, period = (
-                [p for p in part if p.cell[1] == asset and within(p.cell[0], group)]
-                for part in (evidence.postings[call.ledger][:start], evidence.postings[call.ledger][start:end])
-            )
-            shown, provisional = call.reply["movements"], call.reply["heading"]["provisional"]
-            same = len(shown) <= len(period) and all(m.items() <= p.movement.items() for m, p in zip(shown, period))
-            complete = all(provisional and posting.told > call.sent for posting in period[len(shown) :])
-            opening = sum(units(row["balance"]) for row in call.reply["opening"])
-            opens = opening == sum(p.amount for p in earlier) or (
-                provisional and not shown and earlier[-1].told > call.sent
-            )
-            yield (
-                None
-                if same and complete and opens
-                else f"{call}: same {same}, complete {complete}, opening right {opens}"
-            )
+            faults = [_fault(call, *parts) for parts in _periods(evidence, call, times[call.ledger])]
+            yield faults[0] if all(faults) else None
+
+
+def _periods(evidence: Evidence, call: Call, times: list[float]) -> Iterator[tuple[list[Posting], list[Posting]]]:
+    """The postings before the period and in it. A rebuild keeps the order of those that were lost, but not their
+    times, so a provisional statement that was given of the lost span may begin at any of them."""
+    postings, group = evidence.postings[call.ledger], call.query.get("account", call.client)
+    since, until = (from_rfc3339(call.query[edge]) for edge in ("from", "to"))
+    start, end = bisect.bisect_left(times, since), bisect.bisect_left(times, until)
+
+    def own(first: int, last: int) -> list[Posting]:
+        return [p for p in postings[first:last] if p.cell[1] == call.query["asset"] and within(p.cell[0], group)]
+
+    yield own(0, start), own(start, end)
+    for step in evidence.did(REBUILT):
+        kept = bisect.bisect_left(times, step.start)
+        if step.ledger == call.ledger and call.sent < step.start and kept <= end and _is_provisional(call):
+            lost = [_undated(p, until < call.sent) for p in own(kept, bisect.bisect_left(times, step.end))]
+            for cut in range(len(lost) + 1 if start == kept else 1):
+                yield own(0, start) + lost[:cut], own(start, kept) + lost[cut:]
+
+
+def _undated(posting: Posting, may_follow_the_period: bool) -> Posting:
+    movement = posting.movement | dict.fromkeys(("time", "sequence"), _ANY)
+    return replace(posting, movement=movement, told=math.inf if may_follow_the_period else posting.told)
+
+
+def _is_provisional(call: Call) -> bool:
+    return bool(call.reply["heading"]["provisional"])
+
+
+def _fault(call: Call, earlier: list[Posting], period: list[Posting]) -> str | None:
+    shown, provisional = call.reply["movements"], _is_provisional(call)
+    same = len(shown) <= len(period) and all(
+        key in posting.movement and posting.movement[key] in (value, _ANY)
+        for movement, posting in zip(shown, period)
+        for key, value in movement.items()
+    )
+    complete = all(provisional and posting.told > call.sent for posting in period[len(shown) :])
+    opening = sum(units(row["balance"]) for row in call.reply["opening"])
+    opens = opening == sum(p.amount for p in earlier) or (provisional and not shown and earlier[-1].told > call.sent)
+    return None if same and complete and opens else f"{call}: same {same}, complete {complete}, opening right {opens}"

@@ -19,7 +19,7 @@ from ..checker.evidence import Check, Evidence
 from ..checker.history import Instruction, outcomes
 from ..network import keeper_of, marker
 from ..record import Call, Json, to_rfc3339
-from ..scan import Scan
+from ..scan import Scan, on_its_card
 from ..timeline import Step
 
 Doctor = Callable[[Evidence], None]
@@ -210,6 +210,11 @@ def a_custodian_stores_an_account(record: Evidence) -> None:
 @caught_by(privacy.files_keep_secrets)
 def a_file_holds_a_marker_that_is_nobodys(record: Evidence) -> None:
     record.scans[0].found.append(marker("nobody"))
+
+
+@caught_by(privacy.files_keep_secrets)
+def a_custodian_stores_its_clients_card(record: Evidence) -> None:
+    next(scan for scan in record.scans if scan.ledger == "heron-custody").found.append(on_its_card("birch-asset"))
 
 
 @caught_by(privacy.memory_keeps_secrets)

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
@@ -14,11 +15,12 @@ from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.outages import Outages
 from ..checker.report import CHECKS, LOSS_CHECKS, verdict
+from ..checker.reporting import statements_stand
 from ..network import marker
-from ..record import Call, to_rfc3339
+from ..record import Call, Json, from_rfc3339, to_rfc3339
 from ..rig.power import Supply, build_library
-from ..scan import Scan, scan
-from ..timeline import Step
+from ..scan import Scan, on_its_card, scan
+from ..timeline import REBUILT, Step
 from . import doctoring, doctoring_disasters, doctoring_named, doctoring_staged
 
 SAMPLE = Evidence.read(Path(__file__).parent / "sample")
@@ -148,6 +150,37 @@ class PeriodTest(unittest.TestCase):
         return verdict(list(sound_requests_are_served(Evidence(SAMPLE.network, [call], [], [step], []))))
 
 
+class LostSpanTest(unittest.TestCase):
+    def test_a_statement_from_before_a_rebuild_need_not_have_the_new_times(self) -> None:
+        self.assertEqual("pass", self._verdict(lambda _: None))
+
+    def test_all_else_in_it_must_agree(self) -> None:
+        for name, doctor in {
+            "a movement is missing": lambda reply: reply["movements"].pop(0),
+            "an amount differs": lambda reply: reply["movements"][0].update(amount="1"),
+            "the opening differs": lambda reply: reply["opening"][0].update(balance="1"),
+            "it was final": lambda reply: reply["heading"].update(provisional=False),
+        }.items():
+            with self.subTest(name):
+                self.assertEqual("FAIL", self._verdict(doctor))
+
+    def _verdict(self, doctor: Callable[[Json], object]) -> str:
+        record = pickle.loads(pickle.dumps(SAMPLE))
+        given = next(
+            call
+            for call in record.answered("statement")
+            if call.purpose == "statement" and len(call.reply["movements"]) > 1 and call.reply["heading"]["provisional"]
+        )
+        lost_from, rebuilt = from_rfc3339(given.query["from"]) - 2, given.done + 10
+        for movement in (posting.movement for posting in record.postings[given.ledger]):
+            if lost_from < from_rfc3339(movement["time"]) < rebuilt:
+                movement["time"] = to_rfc3339(rebuilt)
+        doctor(given.reply)
+        calls = [call for call in record.calls if call.purpose != "statement" or call is given]
+        step = Step(given.done + 1, rebuilt + 1, REBUILT, given.ledger, [0, 1, 2])
+        return verdict(list(statements_stand(Evidence(record.network, calls, record.events, [step], []))))
+
+
 class TimelineTest(unittest.TestCase):
     def test_a_second_heading_is_no_step(self) -> None:
         with tempfile.TemporaryDirectory() as name:
@@ -185,6 +218,11 @@ class ScanTest(unittest.TestCase):
             with self.subTest(cut), tempfile.TemporaryDirectory() as folder:
                 Path(folder, "wal-01").write_bytes(name[:cut].rjust(4076, b"\0") + trailer + name[cut:])
                 self.assertEqual([name.decode()], self._scan(Path(folder)).found)
+
+    def test_tells_a_name_on_its_card_from_one_elsewhere(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "snapshot").write_text(f"institution:{'0' * 64}:larch-fund\0birch-asset")
+            self.assertEqual(["birch-asset", on_its_card("larch-fund")], self._scan(Path(folder)).found)
 
     def test_tells_a_log_from_a_disk(self) -> None:
         with tempfile.TemporaryDirectory() as folder:

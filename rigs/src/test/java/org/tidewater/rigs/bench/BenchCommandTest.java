@@ -163,7 +163,8 @@ class BenchCommandTest {
     int exit = run(Stream.concat(command, Stream.of(faults)).toArray(String[]::new));
 
     assertThat(exit).as(printed.toString()).isZero();
-    assertThat(printed.toString()).contains("Settled:  " + funded + " of " + trades.size() + " trades");
+    assertThat(printed.toString())
+        .contains("Settled:  " + funded + " of " + trades.size() + " trades");
     return printed.toString();
   }
 
