@@ -153,6 +153,7 @@ final class Parts {
                 context.seals().ticketMarks(),
                 suspense.section(),
                 reception.mutualMoves(),
+                context.aftermath().newRules().section(),
                 reception.lostWork().quarantines().section()),
             rebuild.sections())
         .flatMap(List::stream)

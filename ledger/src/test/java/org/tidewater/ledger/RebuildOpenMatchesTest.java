@@ -17,6 +17,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
@@ -365,7 +366,13 @@ class RebuildOpenMatchesTest extends RebuildFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"settled, in the backup", "settled, sent again", "open, in the backup"})
+  @ValueSource(
+      strings = {
+        "settled, in the backup",
+        "settled, sent again",
+        "open, in the backup",
+        "open, sent again"
+      })
   void onlyATradeThatMissedItsCutOffIsAFail(String story) {
     SettlementDate today = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS);
     Deadline none = today.nominalDeadline();
@@ -397,7 +404,8 @@ class RebuildOpenMatchesTest extends RebuildFixture {
                 .postings()
                 .actions(0, Long.MAX_VALUE)
                 .filter(acted -> Fail.isIn(acted.action())))
-        .hasSize(story.startsWith("open") ? 1 : 0);
+        .hasSize(story.startsWith("open") ? 1 : 0)
+        .allMatch(acted -> Fail.of(acted.action()).cause() == FailCause.LOST_WORK);
   }
 
   private void assertItSettlesOnceReleased(String lost) {

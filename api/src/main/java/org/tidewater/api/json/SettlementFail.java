@@ -30,7 +30,8 @@ public record SettlementFail(
     OWN_SECURITIES,
     OWN_CASH,
     HOLD,
-    LATE_INSTRUCTION
+    LATE_INSTRUCTION,
+    LOST_WORK
   }
 
   /** In the order in which they were recorded. */

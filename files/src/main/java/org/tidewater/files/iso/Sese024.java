@@ -188,7 +188,7 @@ public final class Sese024 {
     return switch (cause) {
       case OWN_SECURITIES -> "LACK";
       case OWN_CASH -> "MONY";
-      case OTHER_SIDE, UNMATCHED, HOLD, LATE_INSTRUCTION -> "CYCL";
+      case OTHER_SIDE, UNMATCHED, HOLD, LATE_INSTRUCTION, LOST_WORK -> "CYCL";
     };
   }
 

@@ -12,9 +12,11 @@ public enum FailCause {
   OWN_CASH,
   HOLD,
   /** It was instructed after that cut-off. */
-  LATE_INSTRUCTION;
+  LATE_INSTRUCTION,
+  /** The ledger has lost work, and with it how the instruction stood at that cut-off. */
+  LOST_WORK;
 
   public boolean isOwn() {
-    return this != OTHER_SIDE && this != UNMATCHED;
+    return this != OTHER_SIDE && this != UNMATCHED && this != LOST_WORK;
   }
 }

@@ -99,7 +99,7 @@ public record Standing(
     APPROVAL_AND_HOLD,
     /** It is internal, and its cancel may have come too late in books that were lost. */
     CANCEL_IN_DOUBT,
-    /** Its amendment may have been refused in books that were lost. */
-    AMENDMENT_IN_DOUBT
+    /** It, or its amendment, may have been refused in books that were lost. */
+    REFUSAL_IN_DOUBT
   }
 }

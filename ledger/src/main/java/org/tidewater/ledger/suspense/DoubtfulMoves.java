@@ -82,6 +82,10 @@ public final class DoubtfulMoves {
     if (answer instanceof Result.Refused refused) {
       return refused.reason() == Refusal.INSUFFICIENT_BALANCE
           || refused.reason() == Refusal.UNKNOWN_ACCOUNT;
+    } else if (answer instanceof Result.Done
+        && !(order instanceof Order.Settle)
+        && context.aftermath().newRules().mayHaveRefused(order)) {
+      return true;
     }
     Split debit = debitOf(order);
     if (debit == null || !(answer instanceof Result.Done)) {

@@ -286,7 +286,7 @@ final class Days {
       row.noteFail(day, earlier.lastCause());
       return;
     }
-    row.noteFail(day, cameLater ? FailCause.LATE_INSTRUCTION : causeOf(row));
+    row.noteFail(day, causeOf(row, cameLater));
     journal.record(lastFailOf(row).toAction());
   }
 
@@ -321,8 +321,12 @@ final class Days {
         Subtree.around(order));
   }
 
-  private FailCause causeOf(PartyRow row) {
-    if (!row.isMatched()) {
+  private FailCause causeOf(PartyRow row, boolean cameLater) {
+    if (row.quarantine().stops()) {
+      return FailCause.LOST_WORK;
+    } else if (cameLater) {
+      return FailCause.LATE_INSTRUCTION;
+    } else if (!row.isMatched()) {
       return FailCause.UNMATCHED;
     } else if (row.isHeld()) {
       return FailCause.HOLD;

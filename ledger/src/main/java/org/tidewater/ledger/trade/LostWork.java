@@ -314,7 +314,7 @@ public final class LostWork {
         context.later(() -> offer(hash));
       }
     } else if (mayHaveComeTooLate(row, sender)) {
-      row.setInDoubt(true);
+      row.setDoubts(row.mayHaveBeenRefused(), true);
       return Result.DONE;
     }
     parties.party(row).cancel(sender);
@@ -328,7 +328,8 @@ public final class LostWork {
   private static boolean mayHaveComeTooLate(PartyRow row, Subtree sender) {
     return row.scope().isInternal()
         && row.isOpen()
-        && (row.quarantine() == Quarantine.IN_FORCE || (row.isInDoubt() && !sender.isWhole()));
+        && (row.quarantine() == Quarantine.IN_FORCE
+            || (row.hasCancelInDoubt() && !sender.isWhole()));
   }
 
   /** Whether a release would let one that has settled try again. */
@@ -386,8 +387,10 @@ public final class LostWork {
     }
     if (context.isInQuarantine()) {
       suspense.moves().note(row.order());
-      // It may have been refused for a match that has expired since, which nobody repeats.
-      row.setInDoubt(row.order().amendment() > 0);
+      // An amendment may have met a match that has expired since, which nobody repeats.
+      row.setDoubts(
+          row.order().amendment() > 0 || context.aftermath().newRules().mayHaveRefused(row.order()),
+          false);
     }
     // One that comes late may have a rival that comes later still.
     if (context.isInQuarantine()

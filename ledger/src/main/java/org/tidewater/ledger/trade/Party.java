@@ -424,7 +424,7 @@ final class Party implements Holder.Owner {
   /** A release after the quarantine is the operator's word on what was in doubt. */
   private void takeHold(HoldState next) {
     if (!next.isHeld() && !row.quarantine().stops()) {
-      row.setInDoubt(false);
+      row.setDoubts(false, false);
     }
     setHold(next);
   }

@@ -32,7 +32,9 @@ final class PartyCodec {
 
   private static final int DECOY = 0x40;
   private static final int TAGGED = 0x20;
-  private static final int IN_DOUBT = 0x10;
+  private static final int REFUSAL_IN_DOUBT = 0x10;
+  private static final int CANCEL_IN_DOUBT = 0x08;
+  private static final int QUARANTINE = 0x06;
 
   private PartyCodec() {}
 
@@ -59,7 +61,8 @@ final class PartyCodec {
     out.writeByte(
         (row.isDecoy() ? DECOY : 0)
             | (row.isTagged() ? TAGGED : 0)
-            | (row.isInDoubt() ? IN_DOUBT : 0)
+            | (row.mayHaveBeenRefused() ? REFUSAL_IN_DOUBT : 0)
+            | (row.hasCancelInDoubt() ? CANCEL_IN_DOUBT : 0)
             | (row.quarantine().ordinal() << 1)
             | (row.isShadowed() ? 1 : 0));
     row.timeline(ladder.expiryMillis(row.deadline())).write(out.writeByte(row.priority()));
@@ -105,8 +108,8 @@ final class PartyCodec {
     row.setShadowed((stops & 1) == 1);
     row.setDecoy((stops & DECOY) != 0);
     row.setTagged((stops & TAGGED) != 0);
-    row.setInDoubt((stops & IN_DOUBT) != 0);
-    row.become(Quarantine.values()[(stops & ~(DECOY | TAGGED | IN_DOUBT)) >> 1]);
+    row.setDoubts((stops & REFUSAL_IN_DOUBT) != 0, (stops & CANCEL_IN_DOUBT) != 0);
+    row.become(Quarantine.values()[(stops & QUARANTINE) >> 1]);
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));

@@ -67,7 +67,8 @@ final class PartyRow extends NamedRow {
   private static final Field PHASE = LAYOUT.bits(5);
   private static final Field REFUNDS = LAYOUT.bits(2);
   private static final Field TAGGED = LAYOUT.flag();
-  private static final Field IN_DOUBT = LAYOUT.flag();
+  private static final Field REFUSAL_IN_DOUBT = LAYOUT.flag();
+  private static final Field CANCEL_IN_DOUBT = LAYOUT.flag();
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field STALLED = LAYOUT.word();
@@ -266,20 +267,22 @@ final class PartyRow extends NamedRow {
     set(QUARANTINE, state);
   }
 
-  /**
-   * Whether a request that came for it in a quarantine may have had another answer the first time.
-   * That is the amendment of one by name, or the cancel of an internal one.
-   */
+  /** Whether a request that came for it in a quarantine may have had another answer at first. */
   boolean isInDoubt() {
-    return is(IN_DOUBT);
+    return mayHaveBeenRefused() || hasCancelInDoubt();
   }
 
-  void setInDoubt(boolean inDoubt) {
-    set(IN_DOUBT, inDoubt);
+  boolean mayHaveBeenRefused() {
+    return is(REFUSAL_IN_DOUBT);
   }
 
   boolean hasCancelInDoubt() {
-    return isInDoubt() && !isByName();
+    return is(CANCEL_IN_DOUBT);
+  }
+
+  void setDoubts(boolean ofRefusal, boolean ofCancel) {
+    set(REFUSAL_IN_DOUBT, ofRefusal);
+    set(CANCEL_IN_DOUBT, ofCancel);
   }
 
   /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */

@@ -98,7 +98,9 @@ final class PartyViews {
     if (row.isInDoubt() && !row.hold().warns()) {
       return new Wait(
           Status.HELD,
-          row.isByName() ? Standing.Cause.AMENDMENT_IN_DOUBT : Standing.Cause.CANCEL_IN_DOUBT);
+          row.hasCancelInDoubt()
+              ? Standing.Cause.CANCEL_IN_DOUBT
+              : Standing.Cause.REFUSAL_IN_DOUBT);
     } else if (row.isHeld()) {
       return new Wait(
           Status.HELD, row.hold().isHeld() ? row.hold().cause() : Standing.Cause.QUARANTINE);

@@ -82,6 +82,7 @@ public final class Quarantines {
     }
     if (wasInQuarantine && !context.isInQuarantine()) {
       moves.endQuarantine();
+      context.aftermath().newRules().clear();
     }
     return result;
   }
@@ -161,7 +162,7 @@ public final class Quarantines {
     } else if (row.hasCancelInDoubt()) {
       row.become(PartyRow.Course.CANCELLING);
     }
-    row.setInDoubt(false);
+    row.setDoubts(false, false);
   }
 
   private void lift(List<PartyRow> rows) {

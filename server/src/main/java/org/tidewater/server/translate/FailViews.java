@@ -58,6 +58,7 @@ public final class FailViews {
           case OWN_CASH -> "for lack of your cash";
           case HOLD -> "on your hold";
           case LATE_INSTRUCTION -> "before you had instructed it";
+          case LOST_WORK -> "for a reason that was lost with this ledger's work";
         };
     return " It failed on %s, %s, and is tried each business day until %s."
         .formatted(date(schedule.failedDay()), why, date(schedule.lastDay()));
