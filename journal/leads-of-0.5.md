@@ -16,10 +16,7 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 | Commands | `certificate revoke --superseded` and `upgrade --cancel` overlook a silent replica |
 | Upgrades | Seen once: `upgrade` hung for over 200 s at a ledger with a keeper's folder and no `kept-by.json` |
 | Matching | Seen: a near miss can read "deadline is not given here and not given there" |
-| Rebuilds | A move that awaits approval in a day-old backup may lapse for good, though it had been booked |
 | Rebuilds | A restore may undo a raised `postings_days`, or bring back a card's removed alias |
-| Rebuilds | The test for a possible copy may miss a trade with only its cash leg in suspense |
-| Rebuilds | If no child is ahead, the lost span that is named may still be too short |
 | Tests | Seen once each at three times the machine's load: `admit` got no answer in 10 s in `MembershipTest`, and `ConsoleControlsTest` saw no notice after a hold. There the attempt may have lapsed while its seller was paused |
 | Simulator | Seed 236 failed once at `ab23c5a4` with no bug planted, at three times the machine's load, and its reason was not kept. It passed twice afterwards, in 15 and 27 s. It may have met the limit of 120 s |
 | Reads | Seen on a busy machine: twelve requests failed after 5.5 to 6 s, where 4 s is promised. By the code, a read that is proved fresh at the last moment may then wait 1 s for its turn and 250 ms to be confirmed. That does not explain all of it |

@@ -98,6 +98,7 @@ final class Applier {
   private void recover(Command.Recovering finding, long timeMillis) {
     boolean wasConfirming = parts.recovery.stage() == Recovery.Stage.CONFIRMING;
     boolean awaited = parts.recovery.awaitsParent();
+    long wentBackToMillis = parts.recovery.wentBackToMillis();
     if (finding instanceof Rebuilding step) {
       parts.rebuild.apply(step);
     } else {
@@ -105,8 +106,9 @@ final class Applier {
       parts.rebuild.concludeIfDue();
     }
     if (wasConfirming && parts.recovery.isServing()) {
-      parts.journal.noteLoss();
-      parts.precautions.outdateReleases(Math.max(timeMillis, parts.recovery.restoredMillis()));
+      parts.journal.noteLoss(wentBackToMillis);
+      parts.precautions.resume(
+          wentBackToMillis, Math.max(timeMillis, parts.recovery.restoredMillis()));
     }
     if (awaited && !parts.recovery.awaitsParent()) {
       parts.reception.lostWork().endWhatWaited();

@@ -58,7 +58,7 @@ record PartsInRebuild(Parts parts) implements Workings {
   public void startAfresh(long lostFromMillis, long timeMillis) {
     parts.journal.noteLoss(lostFromMillis, timeMillis);
     parts.precautions.take();
-    parts.precautions.outdateReleases(timeMillis);
+    parts.precautions.resume(lostFromMillis, timeMillis);
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
     parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));

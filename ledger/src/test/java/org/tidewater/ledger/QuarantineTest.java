@@ -471,6 +471,30 @@ class QuarantineTest extends RebuildFixture {
   }
 
   @Test
+  void aSaleIsHeldAsACopyThoughOnlyItsCashHasBeenFound() {
+    net.fund("beta", SHARE, 100);
+    net.fund("alpha", EURO, 400);
+    backUp();
+    CommonId id = new CommonId("exec-1");
+    Order.Settle first = order(Side.DELIVER, MAIN, deadline).named(namesOf("alpha", id));
+    net.instruct("alpha", order(Side.RECEIVE, MAIN, deadline).named(namesOf("beta", id)));
+    Reference sale = instruct("one", first);
+    assertThat(statusOf(sale)).isEqualTo(Status.SETTLED);
+    lies.put("cust2", _ -> List.of());
+    rebuild("beta");
+
+    send(request(sale, order(Side.DELIVER, MAIN, net.in(300_000)).named(first.names())));
+    send(new Control.Hold(CLIENT, sale, false));
+    goOn("beta");
+
+    assertThat(lookUp(sale).standing().cause()).isEqualTo(Standing.Cause.LOOK_ALIKE);
+  }
+
+  private static PartyNames namesOf(String counterparty, CommonId id) {
+    return new PartyNames(null, new PartyName(counterparty), new ByName(id, 0, 0, 0));
+  }
+
+  @Test
   void aGuessThatComesAgainWithALaterDeadlineIsHeldAsACopy() {
     CommonId id = new CommonId("exec-1");
     net.instruct("alpha", byName(Side.DELIVER, MAIN, id));

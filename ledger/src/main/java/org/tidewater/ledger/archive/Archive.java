@@ -142,6 +142,11 @@ public final class Archive {
     return client.lastRefusal;
   }
 
+  /** Whether only books from before the latest loss can have given out this refusal's number. */
+  public boolean isFromBeforeALoss(long number) {
+    return number <= events.base();
+  }
+
   public long lastRefusal(ClientId id) {
     Client client = clients.known(id);
     return client == null ? 0 : client.lastRefusal;

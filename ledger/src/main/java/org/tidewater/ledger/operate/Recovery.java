@@ -81,6 +81,9 @@ public final class Recovery {
   private Stage stage = Stage.SERVING;
   private long restoredMillis;
 
+  /** The books' time when they began to wait for a parent, until they serve unhindered; or 0. */
+  private long unprovedMillis;
+
   public Recovery(
       Context context, Links links, Children children, Roster roster, Runnable onConfirmed) {
     this.roster = roster;
@@ -106,6 +109,11 @@ public final class Recovery {
   /** When it was last restored, by its leader's clock. The log's time stands still meanwhile. */
   public long restoredMillis() {
     return restoredMillis;
+  }
+
+  /** Where a loss that is found now began. Time passes while books wait for a parent. */
+  public long wentBackToMillis() {
+    return unprovedMillis == 0 ? context.nowMillis() : unprovedMillis;
   }
 
   public boolean isServing() {
@@ -300,6 +308,7 @@ public final class Recovery {
       case Command.Unheard(LedgerName neighbour) -> {
         if (isServing() && context.config().trusts(neighbour)) {
           unheard.putIfAbsent(neighbour, links.get(neighbour).sent());
+          unprovedMillis = wentBackToMillis();
         }
       }
       case Command.Compared comparison -> note(comparison);
@@ -312,7 +321,12 @@ public final class Recovery {
         }
       }
     }
+    followParents();
+  }
+
+  private void followParents() {
     context.setAwaitingParent(awaitsParent());
+    unprovedMillis = isServing() && !awaitsParent() ? 0 : unprovedMillis;
   }
 
   private void note(Command.Compared comparison) {
@@ -396,6 +410,7 @@ public final class Recovery {
   public void endRebuild() {
     stage = Stage.SERVING;
     excused.clear();
+    unprovedMillis = 0;
     context.noteLoss(/* isRebuilt= */ true);
   }
 
@@ -408,7 +423,7 @@ public final class Recovery {
   public void forgetComparison(LedgerName neighbour) {
     compared.remove(neighbour);
     unheard.remove(neighbour);
-    context.setAwaitingParent(awaitsParent());
+    followParents();
   }
 
   private record Stored(
@@ -419,7 +434,8 @@ public final class Recovery {
       List<LedgerName> unwitnessed,
       List<LedgerName> disputed,
       List<Newcomer> forgotten,
-      long restoredMillis) {}
+      long restoredMillis,
+      long unprovedMillis) {}
 
   public List<Section> sections() {
     return List.of(
@@ -436,7 +452,8 @@ public final class Recovery {
         List.copyOf(unwitnessed),
         List.copyOf(disputed),
         List.copyOf(forgotten),
-        restoredMillis);
+        restoredMillis,
+        unprovedMillis);
   }
 
   private void restore(Stored stored) {
@@ -448,6 +465,7 @@ public final class Recovery {
     disputed.addAll(stored.disputed());
     forgotten = stored.forgotten();
     restoredMillis = stored.restoredMillis();
+    unprovedMillis = stored.unprovedMillis();
     context.setAwaitingParent(awaitsParent());
   }
 }

@@ -169,6 +169,16 @@ public final class Oversight {
     }
   }
 
+  /** A move that waited when a lost span began may have been booked since, so it gets a new day. */
+  public void prolongMoves(long lostFromMillis, long timeMillis) {
+    proposals
+        .waiting("", lostFromMillis)
+        .filter(one -> one.request() instanceof Command.Instruct)
+        .toList()
+        .forEach(one ->
+            proposals.put(one.until(Math.max(one.lapsesMillis(), timeMillis + LAPSE_MILLIS))));
+  }
+
   private static Result.Refused endOf(Proposal lapsed) {
     return lapsed.state() == Proposal.State.REJECTED ? REJECTED : LAPSED;
   }

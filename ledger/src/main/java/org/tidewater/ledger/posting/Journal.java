@@ -185,14 +185,14 @@ public final class Journal {
     return Result.DONE;
   }
 
-  /** What was posted between the books' present time and this one is lost. */
+  /** What was posted between these times is lost. */
   public void noteLoss(long fromMillis, long untilMillis) {
     lost = lost.with(new LostSpans.Span(fromMillis, untilMillis));
   }
 
   /** The time of frozen books stands still, so this span ends when it next moves. */
-  public void noteLoss() {
-    noteLoss(context.nowMillis(), LostSpans.OPEN);
+  public void noteLoss(long fromMillis) {
+    noteLoss(fromMillis, LostSpans.OPEN);
   }
 
   public void followClock() {

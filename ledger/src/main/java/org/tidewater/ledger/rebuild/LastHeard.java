@@ -39,11 +39,13 @@ final class LastHeard {
 
   /** Nothing has come from a child that is ahead since the books went back. */
   long wentBackToMillis(Recovery recovery) {
-    return links.all().stream()
-        .filter(link -> recovery.isServing() && recovery.comparison(link.neighbour()) != null)
-        .mapToLong(link -> Math.max(of(link), context.upgradedMillis()))
-        .max()
-        .orElse(context.nowMillis());
+    long heardMillis =
+        links.all().stream()
+            .filter(link -> recovery.isServing() && recovery.comparison(link.neighbour()) != null)
+            .mapToLong(link -> Math.max(of(link), context.upgradedMillis()))
+            .max()
+            .orElse(context.nowMillis());
+    return Math.min(heardMillis, recovery.wentBackToMillis());
   }
 
   Section section() {

@@ -28,8 +28,9 @@ public final class Precautions {
     archive.resumeFromBackup();
   }
 
-  /** Follows {@link #take}, with the time at which the ledger serves again. */
-  public void outdateReleases(long timeMillis) {
+  /** Follows {@link #take}, with the start of the lost span and the time when the ledger serves. */
+  public void resume(long lostFromMillis, long timeMillis) {
+    parties.oversight().prolongMoves(lostFromMillis, timeMillis);
     parties.holdAll(parties.oldestFirst().stream(), (hold, _) -> hold.afterLoss(timeMillis));
   }
 }

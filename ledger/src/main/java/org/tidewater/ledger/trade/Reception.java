@@ -73,7 +73,7 @@ public final class Reception implements Clerk {
     this.context = context;
     this.parties = parties;
     this.archive = archive;
-    this.refusals = new PastRefusals(archive);
+    this.refusals = new PastRefusals(context, archive);
     Amendments amendments = new Amendments(parties, refusals);
     this.credentials = new Credentials(context, this::hasInstructed);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);

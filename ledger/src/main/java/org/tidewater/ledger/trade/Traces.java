@@ -84,15 +84,25 @@ record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) 
    * settlement that nothing has claimed, if only their legs are alike.
    */
   boolean isLikeAnUnclaimedSettlement(Order.Settle order, Predicate<HashLock> among) {
-    Split first =
-        Objects.requireNonNull(order.securities() != null ? order.securities() : order.cash());
-    return suspense.withLeg(first.leg()).findAny().isPresent()
+    return withALegOf(order).findAny().isPresent()
         && lacksAMark(order)
-        && suspense
-            .withLeg(first.leg())
+        && withALegOf(order)
             .filter(among)
             .anyMatch(
                 hash -> under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
+  }
+
+  /** A trade's cash counts only alone, while its shares may be in a parent's suspense. */
+  private Stream<HashLock> withALegOf(Order.Settle order) {
+    Split shares = order.securities();
+    Split cash = order.cash();
+    return Stream.concat(
+        shares == null ? Stream.empty() : suspense.withLeg(shares.leg()),
+        cash == null ? Stream.empty() : suspense.withLeg(cash.leg()).filter(this::hasOnlyCash));
+  }
+
+  private boolean hasOnlyCash(HashLock hash) {
+    return suspense.legsUnder(hash).stream().allMatch(one -> one.leg().tree() == Tree.CASH);
   }
 
   private boolean lacksAMark(Order.Settle order) {
