@@ -35,19 +35,25 @@ Credentials and links are too many for that, so each has a checksum.
 | Run each read on a second replica too | Both must be at one entry, and a busy group never is. Holding a follower there would stall its applying for a round trip at each read |
 | Log each read, so that its answer enters the digest | Every fresh read would cost a sync on a majority and run three times, and a read would change the books |
 
-What is left is among the [assumptions](../../docs/start/assumptions.md#memory): waiting lines and each table's own counters and references, one figure that is read by its key, and an answer after its check.
-Java code cannot check a reference or an object's header at all. [Copies](unconfirmed-copy.md) have their own page.
+Counters came after those. We flipped three bits in turn of every number and flag that can change, in each of eleven small ledgers. 23 fields changed one of nine kinds of read, with no failed check and no change of digest.
+They included the counts of settlements, the numbers of events, the start of history and the length of an outbox. Each is now a `CheckedNumber`, with a parity bit, except the widening of deadlines, which the digest takes in.
+The digest could not take them all. Some follow from what a replica has been asked to read, so sound replicas would have stopped as diverged.
 
-We measured the plain numbers by flipping the lowest bit of each of a small ledger's 319 `long` fields. 7 of them changed one of nine kinds of read, with no failed check and no change of digest. They include counts of settlements and the numbers of events.
-**That is open.** The digest could take them in as it does the settings, but each must first be shown to be equal on every replica, or sound ones would stop as diverged. This has not been tried.
+## What is left, and why no check in the process can close it
+
+The same trial on fields that never change finds three more, such as the number by which an account is known. It cannot flip a bit of a record's field, a reference or an object's header, and Java code cannot check the last two at all.
+A flipped reference leads to another object, whose own checksum is sound. An answer can also be damaged after its last check.
+
+Only a second replica that works out the same answer would see these, and the client would have to compare the two. That is another protocol for every read, with the costs in the table above.
+So they are among the [assumptions](../../docs/start/assumptions.md#memory), and memory that corrects its errors is the remedy. [Copies](unconfirmed-copy.md) have their own page.
 
 ## Test
 
-`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest`, `DamagedMemoryTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `ConfirmationTest.damageThatNoEntryHasMetIsNotRead` changes a limit. `DamagedMemoryTest.noFlippedBitOfAPlainNumberIsRead` is expected to fail.
+`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest`, `DamagedMemoryTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `ConfirmationTest.damageThatNoEntryHasMetIsNotRead` changes a limit. `DamagedMemoryTest.noFlippedBitOfAPlainNumberIsRead` is the trial of counters, and `norIsOneOfAnObjectThatNeverChanges` is expected to fail.
 
 ## Cost
 
 A commit takes four packets, not two, and a follower that is counted on applies each entry at once. In a group of five it takes half a round trip more, and about twenty packets. Each account takes 8 more bytes.
 
 The later checks add 11 to 17% to the time to apply entries, and 2 to 3 KB of garbage a trade: 65 µs a trade became 72 and 77 in two runs of `experiments/ledger` (`full 1 40000 3`), with both builds side by side on a busy machine.
-A row takes 8 more bytes and a message in an outbox 4, within what they already count as. The index of outcomes keeps a thirty-second of its size on the heap. No stored format or digest changed.
+A row takes 8 more bytes and a message in an outbox 4, within what they already count as. The index of outcomes keeps a thirty-second of its size on the heap. No stored format or digest changed. The cost of the counters' parity has not been measured.

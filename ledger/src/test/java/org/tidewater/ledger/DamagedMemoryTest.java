@@ -49,7 +49,21 @@ import org.tidewater.protocol.value.Tree;
 class DamagedMemoryTest {
   private record Table(String owner, Object array) {}
 
-  private record Counter(Object owner, Field field) {}
+  private record Counter(Object owner, Field field) {
+    void flip(int bit) throws IllegalAccessException {
+      switch (field.get(owner)) {
+        case Long value -> field.setLong(owner, value ^ (1L << bit));
+        case Integer value -> field.setInt(owner, value ^ (1 << bit));
+        case Boolean value -> field.setBoolean(owner, !value);
+        default -> throw new AssertionError(field);
+      }
+    }
+
+    @Override
+    public String toString() {
+      return field.getDeclaringClass().getSimpleName() + "." + field.getName();
+    }
+  }
 
   private final TestNetwork net = TestNetwork.standard();
   private final List<Reference> references = new ArrayList<>();
@@ -107,31 +121,52 @@ class DamagedMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "diverged-answers-first", withExceptions = AssertionError.class)
   void noFlippedBitOfAPlainNumberIsRead() throws IllegalAccessException {
-    trade();
-    Ledger ledger = net.ledgers.get("alpha");
-    List<Supplier<?>> reads = reads(ledger).stream().skip(1).toList();
-    List<?> sound = reads.stream().map(Supplier::get).toList();
-    long digest = ledger.digest();
-    collect("", ledger);
+    assertThat(misreadAfterFlips(/* areFinal= */ false)).isEmpty();
+  }
 
+  @Test
+  @ExpectedToFail(value = "diverged-answers-first", withExceptions = AssertionError.class)
+  void norIsOneOfAnObjectThatNeverChanges() throws IllegalAccessException {
+    assertThat(misreadAfterFlips(/* areFinal= */ true)).isEmpty();
+  }
+
+  private Set<String> misreadAfterFlips(boolean areFinal) throws IllegalAccessException {
+    trade();
     Set<String> wrong = new TreeSet<>();
-    for (Counter counter : counters) {
-      long value = counter.field().getLong(counter.owner());
-      counter.field().setLong(counter.owner(), value ^ 1);
+    for (Ledger ledger : net.ledgers.values()) {
+      List<Supplier<?>> reads = reads(ledger).stream().skip(1).toList();
+      List<?> sound = reads.stream().map(Supplier::get).toList();
+      long digest = ledger.digest();
+      counters.clear();
+      collect("", ledger);
+      counters.removeIf(counter -> Modifier.isFinal(counter.field().getModifiers()) != areFinal);
+      assertThat(counters).isNotEmpty();
+      for (Counter counter : counters) {
+        for (int bit : List.of(0, 3, 17)) {
+          counter.flip(bit);
+          // A read is not released once the digest has changed.
+          if (ledger.digest() == digest && isAnyWrong(reads, sound)) {
+            wrong.add(counter.toString());
+          }
+          counter.flip(bit);
+        }
+      }
+    }
+    return wrong;
+  }
+
+  private static boolean isAnyWrong(List<Supplier<?>> reads, List<?> sound) {
+    for (int read = 0; read < reads.size(); read++) {
       try {
-        if (ledger.digest() == digest
-            && !reads.stream().map(Supplier::get).toList().equals(sound)) {
-          wrong.add(counter.owner().getClass().getSimpleName() + "." + counter.field().getName());
+        if (!reads.get(read).get().equals(sound.get(read))) {
+          return true;
         }
       } catch (DamagedMemoryError | RuntimeException _) {
         // The read fails, which is right.
       }
-      counter.field().setLong(counter.owner(), value);
     }
-
-    assertThat(wrong).as("of %d numbers", counters.size()).isEmpty();
+    return false;
   }
 
   /** A record's fields cannot be set, so the damaged one is built beside its old checksum. */
@@ -223,7 +258,7 @@ class DamagedMemoryTest {
         type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
-          if (field.getType() == long.class && !Modifier.isFinal(field.getModifiers())) {
+          if (field.getType().isPrimitive() && !type.isRecord() && !type.isHidden()) {
             counters.add(new Counter(object, field));
           }
           collect(type.getSimpleName() + "." + field.getName(), field.get(object));

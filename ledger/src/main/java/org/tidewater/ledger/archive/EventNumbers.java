@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.protocol.wire.ByteReader;
@@ -20,7 +21,7 @@ final class EventNumbers {
   }
 
   private final List<Jump> jumps = new ArrayList<>();
-  private long last;
+  private final CheckedNumber last = new CheckedNumber();
 
   /** The number after which events go on from a restore. No ledger ends a million a second. */
   static long baseAt(long nowMillis) {
@@ -28,21 +29,21 @@ final class EventNumbers {
   }
 
   long last() {
-    return last;
+    return last.get();
   }
 
   /** Gives out a number. {@code base} is that of the latest restore, or 0. */
   long next(long base) {
-    if (last < base) {
-      jumps.add(new Jump(last, base));
-      last = base;
+    if (last.get() < base) {
+      jumps.add(new Jump(last.get(), base));
+      last.set(base);
     }
-    return ++last;
+    return last.add(1);
   }
 
   /** Whether only books that a restore has lost can have given out this cursor. */
   boolean isLost(long cursor, long base) {
-    return new Jump(last, base).skips(cursor)
+    return new Jump(last.get(), base).skips(cursor)
         || jumps.stream().anyMatch(jump -> jump.skips(cursor));
   }
 
@@ -57,12 +58,12 @@ final class EventNumbers {
   }
 
   void write(ByteWriter out) {
-    out.writeLong(last)
+    out.writeLong(last.get())
         .writeList(jumps, (jump, _) -> out.writeLong(jump.from()).writeLong(jump.to()));
   }
 
   void restore(ByteReader in) {
-    last = in.readLong();
+    last.set(in.readLong());
 
     jumps.addAll(in.readList(_ -> new Jump(in.readLong(), in.readLong())));
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.book;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.tidewater.ledger.table.Damage;
@@ -30,21 +31,23 @@ final class AccountRows {
 
   private long[][] pages = {};
   private final BitSet unshared = new BitSet();
-  private int size;
+  private final CheckedNumber size = new CheckedNumber();
 
   int size() {
-    return size;
+    return size.asInt();
   }
 
   int add() {
-    int page = size >>> PAGE_BITS;
-    if ((size & IN_PAGE) == 0) {
+    int row = size();
+    int page = row >>> PAGE_BITS;
+    if ((row & IN_PAGE) == 0) {
       pages = page < pages.length ? pages : Arrays.copyOf(pages, page + page / 2 + 1);
       pages[page] = new long[WIDTH << PAGE_BITS];
       unshared.set(page);
     }
-    own(size)[start(size) + GUARD] = Integer.toUnsignedLong(checksumOfZeros(size));
-    return size++;
+    own(row)[start(row) + GUARD] = Integer.toUnsignedLong(checksumOfZeros(row));
+    size.add(1);
+    return row;
   }
 
   long get(int account, int word) {
@@ -109,7 +112,7 @@ final class AccountRows {
   AccountRows freeze() {
     AccountRows frozen = new AccountRows();
     frozen.pages = pages.clone();
-    frozen.size = size;
+    frozen.size.set(size.asInt());
     unshared.clear();
     return frozen;
   }

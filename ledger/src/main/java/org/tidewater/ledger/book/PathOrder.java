@@ -1,5 +1,6 @@
 package org.tidewater.ledger.book;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Arrays;
 import java.util.PrimitiveIterator;
 import java.util.function.IntPredicate;
@@ -19,7 +20,7 @@ final class PathOrder {
 
   private final AccountNames names;
   private int[][] runs = {};
-  private int runCount;
+  private final CheckedNumber runCount = new CheckedNumber();
 
   /** What the last search found. Checkpoints, and most who open accounts, go on from there. */
   private int lastFound;
@@ -30,7 +31,7 @@ final class PathOrder {
 
   /** The place after the last. */
   int end() {
-    return runCount << OFFSET_BITS;
+    return runCount.asInt() << OFFSET_BITS;
   }
 
   int accountAt(int place) {
@@ -110,7 +111,7 @@ final class PathOrder {
   }
 
   private int search(IntPredicate test) {
-    int run = least(runCount, at -> test.test(accountAt(at, 0))) - 1;
+    int run = least(runCount.asInt(), at -> test.test(accountAt(at, 0))) - 1;
     return run < 0 ? 0 : placeOf(run, least(runs[run].length, at -> test.test(accountAt(run, at))));
   }
 
@@ -129,11 +130,11 @@ final class PathOrder {
 
   void insert(int place, int account) {
     int word = (int) Damage.withParity(account, PARITY);
-    if (place == end() && (runCount == 0 || runs[runCount - 1].length == LONGEST_RUN)) {
-      insertRun(runCount, new int[] {word});
+    if (place == end() && (runCount.asInt() == 0 || runs[runCount.asInt() - 1].length == LONGEST_RUN)) {
+      insertRun(runCount.asInt(), new int[] {word});
       return;
     }
-    int run = Math.min(place >>> OFFSET_BITS, runCount - 1);
+    int run = Math.min(place >>> OFFSET_BITS, runCount.asInt() - 1);
     int[] old = runs[run];
     int offset = place == end() ? old.length : offset(place);
     lastFound = run << OFFSET_BITS | offset;
@@ -150,22 +151,23 @@ final class PathOrder {
 
   /** Starts afresh, with these accounts in this order. */
   void refill(PrimitiveIterator.OfInt accounts) {
-    runCount = 0;
+    runCount.set(0);
     while (accounts.hasNext()) {
       int[] run = new int[LONGEST_RUN];
       int length = 0;
       while (length < LONGEST_RUN && accounts.hasNext()) {
         run[length++] = (int) Damage.withParity(accounts.nextInt(), PARITY);
       }
-      insertRun(runCount, length < LONGEST_RUN ? Arrays.copyOf(run, length) : run);
+      insertRun(runCount.asInt(), length < LONGEST_RUN ? Arrays.copyOf(run, length) : run);
     }
   }
 
   private void insertRun(int at, int[] run) {
-    if (runCount == runs.length) {
-      runs = Arrays.copyOf(runs, 2 * runCount + 1);
+    if (runCount.asInt() == runs.length) {
+      runs = Arrays.copyOf(runs, 2 * runCount.asInt() + 1);
     }
-    System.arraycopy(runs, at, runs, at + 1, runCount++ - at);
+    System.arraycopy(runs, at, runs, at + 1, runCount.asInt() - at);
+    runCount.add(1);
     runs[at] = run;
   }
 
@@ -179,8 +181,8 @@ final class PathOrder {
 
   PathOrder freeze(AccountNames frozenNames) {
     PathOrder frozen = new PathOrder(frozenNames);
-    frozen.runs = Arrays.copyOf(runs, runCount);
-    frozen.runCount = runCount;
+    frozen.runs = Arrays.copyOf(runs, runCount.asInt());
+    frozen.runCount.set(runCount.asInt());
     return frozen;
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.book;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -104,7 +105,7 @@ final class Totals {
   private final List<Group> byNumber = new ArrayList<>();
 
   private long[] waiting = new long[WIDTH];
-  private int waitingWords;
+  private final CheckedNumber waitingWords = new CheckedNumber();
   private long growths;
 
   /** How many rows have lately gone, and not been replaced. */
@@ -156,13 +157,13 @@ final class Totals {
         return;
       }
     }
-    waiting[waitingWords + ACCOUNT] = account;
-    waiting[waitingWords + KEY] = key;
-    waiting[waitingWords + FIRST_BY] = firstBy;
-    waiting[waitingWords + SECOND_BY] = secondBy;
-    waiting[waitingWords + ROWS_BY] = rowsBy;
-    waitingWords += WIDTH;
-    if (waitingWords == waiting.length) {
+    int end = waitingWords.asInt();
+    waiting[end + ACCOUNT] = account;
+    waiting[end + KEY] = key;
+    waiting[end + FIRST_BY] = firstBy;
+    waiting[end + SECOND_BY] = secondBy;
+    waiting[end + ROWS_BY] = rowsBy;
+    if (waitingWords.add(WIDTH) == waiting.length) {
       rollUp();
       if (waiting.length < MOST_WAITING * WIDTH) {
         waiting = new long[2 * waiting.length];
@@ -171,14 +172,15 @@ final class Totals {
   }
 
   private void rollUp() {
+    int end = waitingWords.asInt();
     // A first pass that waits for nothing lets the cache misses overlap.
-    for (int at = 0; at < waitingWords; at += WIDTH) {
+    for (int at = 0; at < end; at += WIDTH) {
       touched += touch(waiting[at + KEY]);
       for (Group group = nearestAt(at); group != null; group = group.above) {
         touched += group.kept == null ? 0 : figures.touch(group.kept, waiting[at + KEY]);
       }
     }
-    for (int at = 0; at < waitingWords; at += WIDTH) {
+    for (int at = 0; at < end; at += WIDTH) {
       if (!Figure.HELD.matches(waiting[at + KEY])) {
         whole = add(whole, at);
       }
@@ -186,7 +188,7 @@ final class Totals {
         group.follow(at);
       }
     }
-    waitingWords = 0;
+    waitingWords.set(0);
     if (!outgrown.isEmpty()) {
       outgrown.forEach(Group::sum);
       outgrown.clear();

@@ -16,6 +16,7 @@ import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.ladder.Ladder;
@@ -57,7 +58,7 @@ public final class Context {
   private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
-  private boolean awaitingParent;
+  private final CheckedNumber awaitingParent = new CheckedNumber();
 
   public Context(LedgerConfig config, Salt salt) {
     this.salt = salt;
@@ -273,12 +274,12 @@ public final class Context {
   }
 
   public void setAwaitingParent(boolean awaitingParent) {
-    this.awaitingParent = awaitingParent;
+    this.awaitingParent.set(awaitingParent);
   }
 
   /** Rule 12: a ledger whose books differ from its parent's, or may, takes no new work. */
   public boolean isFrozen() {
-    return awaitingParent || alarms.containsKey(Alarm.OMNIBUS_MISMATCH);
+    return awaitingParent.isSet() || alarms.containsKey(Alarm.OMNIBUS_MISMATCH);
   }
 
   /** Worked out anew each time: these have no checksum, and no entry need have used them. */
@@ -287,6 +288,7 @@ public final class Context {
     digest.mix(nowMillis);
     limits.addTo(digest);
     closures.addTo(digest);
+    digest.mix(headroom.extraMillis());
     digest.mix(alarmRevision.number());
     alarms.values().forEach(digest::mix);
     return digest.value();

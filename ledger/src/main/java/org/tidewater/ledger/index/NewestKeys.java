@@ -1,5 +1,6 @@
 package org.tidewater.ledger.index;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +21,15 @@ final class NewestKeys {
   private static final int SPARE_SLOTS = 16;
 
   private final int most;
-  private int homes = FEWEST_HOMES;
+  private final CheckedNumber homes = new CheckedNumber();
   private long[] slots = new long[FEWEST_HOMES + SPARE_SLOTS];
   private int size;
-  private long basePage;
+  private final CheckedNumber basePage = new CheckedNumber();
   private long lastPage;
 
   NewestKeys(int most) {
     this.most = most;
+    homes.set(FEWEST_HOMES);
   }
 
   int size() {
@@ -39,36 +41,36 @@ final class NewestKeys {
   }
 
   long heapBytes() {
-    return (long) Long.BYTES * homes;
+    return (long) Long.BYTES * homes.asInt();
   }
 
   boolean hasRoomFor(long page) {
-    return size == 0 || (size < most && page - basePage <= MOST_DISTANCE);
+    return size == 0 || (size < most && page - basePage.get() <= MOST_DISTANCE);
   }
 
   /** Pages must come in order. */
   void add(long key, long page) {
     if (size == 0) {
-      basePage = page - 1;
+      basePage.set(page - 1);
     }
-    if (size >= homes / 4 * 3) {
+    if (size >= homes.asInt() / 4 * 3) {
       long[] words = slots;
-      resize(Math.min(2 * homes, most / 3 * 4 + 4));
+      resize(Math.min(2 * homes.asInt(), most / 3 * 4 + 4));
       Arrays.stream(words).filter(word -> word != 0).forEach(this::put);
     }
-    put(Damage.withParity(key << KEY_SHIFT | (page - basePage) << 1, 1));
+    put(Damage.withParity(key << KEY_SHIFT | (page - basePage.get()) << 1, 1));
     lastPage = page;
     size++;
   }
 
   private void resize(int places) {
-    homes = places;
-    slots = new long[homes + SPARE_SLOTS];
+    homes.set(places);
+    slots = new long[homes.asInt() + SPARE_SLOTS];
   }
 
   private void put(long word) {
     long homeless = word;
-    for (int slot = SortedKeys.home(word >>> KEY_SHIFT, homes); homeless != 0; slot++) {
+    for (int slot = SortedKeys.home(word >>> KEY_SHIFT, homes.asInt()); homeless != 0; slot++) {
       // The last slot stays empty, and so ends every search.
       if (slot == slots.length - 1) {
         slots = Arrays.copyOf(slots, slots.length + SPARE_SLOTS);
@@ -83,7 +85,7 @@ final class NewestKeys {
 
   <T> @Nullable T find(long key, LongFunction<@Nullable T> search) {
     T found = null;
-    for (int slot = SortedKeys.home(key, homes); found == null; slot++) {
+    for (int slot = SortedKeys.home(key, homes.asInt()); found == null; slot++) {
       long word = at(slot);
       if (word == 0 || word >>> KEY_SHIFT > key) {
         break;
@@ -95,7 +97,7 @@ final class NewestKeys {
   }
 
   long touch(long key) {
-    return slots[SortedKeys.home(key, homes)];
+    return slots[SortedKeys.home(key, homes.asInt())];
   }
 
   /** Nothing may be added while it is read. */
@@ -124,7 +126,7 @@ final class NewestKeys {
   }
 
   private long pageOf(long word) {
-    return basePage + ((word >>> 1) & MOST_DISTANCE);
+    return basePage.get() + ((word >>> 1) & MOST_DISTANCE);
   }
 
   private long at(int slot) {
@@ -132,7 +134,7 @@ final class NewestKeys {
   }
 
   void write(ByteWriter out) {
-    out.writeInt(homes).writeLong(basePage).writeLong(lastPage).writeInt(size);
+    out.writeInt(homes.asInt()).writeLong(basePage.get()).writeLong(lastPage).writeInt(size);
     for (int slot = 0; slot < slots.length; slot++) {
       if (at(slot) != 0) {
         out.writeLong(slots[slot]);
@@ -142,7 +144,7 @@ final class NewestKeys {
 
   void restore(ByteReader in) {
     resize(in.readInt());
-    basePage = in.readLong();
+    basePage.set(in.readLong());
     lastPage = in.readLong();
     size = in.readCount();
     for (int i = 0; i < size; i++) {

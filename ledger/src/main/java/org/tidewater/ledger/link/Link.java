@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
@@ -59,7 +60,7 @@ public final class Link {
 
   private long acknowledged;
   private long received;
-  private boolean stalled;
+  private final CheckedNumber stalled = new CheckedNumber();
   private Cuts cuts = Cuts.NONE;
 
   /** Of those two positions, which reads state and neighbours are told. */
@@ -109,12 +110,12 @@ public final class Link {
   }
 
   public boolean isStalled() {
-    return stalled;
+    return stalled.isSet();
   }
 
   /** Whether new work sent this way would only wait. */
   public boolean isCongested(Limits limits) {
-    return stalled || state() != State.OPEN || isFull(limits);
+    return isStalled() || state() != State.OPEN || isFull(limits);
   }
 
   public boolean isFull(Limits limits) {
@@ -173,7 +174,7 @@ public final class Link {
   }
 
   public void setStalled(boolean stalled) {
-    this.stalled = stalled;
+    this.stalled.set(stalled);
   }
 
   /** Drops what the neighbour has applied. A position that cannot be true is ignored. */
@@ -284,7 +285,7 @@ public final class Link {
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
           neighbour.write(out);
-          out.writeLong(acknowledged()).writeLong(received()).writeBoolean(stalled);
+          out.writeLong(acknowledged()).writeLong(received()).writeBoolean(isStalled());
         }),
         outbox.copy(0, backlog())::write);
   }
@@ -293,7 +294,7 @@ public final class Link {
     acknowledged = in.readLong();
     received = in.readLong();
     checksum = acknowledged + received;
-    stalled = in.readBoolean();
+    setStalled(in.readBoolean());
     in.readList(MessageCodec::read).forEach(outbox::add);
     outbox.closeRun();
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.link;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -45,10 +46,10 @@ final class Outbox {
   /** How many are in runs. The rest were added by the entry that is being applied. */
   private int checked;
 
-  private int count;
+  private final CheckedNumber count = new CheckedNumber();
 
   /** Acknowledged messages at the front, removed in bulk. */
-  private int spent;
+  private final CheckedNumber spent = new CheckedNumber();
 
   Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked) {
     this.onUnchecked = onUnchecked;
@@ -56,7 +57,7 @@ final class Outbox {
   }
 
   int size() {
-    return count - spent;
+    return count.asInt() - spent.asInt();
   }
 
   long touch() {
@@ -70,12 +71,12 @@ final class Outbox {
   /** Counts one more message, which the caller must write here at once. */
   ByteWriter next() {
     onGrowth.accept(1);
-    if (checked == count) {
+    if (checked == count.asInt()) {
       onUnchecked.accept(this);
-    } else if (count - checked == MOST_IN_A_RUN) {
+    } else if (count.asInt() - checked == MOST_IN_A_RUN) {
       closeRun();
     }
-    count++;
+    count.add(1);
     return bytes;
   }
 
@@ -88,16 +89,16 @@ final class Outbox {
    * wait for every earlier store that has missed the cache.
    */
   void closeRun() {
-    if (checked == count) {
+    if (checked == count.asInt()) {
       return;
     }
     if (++lastRun * WIDTH == runs.length) {
       runs = Arrays.copyOf(runs, 2 * runs.length);
     }
-    runs[lastRun * WIDTH + MESSAGES] = count;
+    runs[lastRun * WIDTH + MESSAGES] = count.asInt();
     runs[lastRun * WIDTH + BYTES] = bytes.size();
     runs[lastRun * WIDTH + CHECKSUM] = checksumOf(lastRun);
-    checked = count;
+    checked = count.asInt();
   }
 
   private int get(int run, int field) {
@@ -132,8 +133,8 @@ final class Outbox {
 
   MessageRun copy(int skipped, int limit) {
     closeRun();
-    int from = spent + skipped;
-    int to = from + Math.min(limit, count - from);
+    int from = spent.asInt() + skipped;
+    int to = from + Math.min(limit, count.asInt() - from);
     if (from == to) {
       return MessageRun.EMPTY;
     }
@@ -153,19 +154,19 @@ final class Outbox {
 
   void drop(int oldest) {
     onGrowth.accept(-oldest);
-    spent += oldest;
-    if (spent == count) {
+    spent.add(oldest);
+    if (spent.asInt() == count.asInt()) {
       clear();
-    } else if (spent >= size() && bytes.size() > FEWEST_BYTES_MOVED) {
-      dropRuns(runBefore(spent));
+    } else if (spent.asInt() >= size() && bytes.size() > FEWEST_BYTES_MOVED) {
+      dropRuns(runBefore(spent.asInt()));
     }
   }
 
   private void clear() {
     bytes.clear();
     lastRun = 0;
-    count = 0;
-    spent = 0;
+    count.set(0);
+    spent.set(0);
     checked = 0;
     if (bytes.array().length > MOST_BYTES_KEPT) {
       bytes = new ByteWriter();
@@ -188,8 +189,8 @@ final class Outbox {
       runs[run * WIDTH + BYTES] = get(whole + run, BYTES) - length;
       runs[run * WIDTH + CHECKSUM] = get(whole + run, CHECKSUM);
     }
-    count -= messages;
-    spent -= messages;
+    count.add(-messages);
+    spent.add(-messages);
     checked -= messages;
   }
 }

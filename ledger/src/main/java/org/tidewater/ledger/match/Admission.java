@@ -1,5 +1,6 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -48,9 +49,9 @@ final class Admission {
   private final SequencedMap<HashLock, Place> places = new LinkedHashMap<>();
 
   private final BitSet queued = new BitSet();
-  private int size;
-  private long opened;
-  private long lapsed;
+  private final CheckedNumber size = new CheckedNumber();
+  private final CheckedNumber opened = new CheckedNumber();
+  private final CheckedNumber lapsed = new CheckedNumber();
 
   Admission(Context context, Relay relay) {
     this.context = context;
@@ -73,7 +74,7 @@ final class Admission {
 
   /** Counts an attempt that is about to open beside so many. */
   void opening(OpenRecord offer, int openAttempts) {
-    opened++;
+    opened.add(1);
     if (!isCommon(openAttempts)) {
       take(new Place(offer.hash(), relay.senderOf(offer), context.nowMillis()));
     }
@@ -120,17 +121,17 @@ final class Admission {
     if (!queued.get(offer.slot())) {
       queued.set(offer.slot());
       lane(relay.senderOf(offer)).queue.put(offer.serial(), offer.slot());
-      size++;
+      size.add(1);
     }
   }
 
   /** Its places and all that queue. */
   int entries() {
-    return places.size() + size;
+    return places.size() + size.asInt();
   }
 
   boolean hasQueue() {
-    return size > 0;
+    return size.asInt() > 0;
   }
 
   /** Of a queue that is not empty: takes the next trade that has room, if any has. */
@@ -156,24 +157,24 @@ final class Admission {
       LedgerName child = relay.senderOf(offer);
       lane(child).queue.remove(offer.serial());
       dropIfEmpty(child);
-      size--;
+      size.add(-1);
     }
   }
 
   /** This many attempts have just reached their cut-off. */
   void lapsed(int attempts) {
-    lapsed += attempts;
+    lapsed.add(attempts);
   }
 
   Health.Attempts tally() {
-    return new Health.Attempts(context.limits().openAttempts(), size, opened, lapsed);
+    return new Health.Attempts(context.limits().openAttempts(), size.asInt(), opened.get(), lapsed.get());
   }
 
   Frozen freeze(FrozenRecords frozen) {
     BitSet slots = (BitSet) queued.clone();
     List<Place> taken = List.copyOf(places.values());
     return Frozen.inOrder(
-        Frozen.copyOf(out -> out.writeLong(opened).writeLong(lapsed)),
+        Frozen.copyOf(out -> out.writeLong(opened.get()).writeLong(lapsed.get())),
         out ->
             out.writeList(
                 frozen.oldestFirst(record -> slots.get(record.slot())),
@@ -188,8 +189,8 @@ final class Admission {
   }
 
   void restore(ByteReader in) {
-    opened = in.readLong();
-    lapsed = in.readLong();
+    opened.set(in.readLong());
+    lapsed.set(in.readLong());
     in.readList(HashLock::read).forEach(this::enqueue);
     in.readList(Admission::readPlace).forEach(this::take);
   }

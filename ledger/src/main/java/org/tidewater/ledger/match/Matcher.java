@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -64,7 +65,7 @@ final class Matcher {
   /** Matches that no cut-off ends, because a rebuilt cash root cannot tell yet how they ended. */
   private final SortedSet<Attempt> held = new TreeSet<>();
 
-  private int openRecords;
+  private final CheckedNumber openRecords = new CheckedNumber();
   private int openAttempts;
 
   Matcher(Context context, Relay relay, Listener listener) {
@@ -88,7 +89,7 @@ final class Matcher {
   void add(OpenRecord offer) {
     offer.setAtVenue(AtVenue.OFFERED);
     expiries.set(offer.slot(), context.ladder().expiryMillis(offer.deadline()), offer.serial());
-    openRecords++;
+    openRecords.add(1);
   }
 
   /** Rule 3: only a lock with this cut-off matches the offer, which now ends then. */
@@ -112,7 +113,7 @@ final class Matcher {
     boolean bound = offer.atVenue() == AtVenue.BOUND;
     (bound ? cutoffs : expiries).clear(offer.slot());
     openAttempts -= bound ? 1 : 0;
-    openRecords--;
+    openRecords.add(-1);
     listener.offerEnded(offer);
   }
 
@@ -162,7 +163,7 @@ final class Matcher {
   private void addMatch(OpenRecord record, OpenRecord payment) {
     record.match(payment);
     cutoffsOf(record).set(record.slot(), payment.cutoffMillis(), record.serial());
-    openRecords++;
+    openRecords.add(1);
     openAttempts += record.kind() == Kind.TRADE ? 1 : 0;
   }
 
@@ -213,7 +214,7 @@ final class Matcher {
       held.remove(match.attempt());
     }
     cutoffsOf(match).clear(match.slot());
-    openRecords--;
+    openRecords.add(-1);
     openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
     listener.attemptEnded(match);
   }
@@ -260,7 +261,7 @@ final class Matcher {
   }
 
   int openRecords() {
-    return openRecords;
+    return openRecords.asInt();
   }
 
   Frozen freeze(FrozenRecords frozen) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.relay;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
@@ -19,8 +20,8 @@ final class Bookkeeper {
   private final Context context;
   private final Book book;
   private final Gate gate;
-  private long settled;
-  private long refunded;
+  private final CheckedNumber settled = new CheckedNumber();
+  private final CheckedNumber refunded = new CheckedNumber();
 
   Bookkeeper(Context context, Book book, Gate gate) {
     this.context = context;
@@ -41,7 +42,7 @@ final class Bookkeeper {
       Seal above,
       int other,
       Receipt.@Nullable Decision decision) {
-    settled++;
+    settled.add(1);
     Leg leg = record.leg();
     ResolvedLeg stake = holder.stake(leg);
     Cause cause = cause(record, holder, proof, above, decision);
@@ -75,7 +76,7 @@ final class Bookkeeper {
   }
 
   void refund(OpenRecord record, Holder holder) {
-    refunded++;
+    refunded.add(1);
     if (record.isPayment()) {
       noteReturn(record);
       book.release(holder.stake(record.leg()));
@@ -120,19 +121,19 @@ final class Bookkeeper {
   }
 
   long settled() {
-    return settled;
+    return settled.get();
   }
 
   long refunded() {
-    return refunded;
+    return refunded.get();
   }
 
   void write(ByteWriter out) {
-    out.writeLong(settled).writeLong(refunded);
+    out.writeLong(settled.get()).writeLong(refunded.get());
   }
 
   void restore(ByteReader in) {
-    settled = in.readLong();
-    refunded = in.readLong();
+    settled.set(in.readLong());
+    refunded.set(in.readLong());
   }
 }

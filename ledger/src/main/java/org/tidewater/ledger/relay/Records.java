@@ -2,6 +2,7 @@ package org.tidewater.ledger.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -41,7 +42,7 @@ public final class Records {
   private final Gate gate;
   private final Children children;
   private long lastSerial;
-  private int expects;
+  private final CheckedNumber expects = new CheckedNumber();
   private int ownExpects;
   private int withParent;
 
@@ -194,7 +195,7 @@ public final class Records {
     int changeAbove = gate.goesToParent(record.scope()) ? change : 0;
     int moreExpects = record.isLock() ? 0 : change;
     withParent += changeAbove;
-    expects += moreExpects;
+    expects.add(moreExpects);
     if (record.isLock()) {
       cutoffs.add(record.cutoffMillis(), change, record.isAnswered() ? change : 0);
     }
@@ -213,7 +214,7 @@ public final class Records {
   }
 
   int expectCount() {
-    return expects;
+    return expects.asInt();
   }
 
   /** Those of this ledger's own instructions that went to the parent. */
@@ -222,7 +223,7 @@ public final class Records {
   }
 
   int lockCount() {
-    return rows.size() - expects;
+    return rows.size() - expects.asInt();
   }
 
   CutoffCounts cutoffs() {

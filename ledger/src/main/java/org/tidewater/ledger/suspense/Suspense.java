@@ -2,6 +2,7 @@ package org.tidewater.ledger.suspense;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -76,7 +77,7 @@ public final class Suspense {
   private final Map<Asset, Integer> credits = new TreeMap<>();
 
   private @Nullable AccountPath account;
-  private int size;
+  private final CheckedNumber size = new CheckedNumber();
   private Consumer<Settlement> onRemoval = _ -> {};
 
   public Suspense(Context context, Book book) {
@@ -92,11 +93,11 @@ public final class Suspense {
   }
 
   public int size() {
-    return size;
+    return size.asInt();
   }
 
   public boolean wasEverUsed() {
-    return size > 0 || !allocated.isEmpty();
+    return size.asInt() > 0 || !allocated.isEmpty();
   }
 
   public boolean holds(HashLock hash) {
@@ -156,7 +157,7 @@ public final class Suspense {
     } else {
       toPark.remove(entry.hash());
     }
-    size += sign;
+    size.add(sign);
 
     Leg leg = entry.settlement().leg();
     if (entry.settlement().isDebit()) {

@@ -47,7 +47,7 @@ public final class Rows<A> {
   /** No page before this one has room. */
   private int firstWithRoom;
 
-  private int size;
+  private final CheckedNumber size = new CheckedNumber();
 
   public Rows(int fieldWords) {
     this.fieldWords = fieldWords;
@@ -55,7 +55,7 @@ public final class Rows<A> {
   }
 
   public int size() {
-    return size;
+    return size.asInt();
   }
 
   /** Returns the slot of a new row of zeros. */
@@ -73,7 +73,7 @@ public final class Rows<A> {
     if (used[2 * page] == -1L) {
       fullPages.set(page);
     }
-    size++;
+    size.add(1);
     Arrays.fill(pageOf(slot), startOf(slot), startOf(slot) + width, 0);
     if (width > 0) {
       pageOf(slot)[startOf(slot) + fieldWords] = checksumOfZeros(slot);
@@ -92,8 +92,8 @@ public final class Rows<A> {
     }
     flip(slot);
     firstWithRoom = Math.min(firstWithRoom, page);
-    size--;
-    if (used[2 * page] == 0 && page > 2 * (size >>> PAGE_BITS) + 1) {
+    size.add(-1);
+    if (used[2 * page] == 0 && page > 2 * (size.asInt() >>> PAGE_BITS) + 1) {
       pages[page] = NO_WORDS;
       objects[page] = NO_OBJECTS;
     } else if (hasObjects && objects[page].length > 0) {
@@ -136,7 +136,7 @@ public final class Rows<A> {
   public int[] sortedBy(IntToLongFunction key) {
     long[] keys = slots().mapToLong(key).toArray();
     Arrays.sort(keys);
-    int[] sorted = new int[size];
+    int[] sorted = new int[size.asInt()];
     slots().forEach(slot -> sorted[Arrays.binarySearch(keys, key.applyAsLong(slot))] = slot);
     return sorted;
   }
@@ -189,7 +189,7 @@ public final class Rows<A> {
     frozen.objects = objects.clone();
     frozen.shared = new boolean[shared.length];
     frozen.used = used.clone();
-    frozen.size = size;
+    frozen.size.set(size.asInt());
     Arrays.fill(shared, true);
     return frozen;
   }

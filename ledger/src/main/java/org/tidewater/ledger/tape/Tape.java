@@ -1,5 +1,6 @@
 package org.tidewater.ledger.tape;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -27,7 +28,7 @@ public final class Tape {
 
   private long tailPage;
   private int used;
-  private long start;
+  private final CheckedNumber start = new CheckedNumber();
 
   public Tape(Series series, Shelf shelf, int pageBytes) {
     this.series = series;
@@ -114,7 +115,7 @@ public final class Tape {
 
   /** The address of the first record that is kept. */
   public long start() {
-    return start;
+    return start.get();
   }
 
   /** The address of the next record. */
@@ -124,25 +125,25 @@ public final class Tape {
 
   /** Gives up all before the record at this address. */
   public void forgetBefore(long address) {
-    start = address;
+    start.set(address);
   }
 
   /** The sealed pages that hold something that is kept. */
   public Extent extent() {
-    return new Extent(series, start / payloadBytes, tailPage);
+    return new Extent(series, start.get() / payloadBytes, tailPage);
   }
 
   /** Reads all that is kept. Nothing may be appended meanwhile. */
   public TapeReader readAll() {
-    return new TapeReader(this::page, pageBytes, start, end(), end());
+    return new TapeReader(this::page, pageBytes, start.get(), end(), end());
   }
 
   /** Reads the kept records that start on one page. Nothing may be appended meanwhile. */
   public TapeReader readPage(long number) {
-    if (number < start / payloadBytes) {
-      return new TapeReader(this::page, pageBytes, start, start, start);
+    if (number < start.get() / payloadBytes) {
+      return new TapeReader(this::page, pageBytes, start(), start(), start());
     }
-    return new FrozenTape(this::page, pageBytes, end()).readPage(number, start);
+    return new FrozenTape(this::page, pageBytes, end()).readPage(number, start.get());
   }
 
   private byte[] page(long number) {
@@ -160,12 +161,12 @@ public final class Tape {
   }
 
   public void write(ByteWriter out) {
-    out.writeLong(start).writeLong(tailPage).writeInt(used);
+    out.writeLong(start.get()).writeLong(tailPage).writeInt(used);
     out.writeRaw(verifiedTail(), 0, Page.HEADER_BYTES + used);
   }
 
   public void restore(ByteReader in) {
-    start = in.readLong();
+    start.set(in.readLong());
     tailPage = in.readLong();
     used = in.readInt();
     tail = in.readRaw(Page.HEADER_BYTES + used);

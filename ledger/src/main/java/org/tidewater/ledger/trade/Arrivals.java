@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.table.CheckedNumber;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,7 +36,7 @@ final class Arrivals {
 
   private final ByteWriter scratch = new ByteWriter();
   private @Nullable ClientId lastClient;
-  private long lastNumber;
+  private final CheckedNumber lastNumber = new CheckedNumber();
 
   Arrivals(Context context, Parties parties, PartyTimers timers, Wakeups wakeups, Archive archive) {
     this.context = context;
@@ -48,7 +49,7 @@ final class Arrivals {
   }
 
   PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {
-    PartyRow row = make(++lastNumber, request, hash);
+    PartyRow row = make(lastNumber.add(1), request, hash);
     row.noteInstructed(context.nowMillis());
     row.setShadowed(shadowed);
     if (!shadowed) {
@@ -68,7 +69,7 @@ final class Arrivals {
       int original,
       long age,
       Consumer<PartyRow> inherit) {
-    PartyRow row = make(++lastNumber, request);
+    PartyRow row = make(lastNumber.add(1), request);
     row.noteInstructed(context.nowMillis());
     inherit.accept(row);
     row.setHash(parties.naming().begin(row, request, original, age));
@@ -118,7 +119,7 @@ final class Arrivals {
   }
 
   long lastNumber() {
-    return lastNumber;
+    return lastNumber.get();
   }
 
   Section section() {
@@ -129,7 +130,7 @@ final class Arrivals {
     Rows<PartyDetails> rows = table.rows().freeze();
     Ladder ladder = context.ladder();
     return Frozen.inOrder(
-        Frozen.copyOf(out -> out.writeLong(lastNumber).writeInt(rows.size())),
+        Frozen.copyOf(out -> out.writeLong(lastNumber.get()).writeInt(rows.size())),
         out -> {
           for (int slot : rows.sortedBy(PartyTable.numbersIn(rows))) {
             PartyCodec.write(new PartyRow(rows, slot), ladder, out);
@@ -138,7 +139,7 @@ final class Arrivals {
   }
 
   private void restore(ByteReader in) {
-    lastNumber = in.readLong();
+    lastNumber.set(in.readLong());
     for (int left = in.readCount(); left > 0; left--) {
       PartyRow row = PartyCodec.read(in, this::make, parties.book());
       add(row, row.reference());

@@ -1,26 +1,33 @@
 package org.tidewater.ledger.view;
 
+import org.tidewater.ledger.table.CheckedNumber;
+
 /** The highest value of the last minute or two. It is only watched, and decides nothing. */
 public final class RecentPeak {
   private static final long WINDOW_MILLIS = 60_000;
-  private static final long NONE = Long.MIN_VALUE;
+  private static final long NONE = -CheckedNumber.MOST;
 
   private long endsMillis = Long.MIN_VALUE;
-  private long current = NONE;
-  private long previous = NONE;
+  private final CheckedNumber current = new CheckedNumber();
+  private final CheckedNumber previous = new CheckedNumber();
+
+  public RecentPeak() {
+    current.set(NONE);
+    previous.set(NONE);
+  }
 
   public void note(long value, long nowMillis) {
     if (nowMillis >= endsMillis) {
-      previous = nowMillis < endsMillis + WINDOW_MILLIS ? current : NONE;
-      current = NONE;
+      previous.set(nowMillis < endsMillis + WINDOW_MILLIS ? current.get() : NONE);
+      current.set(NONE);
       endsMillis = nowMillis - Math.floorMod(nowMillis, WINDOW_MILLIS) + WINDOW_MILLIS;
     }
-    current = Math.max(current, value);
+    current.set(Math.clamp(value, current.get(), CheckedNumber.MOST));
   }
 
   public long atLeast(long floor, long nowMillis) {
-    long earlier = nowMillis < endsMillis ? previous : NONE;
-    long later = nowMillis < endsMillis + WINDOW_MILLIS ? current : NONE;
+    long earlier = nowMillis < endsMillis ? previous.get() : NONE;
+    long later = nowMillis < endsMillis + WINDOW_MILLIS ? current.get() : NONE;
     return Math.max(floor, Math.max(earlier, later));
   }
 }
