@@ -32,4 +32,4 @@ A cash root that is recovered stops all trades until its operator runs `resume`.
 ## Marks that went back too
 
 If `known/` was put back to an older copy on every machine, and a backup with the same restrictions was then restored, the fingerprints agreed wrongly.
-The ledger's [bookmark](bookmarks.md) at its parent now bears the fingerprint too, and restored books that differ from it are drained (`BookmarksTest.aRestoreComesBackDrainedThoughEveryMarkHasGoneBackToo`). If that parent has lost its books as well, only the marks are left.
+The ledger's [bookmark](bookmarks.md) at its parent now bears the fingerprint too, and restored books that differ from it are drained (`BookmarksTest.aRestoreComesBackDrainedThoughEveryMarkHasGoneBackToo`). If that parent has lost its books as well, [only the marks are left](bugs/restore-of-all-loses-restriction.md).

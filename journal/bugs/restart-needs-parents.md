@@ -32,4 +32,4 @@ To make such a start wait for the keeper would hold its claims for as long as th
 ## Test
 
 `ComebackTest.aLedgerThatRestartsWholeServesWhileItsOtherParentIsAway`. `KnownIssuesTest.aGroupThatRestartsWholeServesWhileAParentIsDown`, in `replica`, has no keeper, and is expected to fail.
-`AbsentRefereeTest` has the claim and the timers, and `CoverTest.aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown` the keeper's return. `KeptKnownIssuesTest.aLedgerWithOneParentConfirmsWritesOnceItsKeeperIsBack` is expected to fail.
+`AbsentRefereeTest` has the claim and the timers, and `CoverTest.aLedgerWhoseKeeperIsBackConfirmsWritesWhileItsRefereeIsDown` the keeper's return. [Writes that still wait](absent-referee-stops-writes.md) have their own page.

@@ -29,12 +29,6 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /** A parent's bookmark shows work that the ledger's machines and its keeper have all lost. */
 class BookmarksTest extends KeptNetwork {
-  private void emptyKeeper() {
-    keeper.kill();
-    keeper.vault.files.clear();
-    keeper.start();
-  }
-
   private void assertHalts(LedgerName ledger) {
     rig.run(8_000);
     assertThat(rig.leader(ledger).replica().fitness()).isEqualTo(Fitness.HALTED);

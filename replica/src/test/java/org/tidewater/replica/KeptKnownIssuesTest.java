@@ -3,14 +3,18 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.SELLER;
 
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus.State;
-import org.tidewater.replica.config.HostConfig;
-import org.tidewater.replica.config.ReplicaConfig;
 
 /** As {@link KnownIssuesTest}, for ledgers that have a keeper. */
 class KeptKnownIssuesTest extends KeptNetwork {
@@ -67,44 +71,63 @@ class KeptKnownIssuesTest extends KeptNetwork {
   }
 
   @Test
-  @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "restore-of-all-loses-restriction", withExceptions = AssertionError.class)
+  void aRestrictionFailsSafeThoughTheMarksAndTheParentsHaveLostItToo() throws IOException {
+    List<Machine> group = rig.group(SELLER);
+    rig.run(2_000);
+    group.forEach(machine -> machine.keepsMark = true);
+    restart(SELLER);
+    group.forEach(machine -> machine.keepsMark = false);
+    await(SELLER, State.COVERED);
+    Map<Machine, MemoryDisk> restored = new HashMap<>();
+    for (LedgerName ledger : ALL) {
+      rig.group(ledger).forEach(machine -> restored.put(machine, new MemoryDisk()));
+      restored.put(rig.group(ledger).getLast(), rig.backUp(ledger));
+    }
+    rig.commit(rig.leader(SELLER), new Command.RequireTotals(true, Revision.ANY));
+    emptyKeeper();
+
+    ALL.forEach(ledger -> rig.group(ledger).forEach(one -> one.restartWith(restored.get(one))));
+    rig.run(5_000);
+    ALL.forEach(ledger -> rig.leader(ledger).replica().rebuild());
+    await(SELLER, State.COVERED);
+
+    assertThat(rig.leader(SELLER).replica().inspect().closures().isDraining()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "absent-referee-stops-writes", withExceptions = AssertionError.class)
+  void aLedgerConfirmsWritesWhileItsKeeperAndItsRefereeAreOut() {
+    rig.group(Rig.RESERVE).forEach(Machine::kill);
+    keeper.stop();
+
+    assertConfirmsAWrite(SELLER);
+  }
+
+  @Test
+  @ExpectedToFail(value = "absent-referee-stops-writes", withExceptions = AssertionError.class)
+  void aCoveredLedgerConfirmsWritesOnceItsKeeperHasRestarted() {
+    rig.group(Rig.RESERVE).forEach(Machine::kill);
+    keeper.stop();
+    keeper.start();
+
+    assertConfirmsAWrite(SELLER);
+  }
+
+  private void assertConfirmsAWrite(LedgerName ledger) {
+    rig.run(10_000);
+    assertThat(rig.submit(rig.leader(ledger), Orders.open("served"))).isInstanceOf(Answer.Ok.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "absent-referee-stops-writes", withExceptions = AssertionError.class)
   void aLedgerWithOneParentConfirmsWritesOnceItsKeeperIsBack() {
     keeper.stop();
     await(Rig.CSD, State.UNCOVERED);
     rig.group(Rig.RESERVE).forEach(Machine::kill);
     keeper.start();
-    rig.run(10_000);
 
-    assertThat(rig.submit(rig.leader(Rig.CSD), Orders.open("served")))
-        .isInstanceOf(Answer.Ok.class);
-  }
-
-  /** Replicas that place no bookmarks stand in for 0.4.0. */
-  @Test
-  @ExpectedToFail(value = "upgrade-after-old-rebuild-halts", withExceptions = AssertionError.class)
-  void aLossThatTheEarlierReleaseAcceptedDoesNotHaltTheNextUpgrade() {
-    List<Machine> group = rig.group(SELLER);
-    Runnable rollBack = snapshot(SELLER);
-    open(SELLER, "given-up");
-    rig.leader(SELLER).kill();
-    rig.run(8_000);
-    keeper.kill();
-    keeper.vault.files.clear();
-    keeper.start();
-    for (Machine machine : group) {
-      ReplicaConfig earlier = machine.config.replicas().getFirst().bookmarkedWith(null);
-      machine.config = new HostConfig(machine.config.id(), List.of(earlier), Rig.SMALL);
-    }
-    rollBack.run();
-    await(SELLER, State.HALTED);
-    rig.runUntil(() -> rig.leader(SELLER).replica().acceptLoss());
-    open(SELLER, "since");
-
-    group.forEach(machine -> machine.placeBookmarks("seller"));
-    restart(SELLER);
-    rig.run(5_000);
-
-    assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
+    assertConfirmsAWrite(Rig.CSD);
   }
 
   @Test

@@ -64,6 +64,12 @@ abstract class KeptNetwork {
     }
   }
 
+  void emptyKeeper() {
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+  }
+
   void wipe(LedgerName ledger) {
     rig.group(ledger).forEach(machine -> machine.restartWith(new MemoryDisk()));
   }
@@ -79,9 +85,7 @@ abstract class KeptNetwork {
     third.kill();
     open(ledger, "confirmed");
     rig.run(500);
-    keeper.kill();
-    keeper.vault.files.clear();
-    keeper.start();
+    emptyKeeper();
     List<MemoryDisk> last = two.stream().map(machine -> machine.disk).toList();
     two.forEach(machine -> machine.restartWith(new MemoryDisk()));
     third.start();

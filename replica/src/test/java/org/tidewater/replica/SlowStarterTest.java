@@ -21,9 +21,7 @@ class SlowStarterTest extends KeptNetwork {
     Machine heardLate = group.get(0);
     Runnable rollBack = snapshot(SELLER);
     open(SELLER, "given-up");
-    keeper.kill();
-    keeper.vault.files.clear();
-    keeper.start();
+    emptyKeeper();
 
     rig.drop = frame -> isAnswer(frame, heardLate, slow);
     rollBack.run();
@@ -56,9 +54,7 @@ class SlowStarterTest extends KeptNetwork {
     Runnable rollBack = snapshot(SELLER);
     open(SELLER, "confirmed");
     MemoryDisk last = right.disk;
-    keeper.kill();
-    keeper.vault.files.clear();
-    keeper.start();
+    emptyKeeper();
     rollBack.run();
     await(SELLER, State.HALTED);
     rig.settled();

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.ArrayList;
 import java.util.List;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

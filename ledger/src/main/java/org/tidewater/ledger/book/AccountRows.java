@@ -1,8 +1,8 @@
 package org.tidewater.ledger.book;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Damage;
 
 /**

@@ -1,12 +1,12 @@
 package org.tidewater.ledger.book;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Arrays;
 import java.util.PrimitiveIterator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Damage;
 
 /**
@@ -130,7 +130,8 @@ final class PathOrder {
 
   void insert(int place, int account) {
     int word = (int) Damage.withParity(account, PARITY);
-    if (place == end() && (runCount.asInt() == 0 || runs[runCount.asInt() - 1].length == LONGEST_RUN)) {
+    if (place == end()
+        && (runCount.asInt() == 0 || runs[runCount.asInt() - 1].length == LONGEST_RUN)) {
       insertRun(runCount.asInt(), new int[] {word});
       return;
     }

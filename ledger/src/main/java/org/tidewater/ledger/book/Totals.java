@@ -1,6 +1,5 @@
 package org.tidewater.ledger.book;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Asset;
 

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.link;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.match;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.HashLock;
@@ -167,7 +167,8 @@ final class Admission {
   }
 
   Health.Attempts tally() {
-    return new Health.Attempts(context.limits().openAttempts(), size.asInt(), opened.get(), lapsed.get());
+    return new Health.Attempts(
+        context.limits().openAttempts(), size.asInt(), opened.get(), lapsed.get());
   }
 
   Frozen freeze(FrozenRecords frozen) {

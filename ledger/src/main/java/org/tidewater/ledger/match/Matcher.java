@@ -2,7 +2,6 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -18,6 +17,7 @@ import org.tidewater.ledger.relay.OpenRecord.AtVenue;
 import org.tidewater.ledger.relay.Records;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Attempt;

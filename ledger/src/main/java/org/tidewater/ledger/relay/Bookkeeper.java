@@ -1,6 +1,5 @@
 package org.tidewater.ledger.relay;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
@@ -8,6 +7,7 @@ import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Seals;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;

@@ -2,13 +2,13 @@ package org.tidewater.ledger.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Invariant;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;

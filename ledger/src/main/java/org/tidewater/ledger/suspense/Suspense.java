@@ -2,7 +2,6 @@ package org.tidewater.ledger.suspense;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,6 +32,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.Allocations.Allocated;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.tape;
 
-import org.tidewater.ledger.table.CheckedNumber;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;

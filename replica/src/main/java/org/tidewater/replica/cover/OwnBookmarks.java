@@ -151,16 +151,24 @@ public final class OwnBookmarks {
     }
     switch (recovery.stage()) {
       case FROM_BACKUP, HALTED -> {}
-      case SERVING -> halt.run();
-      case CONFIRMING, BEHIND, REBUILDING -> {
-        LedgerReader ledger = member.ledger();
-        if (lost.controls() != ledger.controls() && !ledger.closures().isDraining()) {
-          proposer.propose(new Protecting.ControlsLost());
+      case SERVING -> {
+        if (lost.wasGivenUpBy(member.ledger())) {
+          beginEraAfter(lost);
+        } else {
+          halt.run();
         }
-        proposer.propose(new Protecting.NewEra(lost.era() + 1));
       }
+      case CONFIRMING, BEHIND, REBUILDING -> beginEraAfter(lost);
     }
     loggedIndex = member.raft().last().index();
+  }
+
+  private void beginEraAfter(Reached lost) {
+    LedgerReader ledger = member.ledger();
+    if (lost.controls() != ledger.controls() && !ledger.closures().isDraining()) {
+      proposer.propose(new Protecting.ControlsLost());
+    }
+    proposer.propose(new Protecting.NewEra(lost.era() + 1));
   }
 
   private void follow() {

@@ -15,18 +15,20 @@ import org.tidewater.replica.start.Word;
 /**
  * What a {@link Bookmark} says.
  *
+ * @param millis the log's time
  * @param history tells apart two logs that have used the same position
  * @param controls the fingerprint of what operators had forbidden
  * @param joined how many children had been admitted
  */
-record Reached(int era, Position position, long history, long controls, int joined) {
-  private static final byte[] CONTEXT = {1};
+record Reached(int era, Position position, long millis, long history, long controls, int joined) {
+  private static final byte[] CONTEXT = {2};
 
   static Reached by(GroupMember member) {
     LedgerReader ledger = member.ledger();
     return new Reached(
         ledger.recovery().protection().era(),
         member.applied(),
+        ledger.nowMillis(),
         ledger.recovery().protection().historyIn(member.applied().term()).orElseThrow(),
         ledger.controls(),
         ledger.joined().size());
@@ -36,7 +38,7 @@ record Reached(int era, Position position, long history, long controls, int join
   Bookmark seal(Sealer sealer) {
     ByteWriter out = new ByteWriter().writeInt(era);
     position.write(out);
-    out.writeLong(history).writeLong(controls).writeInt(joined);
+    out.writeLong(millis).writeLong(history).writeLong(controls).writeInt(joined);
     return Bookmark.of(sealer.seal(CONTEXT, out.toArray()));
   }
 
@@ -47,8 +49,22 @@ record Reached(int era, Position position, long history, long controls, int join
         .map(ByteReader::new)
         .map(in ->
             new Reached(
-                in.readInt(), Position.read(in), in.readLong(), in.readLong(), in.readInt()))
+                in.readInt(),
+                Position.read(in),
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readInt()))
         .orElse(null);
+  }
+
+  /**
+   * Whether those books were restored or rebuilt after this, and began no era for that. Release
+   * 0.4.0 knows of none. Their log's time never goes back, so nothing that followed is older.
+   */
+  boolean wasGivenUpBy(LedgerReader ledger) {
+    return era == ledger.recovery().protection().era()
+        && millis < ledger.credentials().restoredMillis();
   }
 
   /** Whether those books lack this, and no operator has given it up. */
