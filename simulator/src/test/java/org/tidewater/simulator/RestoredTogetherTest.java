@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,14 +27,17 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Recovery.Stage;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.KeeperFaults;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.Drive;
 import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Restores in which a neighbour has gone back in time too, or is not in the backup. */
@@ -218,6 +222,36 @@ class RestoredTogetherTest {
     sim.runFor(LONG_ENOUGH_MILLIS);
 
     assertThat(recovery("alice").isServing()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-root-and-lost-child", withExceptions = AssertionFailedError.class)
+  void aRootOnOldDisksIsFoundOutThoughItsOnlyWitnessIsLostToo() throws IOException {
+    start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
+    LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
+    LedgerName custodian = sim.ledger("alice-custodian");
+    sim.fund(root.value(), SHARES, 10);
+    byte[] backup = requireNonNull(backUp(custodian.value()).get(custodian.value()));
+    Fault cut = sim.faults().cut(root, sim.ledger(TopologyBuilder.CENTRAL_BANK));
+    Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
+    sim.cluster().group(root).forEach(one -> moments.put(one, one.drive().remember()));
+    sim.runUntil("it settles", sim.transfer(root.value(), "alice", SHARES, 10)::isSettled);
+
+    sim.clients().stopFollowing();
+    sim.oracle().transcript().stop();
+    KeeperFaults faults = sim.faults().ofKeepers();
+    List<Fault> blows =
+        List.of(
+            faults.rollBack(root, one -> requireNonNull(moments.get(one))),
+            faults.restore(custodian, backup),
+            cut);
+    List.of(root, custodian).forEach(sim.oracle()::forgetWhatNeverLeft);
+    blows.forEach(Fault::heal);
+    sim.runUntil("every ledger has a leader", sim.cluster()::isWhole);
+    await(Stage.BEHIND, custodian.value());
+    sim.leader(custodian.value()).call(custodian, Replica::rebuild);
+    sim.runFor(LONG_ENOUGH_MILLIS);
+    assertThat(recovery(root.value()).mayBeRebuilt()).isEqualTo(true);
   }
 
   private static Layout withFund() {
