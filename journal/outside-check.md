@@ -197,14 +197,16 @@ One machine's timeline had its heading twice, since two replicas had both found 
 
 ## Runs of 0.5.0
 
-The first run on this release's code showed that two checks were wrong.
+The first runs on this release's code showed that three checks were wrong.
 
 - **A ledger's name on its card.** A card that is printed with `--name` now gives that too, so every counterparty's disk held a name that was forbidden. The scan now tells a name within that alias from one elsewhere, and only the first is allowed, and only at a counterparty.
 - **A statement of a span that was then lost.** A custodian gave a provisional statement 3 s before it lost its machines. Its rebuild dated those settlements at the span's end, as the manual says, so the last statement disagreed. Such a statement must now equal an unbroken stretch of the rebuilt postings, in all but their times and sequence numbers. If its period was already over when it was asked for, nothing shows where that stretch should end.
+- **An acceptance that lost a race.** An allegement was listed as like none of the ledger's own, and a purchase of the same ISIN was taken before its acceptance came. The manual then calls for `allegement_mismatch`. That refusal now passes only if the record shows such an instruction between the listing and the answer.
 
 | Commit | Run; load average | Result |
 |---|---|---|
 | `a45120b9` | Three, with power cuts and wrong clocks, at half the rate on six shared cores, seed 317361242; 50 to 70 | 65 of 79 passed. Two failures were those above. **The other twelve were of time:** 34 outcomes were heard late, 26 of 674 funded trades by name expired, the failovers took 7.9 s, and a new JVM took 45 s to answer. Six look-ups as they stood failed at an uncovered fund. The relays stalled 51 times. No trade had one leg, and no write was lost |
+| `d21fd8e9` | Five, likewise at 30 stories a second and with the quick compiler alone, seed 879116797; 60 to 90 | 66 of 79 passed. One failure was the acceptance above. **The other twelve seem to be of time:** 172 outcomes were late, 32 of 296 funded trades by name expired, pairs were still unmatched at the cut-off, and the failovers took 3.9 s. 26 reads as they stood failed. The relays stalled 86 times. No trade had one leg, and no write was lost |
 
 ## Runs of 0.4.0
 

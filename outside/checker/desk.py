@@ -121,6 +121,8 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
                 errors -= _due_to_a_rebuild(evidence, call)
             if errors == {"deadline_too_near"} and _may_be_late(evidence, call.ledger, call.body, call.done):
                 errors.clear()
+            if errors == {"allegement_mismatch"} and call.purpose == "accept" and _came_to_resemble(evidence, call):
+                errors.clear()
             yield f"{call.purpose} {call}: {call.reply}" if errors else None
 
 
@@ -135,6 +137,26 @@ def _due_to_a_rebuild(evidence: Evidence, call: Call) -> set[str]:
             if call.path == "credentials/revoke" and call.body["name"] in issued:
                 errors.add("unknown_credential")
     return errors
+
+
+def _came_to_resemble(evidence: Evidence, accept: Call) -> bool:
+    """Whether its ledger took a like instruction between listing the allegement and answering its acceptance."""
+    terms = accept.body
+    listings = [
+        call.sent
+        for call in evidence.answered("allegements")
+        if call.ledger == accept.ledger and call.done <= accept.sent
+        for row in call.reply["allegements"]
+        if row["id"] == terms["allegement"] and not row.get("resembles_own")
+    ]
+    return any(
+        side.ledger == accept.ledger
+        and side.by_name
+        and side.first_sent < accept.done
+        and max(listings, default=math.inf) < side.acceptance.call.done
+        and any(side.request.get(term) == terms[term] for term in ("isin", "quantity", "amount"))
+        for side in evidence.accepted
+    )
 
 
 def _may_be_late(evidence: Evidence, ledger: str, body: object, time: float) -> bool:

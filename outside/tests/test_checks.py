@@ -150,6 +150,21 @@ class PeriodTest(unittest.TestCase):
         return verdict(list(sound_requests_are_served(Evidence(SAMPLE.network, [call], [], [step], []))))
 
 
+class AcceptanceTest(unittest.TestCase):
+    def test_only_a_like_instruction_since_the_listing_excuses_a_refusal(self) -> None:
+        terms = {"by_name": True, "side": "receive", "isin": "A", "quantity": "1", "amount": "2"}
+        rows = {"allegements": [{"id": "7", "resembles_own": False}]}
+        listing = Call("allegements", "a", 0, "", "allegements", {}, None, 10, 11, 200, rows)
+        body, refusal = terms | {"reference": "r", "allegement": "7"}, {"error": {"code": "allegement_mismatch"}}
+        accept = Call("accept", "a", 0, "", "instructions", {}, body, 12, 13, 422, refusal)
+        for sent, isin, expected in ((11, "A", "pass"), (8, "A", "FAIL"), (14, "A", "FAIL"), (11, "B", "FAIL")):
+            with self.subTest(sent=sent, isin=isin):
+                own = terms | {"reference": "own", "isin": isin, "quantity": "3", "amount": "4"}
+                taken = Call("funded", "a", 0, "", "instructions", {}, own, sent, sent + 1, 201, {"status": "pending"})
+                record = Evidence(SAMPLE.network, [listing, taken, accept], [], [], [])
+                self.assertEqual(expected, verdict(list(sound_requests_are_served(record))))
+
+
 class LostSpanTest(unittest.TestCase):
     def test_a_statement_from_before_a_rebuild_need_not_have_the_new_times(self) -> None:
         self.assertEqual("pass", self._verdict(lambda _: None))
