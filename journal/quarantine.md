@@ -44,6 +44,16 @@ No neighbour saw a move or its answer, so the ledger cannot tell whether it [had
 
 A move is booked at once only if its account could pay it without every credit and debit of the instructions and moves that the quarantine has seen.
 
+## Other requests whose first answer is lost
+
+These are [the cancel of an internal trade](bugs/late-cancel-undoes-internal-trade.md), [an amendment](bugs/refused-amendment-of-expired-trade.md), and [what an older rulebook may have refused](bugs/refused-by-older-rules-acts-after-rebuild.md). The options were argued, and not measured.
+
+| Option | Verdict |
+|---|---|
+| Leave it to the hold and the runbook | Tried. Nothing showed which instructions were in doubt, and testers released them with the rest |
+| Take a release in the quarantine as the ruling | An operator who releases everything would then settle a cancelled trade |
+| **Mark the instruction, and hold it anew at `clear-alarms`** | Chosen. It needs no new command, and with no ruling nothing moves |
+
 ## What it costs, and what is left
 
 - A purchase or payment by ticket, and a guessed trade, keep their debits in suspense until `clear-alarms`. The ledger's own balances of those assets cannot be read meanwhile.

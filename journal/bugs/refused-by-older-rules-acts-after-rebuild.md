@@ -20,4 +20,4 @@ The ledger keeps which ISINs it has heard of in its quarantine, and whether it h
 
 ## Test
 
-`LostRefusalsTest`.
+`LostRefusalsTest`. The tester's script for the issue demands the right balance with no operator. It passes once the operator has decided both issues.
