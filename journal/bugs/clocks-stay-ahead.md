@@ -30,6 +30,9 @@ Three cases are left. In each, two histories show the ledger the same clocks, di
 | It serves clients, and neither a parent nor its keeper answers. It is then new, was vouched for, or has seen the step last ten minutes | Its machines were frozen for that long, by a pause that no clock of theirs counted. It would go on backdating its clients' work |
 | The error is under a minute | The parent's clocks are that far behind. Waiting would stop every restart that met such a parent, for longer than the error could |
 
+Seed 7001583 of `simulate`, at `b7d6611a`, also ends with the depository's log ahead. Most clocks step 15 s ahead for 24 s, while replicas restart and the roots' clocks jump again.
+We think that the step came to be believed, so that its mending was doubted for ten minutes. We have not confirmed that.
+
 ## Test
 
 `LogTimeTest.clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem` and the tests after it, and `ComebackTest.theKeepersClockKeepsRootsThatShareAnErrorFromLoggingIt`. `KnownIssuesTest.rootsThatStartedWithAllTheirClocksAheadHaveTheRightTimeOnceTheyDo`, in `replica`, shows what is left, and is expected to fail.
