@@ -32,3 +32,20 @@ A trade waits about 65 ms longer, and takes about a sixth more processor time. T
 `2d2aee1a` has the keeper's sync too. It ran `full --seed 7 --rate 5000 --seconds 40` by name, with `--faults` 1, 2 and 3. Each run settled all that it could, with every check right and none late. `f7c1955e` was not run beside it.
 
 The p99 waits were 890, **1,366** and 769 ms, so one passed the limit of a second. The servers took 4.25, 4.63 and 4.21 ms a trade.
+
+## With every redesign
+
+The first method, on another fresh machine, with `f2445833`. Every run settled all that it could.
+
+| Build | p50 wait, ms | p99 wait, ms | The servers' CPU a trade, ms |
+|---|---|---|---|
+| `f7c1955e` | 181; 279; 169 | 289; 552; 268 | 2.34; 2.87; 1.99 |
+| `f2445833` | 306; 289; 291 | 683; 575; 583 | 3.09; 2.85; 2.91 |
+
+The second run of `f7c1955e` waited 253 s in all for the host's processors, and the others 6 to 110 s.
+
+## Ten minutes under faults
+
+`a45120b9` ran `full --seed 7 --seconds 600` by name with `--faults 1`, on one machine with 32 cores: 32 kills and 26 pauses.
+It settled 2,879,516 trades, which is all that could, with every check right and none late.
+The waits were 431 ms at p50, **2,152 ms at p99**, and 6,572 ms at worst. The servers took 4.45 ms a trade.
