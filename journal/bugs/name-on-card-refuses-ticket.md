@@ -14,8 +14,10 @@ With cards that were printed with `--name`, 70 of 256 right ways to name the two
 
 ## Fix
 
-Not made. Name both parties by their BICs.
+A ticket calls its taker by its ledger's name whenever the card gives that. A buyer that names a ledger is compared with the names on that ledger's card.
+
+The ledger's name was not made one more alias. Two institutions may each have a `fund1`, which is a reason to print with `--name`, and their cards would then conflict.
 
 ## Test
 
-`NamedPartyTest.eachSideMayCallTheOtherByTheNameOnItsCard` is expected to fail.
+`NamedPartyTest.eachSideMayCallTheOtherByTheNameOnItsCard`, which was an expected failure, and `soTheyAreFromCardsUnderOtherNames`.

@@ -19,6 +19,8 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.command.Side;
 import org.tidewater.protocol.value.PartyName;
 
 /**
@@ -54,6 +56,33 @@ class DeskByNameTest extends NamedDesks {
     net.pass(8_000);
 
     assertThat(nearMiss(desk.client(), REFERENCE, desk.subtree()).allegement().id()).isZero();
+  }
+
+  @Test
+  void theIdAloneShowsItNothing() {
+    net.apply("alpha", signed(sale().id("X").shares(1).with(one -> one.side = Side.RECEIVE)));
+    net.pass(8_000);
+
+    assertThat(nearMiss(desk.client(), REFERENCE, Subtree.WHOLE)).isNotNull();
+    assertThat(nearMiss(desk.client(), REFERENCE, desk.subtree())).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "desk-reaches-anothers-allegement", withExceptions = AssertionError.class)
+  void norDoesTheIdWithTheSideAndTheIsin() {
+    net.apply("alpha", signed(sale().id("X").shares(1).cents(1)));
+    net.pass(8_000);
+
+    assertThat(nearMiss(desk.client(), REFERENCE, desk.subtree())).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "desk-reaches-anothers-allegement", withExceptions = AssertionError.class)
+  void itCannotTakeTheTradeByInstructingItsTerms() {
+    net.apply("alpha", signed(sale().id("X")));
+    net.pass(8_000);
+
+    assertThat(net.ledgers.get("alpha").lookUp(desk.client(), REFERENCE).isUnmatched()).isTrue();
   }
 
   @Test

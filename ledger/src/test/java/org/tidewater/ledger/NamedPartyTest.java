@@ -149,6 +149,11 @@ class NamedPartyTest extends NamedDesks {
     "true,,BETAGB2L,,FUNDGB2L,",
     "true,,BETAGB2L,The beta Trust,The fund1 Trust,",
     "true,,BETAGB2L,,ALPHGB2L,OTHER_ISSUER",
+    "true,,The beta Trust,BETAGB2L,FUNDGB2L,",
+    "true,FUNDGB2L,BETAGB2L,,fund1,",
+    "true,The fund1 Trust,beta,BETAGB2L,fund1,",
+    "true,OTHRGB2L,BETAGB2L,BETAGB2L,fund1,OTHER_ISSUER",
+    "false,,The beta Trust,The beta Trust,fund1,",
     "false,FUNDGB2L,BETAGB2L,BETAGB2L,FUNDGB2L,"
   })
   void soTheyAreFromCardsUnderOtherNames(
@@ -179,7 +184,6 @@ class NamedPartyTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "name-on-card-refuses-ticket", withExceptions = AssertionError.class)
   void eachSideMayCallTheOtherByTheNameOnItsCard() {
     soTheyAreFromCardsUnderOtherNames(true, null, "The beta Trust", null, "The fund1 Trust", null);
   }

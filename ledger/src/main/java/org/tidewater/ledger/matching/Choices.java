@@ -81,9 +81,7 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
 
   /** A repo's two legs, or a basket's trades, can share an id and are no mismatch. */
   private boolean mayBeAmendedToFit(MatchTerms namesake, MatchTerms terms) {
-    List<Field> differences = fit.differences(namesake, terms);
-    return differences.size() <= 1
-        || !(differences.contains(Field.SIDE) || differences.contains(Field.ISIN));
+    return !Fit.isAnotherTrade(fit.differences(namesake, terms));
   }
 
   /** Whether any of these fits those terms, or has their common id. */

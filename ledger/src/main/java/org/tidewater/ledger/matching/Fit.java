@@ -83,6 +83,12 @@ record Fit(Ladder ladder, Supplier<Rulebook> rulebook) {
         || (one.commonId() == other.commonId() && one.commonId() != CommonId.NONE);
   }
 
+  /** Whether two with one common id, which differ so, are plainly not the sides of one trade. */
+  static boolean isAnotherTrade(List<Field> differences) {
+    return differences.size() > 1
+        && (differences.contains(Field.SIDE) || differences.contains(Field.ISIN));
+  }
+
   static boolean differ(long stated, long other) {
     return stated != 0 && other != 0 && stated != other;
   }

@@ -33,7 +33,10 @@ public final class NearMisses {
     this.names = names;
   }
 
-  /** A desk is shown only what has its own common id, or it could probe for other desks' trades. */
+  /**
+   * A desk is shown only what has its own common id, or it could probe for other desks' trades. Ids
+   * are easily guessed, so it must also have the side and the ISIN, or all else.
+   */
   public Match.@Nullable NearMiss nearest(int pair, MatchTerms own, Subtree viewer) {
     alleged = alleged != null ? alleged : source.get();
     List<Listing> candidates = alleged.namesakes(pair, own);
@@ -48,6 +51,7 @@ public final class NearMisses {
                 allegementOf(one, viewer.isWhole() ? one.number() : HIDDEN_ID, true),
                 fit.differences(own, one.terms())))
         .filter(miss -> !miss.differences().isEmpty())
+        .filter(miss -> viewer.isWhole() || !Fit.isAnotherTrade(miss.differences()))
         .min(Comparator.comparingInt(miss -> miss.differences().size()))
         .orElse(null);
   }

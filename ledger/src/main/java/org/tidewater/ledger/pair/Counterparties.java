@@ -81,6 +81,7 @@ public final class Counterparties {
   /** With the aliases of each newest card that is trusted. */
   private final Names names;
 
+  private final LedgerNames ledgerNames = new LedgerNames();
   private final RevokedAliases revokedAliases = new RevokedAliases();
   private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
 
@@ -121,6 +122,11 @@ public final class Counterparties {
       lastSought = name;
     }
     return lastFound == 0 ? null : get(lastFound);
+  }
+
+  /** Those whose newest trusted card is of a ledger with this name, and has another itself. */
+  public Stream<Counterparty> withLedger(PartyName ledger) {
+    return ledgerNames.numbersOf(ledger).stream().map(this::get);
   }
 
   public Counterparty get(int number) {
@@ -261,6 +267,7 @@ public final class Counterparties {
     cards.forEach(card -> byKey.put(card.key(), counterparty));
     if (!cards.isEmpty()) {
       cards.getLast().otherNames().forEach(alias -> names.put(alias, counterparty.number));
+      ledgerNames.add(cards.getLast(), counterparty.number);
     }
   }
 
@@ -269,6 +276,7 @@ public final class Counterparties {
     cards.forEach(card -> byKey.remove(card.key()));
     if (!cards.isEmpty()) {
       cards.getLast().otherNames().forEach(alias -> names.put(alias, 0));
+      ledgerNames.remove(cards.getLast(), counterparty.number);
     }
   }
 

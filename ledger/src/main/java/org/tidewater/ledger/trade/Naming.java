@@ -77,6 +77,11 @@ public final class Naming implements Principals {
     return name == null ? null : counterparties.find(name);
   }
 
+  /** As {@link Counterparties#withLedger}. */
+  Stream<Counterparty> counterpartiesAt(PartyName ledger) {
+    return counterparties.withLedger(ledger);
+  }
+
   /** That of the allegement which it accepts, if there is one. */
   SettlementDate allegedDate(Order.Settle order) {
     Counterparty other = counterpartyOf(order);

@@ -13,10 +13,11 @@ record TicketNames(PartyName ledger, Naming naming) {
   Order.Settle resolve(Order.Settle order) {
     Counterparty other =
         order.holdsSecret() && order.byName() == null ? naming.counterpartyOf(order) : null;
-    return other == null || other.name().equals(order.names().counterparty())
+    return other == null
         ? order
         : other
             .ledger()
+            .filter(theirs -> !theirs.equals(order.names().counterparty()))
             .map(theirs ->
                 order.named(order.names().between(new PartyNames.Ledgers(ledger, theirs))))
             .orElse(order);
@@ -28,8 +29,8 @@ record TicketNames(PartyName ledger, Naming naming) {
       return true;
     }
     Counterparty other = naming.counterpartyOf(order);
-    return other != null
-        && Stream.concat(other.names().stream(), other.ledger().stream())
+    return (other != null ? Stream.of(other) : naming.counterpartiesAt(given))
+            .flatMap(one -> Stream.concat(one.names().stream(), one.ledger().stream()))
             .anyMatch(name -> mayName(ticket.issuer(), name, ticket));
   }
 
