@@ -18,12 +18,19 @@ Also, a replica that was cut off before a listing gave that 400 to a copy of a t
 A replica reads a fraction of an ISIN that it has not listed with the decimals that it needs, and the ledger judges it. An unlisted ISIN is refused for good. One that is listed with other decimals is put off before its reference is looked at, so the next copy is read by the list and known for a repeat.
 Comparing repeats by their shortest decimals would have changed the bytes of tickets and secrets, so that was not tried.
 
-**Open for files.** Passing their rows on too was tried, and a tester showed that it was worse. A file with the whole quantities `1.500` and `3.000` was no longer refused whole, so 3 shares were instructed for the price of 3,000. A file is again judged by the replica's list. A late copy of it can act after the listing, under its own references.
-
 The cost: such a refusal now uses up its reference.
+
+**Files.** Passing their rows on too was tried, and a tester showed that it was worse. A file with the whole quantities `1.500` and `3.000` was no longer refused whole, so 3 shares were instructed for the price of 3,000. A file is again judged by the replica's list.
+
+The same went for a file that was refused by the calendar, the cards or the rule of totals. So a replica now logs the digest of any file that it refuses whole, with its options, before it answers. A copy that could pass finds that, unless it is a new try.
+The entry has a checksum of those four things as the replica knew them. If the ledger's differs, the file is put off and read again. So whatever lets a copy pass comes later in the log than the refusal.
+
+Using up the rows' references was the other choice. A corrected file would then have needed `after_refusal` too, and a malformed one may have no references to read.
+
+The cost: each upload is hashed, a malformed one takes a log entry and a record that is kept for good, and it gets 503 in place of 400 while the ledger has no leader.
 
 ## Test
 
 `RulebookTest.noCopyOfARefusedIssueIsBookedOnceItsIsinIsListed`, which was an expected failure, and `GazetteTest.aFractionIsJudgedByTheLedgersListWhateverItsReplicaHadHeard`.
-`RefusedMeansNotDoneTest.noCopyOfAFileThatWasRefusedForAFractionActs` is expected to fail.
+`RefusedMeansNotDoneTest.noCopyOfAFileThatWasRefusedForAFractionActs`, which was one too, the two cases after it, and `CardsTest.aReplicasRefusalCountsOnlyOnTheGroundsThatTheLedgerHas`.
 The script `fraction-row-lets-file-through` shows what passing rows on did.

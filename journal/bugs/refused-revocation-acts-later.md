@@ -16,8 +16,12 @@ The refusal was not remembered.
 
 It is numbered like an instruction's, and a new try sends `after_refusal`. The command and the Java client do that.
 
-**Open for adding a card.** One that got `card_conflict` can be added by a late copy, once the card that had its alias is revoked. The same remedy does not carry over as it is: under four eyes the refusal goes to the approver and not to the sender, and the ledger's own rotation sends the same command.
+A card that got `card_conflict` could likewise be added by a late copy, once the card that had its alias was revoked. That refusal is now numbered too, under the sender and the whole card.
+Under four eyes the waiting request keeps its sender, so a conflict at the approval, a rejection and a lapse all bind that sender's copies. The ledger's own rotation names no sender, and only adds cards that are trusted already.
+
+A rotation or a retirement is refused by a replica, and is [remembered as a file's refusal is](fraction-refused-by-one-replica.md). Keys that went stale on their way now only put the request off.
+The console's revocation sent no `after_refusal`, and now does.
 
 ## Test
 
-`CardsTest.noCopyOfARefusedRevocationActsOnACardThatIsAddedLater`, and the expected failure `noCopyOfARefusedCardIsAddedLater`.
+`CardsTest.noCopyOfARefusedRevocationActsOnACardThatIsAddedLater` and `noCopyOfARefusedCardIsAddedLater`, which was an expected failure. `FourEyesTest.noCopyOfACardThatEndedUnaddedWaitsAgain` and `RefusedMeansNotDoneTest.noCopyOfARefusedRotationOrRetirementActs`.

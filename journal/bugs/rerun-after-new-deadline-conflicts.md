@@ -14,8 +14,12 @@ A deadline that counts from now is known again only by the stored one, which the
 
 ## Fix
 
-**Half fixed.** The command still fails, but says that the reference was sent before, how it stands, and that nothing new was instructed. To succeed it would need the first deadline, which is not kept past the outcome.
+The ledger keeps a checksum of the first version, by which it knows a repeat. The first deadline is a whole second near `instructed_at` plus the term, so the command sends its terms with each such second, the likeliest first. The reference is in use, so none can be taken for new.
+
+Keeping the first deadline would have widened every open row and every outcome. Leaving the deadline out of the checksum would have called another request a repeat.
+
+The cost: a command with other terms takes up to about 70 requests to be refused.
 
 ## Test
 
-`ByNameTest.aCommandCanBeRunAgainOnceItsDeadlineIsAmended` is expected to fail.
+`ByNameTest.aCommandCanBeRunAgainOnceItsDeadlineIsAmended`, which was an expected failure.

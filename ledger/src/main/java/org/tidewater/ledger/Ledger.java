@@ -180,6 +180,16 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public int grounds() {
+    return parts.reception.grounds();
+  }
+
+  @Override
+  public boolean wasTurnedAway(ClientId client, String digest, long afterRefusal) {
+    return parts.reception.wasTurnedAway(client, digest, afterRefusal);
+  }
+
+  @Override
   public Exposure exposure(long wallMillis) {
     return parts.trees.exposure(parts.book, wallMillis);
   }

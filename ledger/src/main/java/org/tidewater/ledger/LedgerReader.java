@@ -105,6 +105,12 @@ public interface LedgerReader {
   /** The number of a client's latest refusal that a new try can follow, or 0. */
   long lastRefusal(ClientId client);
 
+  /** As {@link Command.TurnedAway#grounds}. It reads every card. */
+  int grounds();
+
+  /** Whether a copy of that request was turned away, later than the refusal of this number. */
+  boolean wasTurnedAway(ClientId client, String digest, long afterRefusal);
+
   /** Looks at every asset, so it is for metrics. */
   Exposure exposure(long wallMillis);
 

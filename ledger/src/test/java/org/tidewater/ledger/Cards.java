@@ -52,12 +52,16 @@ final class Cards {
   }
 
   private static Result add(TestNetwork net, String ledger, Card card, int upToGeneration) {
+    return net.apply(ledger, adding(net, ledger, card, upToGeneration));
+  }
+
+  static Carding.Add adding(TestNetwork net, String ledger, Card card, int upToGeneration) {
     List<PairKey> keys =
         IntStream.rangeClosed(1, upToGeneration)
             .mapToObj(own -> of(ledger, own))
             .map(own -> new PairKey(own.generation(), oneWay(own, card), oneWay(card, own)))
             .toList();
-    return net.apply(ledger, new Carding.Add(card, keys, net.drawSecret()));
+    return new Carding.Add(card, keys, net.drawSecret());
   }
 
   static void rotate(TestNetwork net, String ledger) {

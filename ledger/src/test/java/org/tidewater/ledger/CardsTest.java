@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
@@ -23,6 +22,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** Adding, rotating and revoking cards, and what their keys prove. */
@@ -142,13 +142,38 @@ class CardsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "refused-revocation-acts-later", withExceptions = AssertionError.class)
   void noCopyOfARefusedCardIsAddedLater() {
+    ClientId sender = new ClientId("operator");
+    LongFunction<Carding> add =
+        after ->
+            Cards.adding(net, "alpha", Cards.of("gamma", 1, "BETAGB2L"), 1)
+                .as(new Carding.Try(sender, after));
     Cards.add(net, "alpha", Cards.of("beta", 1, "BETAGB2L"));
-    Result first = Cards.add(net, "alpha", Cards.of("gamma", 1, "BETAGB2L"));
+    assertThat(net.apply("alpha", add.apply(0))).isEqualTo(refused(Refusal.CARD_CONFLICT));
     net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+    net.restoreTwin("alpha");
 
-    assertThat(Cards.add(net, "alpha", Cards.of("gamma", 1, "BETAGB2L"))).hasSameClassAs(first);
+    assertThat(net.apply("alpha", add.apply(0))).isEqualTo(refused(Refusal.CARD_WAS_REFUSED));
+    assertThat(at("alpha", "gamma")).isNull();
+    assertThat(net.apply("alpha", add.apply(net.ledgers.get("alpha").lastRefusal(sender))))
+        .isEqualTo(Result.DONE);
+    assertThat(net.apply("alpha", add.apply(0))).as("it is so already").isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aReplicasRefusalCountsOnlyOnTheGroundsThatTheLedgerHas() {
+    ClientId sender = new ClientId("desk");
+    int stale = net.ledgers.get("alpha").grounds();
+    Cards.exchange(net, "alpha", "beta");
+    Ledger books = net.ledgers.get("alpha");
+
+    assertThat(net.apply("alpha", new Command.TurnedAway(sender, "f", stale)))
+        .isEqualTo(refused(Refusal.GROUNDS_CHANGED));
+    assertThat(books.wasTurnedAway(sender, "f", 0)).isFalse();
+    net.apply("alpha", new Command.TurnedAway(sender, "f", books.grounds()));
+    assertThat(books.wasTurnedAway(sender, "f", 0)).isTrue();
+    assertThat(books.wasTurnedAway(sender, "f", books.lastRefusal(sender))).isFalse();
+    assertThat(books.wasTurnedAway(new ClientId("other"), "f", 0)).isFalse();
   }
 
   @Test

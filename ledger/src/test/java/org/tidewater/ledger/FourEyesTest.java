@@ -49,6 +49,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import java.util.function.LongFunction;
 import org.tidewater.protocol.value.Secret;
 
 /**
@@ -466,6 +467,29 @@ class FourEyesTest {
     as(olga, off);
     as(otto, new Approving.Decide(waiting(), false));
     assertThat(as(olga, off)).isEqualTo(Refusal.AWAITS_APPROVAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noCopyOfACardThatEndedUnaddedWaitsAgain(boolean isApproved) {
+    LongFunction<Carding> add =
+        after ->
+            Cards.adding(net, "beta", Cards.of("gamma", 1, "ALPHGB2L"), 1)
+                .as(new Carding.Try(olga.client(), after));
+    as(olga, Cards.adding(net, "beta", Cards.of("alpha", 1, "ALPHGB2L"), 1));
+    as(otto, new Approving.Decide(waiting(), true));
+    as(olga, add.apply(0));
+    net.restoreTwin("beta");
+    assertThat(as(otto, new Approving.Decide(waiting(), isApproved)))
+        .isEqualTo(isApproved ? Refusal.CARD_CONFLICT : null);
+    as(olga, new Carding.Revoke(new PartyName("alpha"), 1));
+
+    assertThat(as(olga, add.apply(0))).isEqualTo(Refusal.CARD_WAS_REFUSED);
+    long heard = books().lastRefusal(olga.client());
+    assertThat(as(olga, add.apply(heard))).isEqualTo(Refusal.AWAITS_APPROVAL);
+    as(olga, add.apply(0));
+    assertThat(as(otto, new Approving.Decide(waiting(), true))).isNull();
+    assertThat(books().directory().entries()).hasSize(2);
   }
 
   @Test

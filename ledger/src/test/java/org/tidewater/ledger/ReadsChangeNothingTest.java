@@ -76,6 +76,7 @@ class ReadsChangeNothingTest {
         link,
         link.neighbour(),
         Tree.CASH,
+        "digest",
         EnumSet.allOf(Tree.class),
         CLIENT,
         Subtree.WHOLE,

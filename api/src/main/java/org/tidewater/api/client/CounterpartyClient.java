@@ -43,11 +43,11 @@ public final class CounterpartyClient {
 
   /** A card that is here already, or is this ledger's own, changes nothing. */
   public CompletableFuture<Done> add(CounterpartyCard card) {
-    return ledger.post("counterparties", card, DONE);
+    return ledger.postAfresh("counterparties", card, DONE);
   }
 
   public CompletableFuture<List<ItemResult<Done>>> add(List<CounterpartyCard> cards) {
-    return ledger.batch("counterparties/batch", cards, EACH_DONE);
+    return ledger.afresh("counterparties/batch", path -> ledger.batch(path, cards, EACH_DONE));
   }
 
   /** Stops trusting a counterparty's cards up to this generation. */
@@ -58,11 +58,11 @@ public final class CounterpartyClient {
 
   /** Gives this ledger its next key, if its card is still of this generation. */
   public CompletableFuture<Done> rotate(int generation) {
-    return ledger.post("counterparties/rotate", new CounterpartyCard.Generation(generation), DONE);
+    return ledger.postAfresh("counterparties/rotate", new CounterpartyCard.Generation(generation), DONE);
   }
 
   /** Stops answering to this ledger's own cards up to this generation. */
   public CompletableFuture<Done> retire(int generation) {
-    return ledger.post("counterparties/retire", new CounterpartyCard.Generation(generation), DONE);
+    return ledger.postAfresh("counterparties/retire", new CounterpartyCard.Generation(generation), DONE);
   }
 }

@@ -26,6 +26,10 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
+import java.util.function.Function;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -258,8 +262,19 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   <T> CompletableFuture<T> postAfresh(String path, Object body, ObjectReader reader) {
+    return afresh(path, newTry -> post(newTry, body, reader));
+  }
+
+  /** A ledger of 0.4.0 remembers no refusal of a change of cards, and takes no such parameter. */
+  <T> CompletableFuture<T> afresh(String path, Function<String, CompletableFuture<T>> send) {
     return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO)
-        .thenCompose(newTry -> post(newTry, body, reader));
+        .thenCompose(send)
+        .exceptionallyCompose(failure ->
+            ApiException.errorOf(failure) instanceof ApiError error
+                    && error.code() == ErrorCode.UNKNOWN_FIELD
+                    && Wire.AFTER_REFUSAL.equals(error.field())
+                ? send.apply(path)
+                : CompletableFuture.failedFuture(failure));
   }
 
   <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {

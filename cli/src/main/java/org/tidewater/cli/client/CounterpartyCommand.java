@@ -200,7 +200,7 @@ public final class CounterpartyCommand {
       int old = client.counterparties().card().join().generation();
       print(
           client.counterparties().rotate(old).join(),
-          "The card is now of generation %d. Print it with 'counterparty card', and have your counterparties add it."
+          "The card is now of generation %d. Print it with 'counterparty card' and the same --name and aliases as before, and have your counterparties add it."
               .formatted(old + 1));
       return true;
     }

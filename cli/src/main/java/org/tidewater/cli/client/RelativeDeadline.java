@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A deadline that is counted from the first run of a command, such as 10m. */
@@ -35,10 +37,23 @@ record RelativeDeadline(Duration length) {
    * when the instruction arrived, which may have been as much as {@code timeout} after it was sent.
    */
   boolean gave(Instant deadline, Instant instructedAt, Duration timeout) {
-    long slackMillis =
-        Math.max(
-            LEAST_SLACK_MILLIS,
-            Math.min(length.toMillis() / PARTS, timeout.toMillis() + LEAST_SLACK_MILLIS));
-    return Duration.between(instructedAt.plus(length), deadline).abs().toMillis() <= slackMillis;
+    return Duration.between(instructedAt.plus(length), deadline).abs().toMillis()
+        <= slackMillis(timeout);
+  }
+
+  /** Every deadline that it may have given, the likeliest first. */
+  Stream<Instant> mayHaveGiven(Instant instructedAt, Duration timeout) {
+    Instant likeliest = from(instructedAt);
+    return LongStream.rangeClosed(0, slackMillis(timeout) / 1_000 + 1)
+        .flatMap(seconds -> LongStream.of(-seconds, seconds))
+        .distinct()
+        .mapToObj(likeliest::plusSeconds)
+        .filter(deadline -> gave(deadline, instructedAt, timeout));
+  }
+
+  private long slackMillis(Duration timeout) {
+    return Math.max(
+        LEAST_SLACK_MILLIS,
+        Math.min(length.toMillis() / PARTS, timeout.toMillis() + LEAST_SLACK_MILLIS));
   }
 }

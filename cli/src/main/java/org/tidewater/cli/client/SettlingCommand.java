@@ -25,6 +25,7 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import java.util.stream.Stream;
 import picocli.CommandLine.Spec;
 
 /** A command that starts one side of a trade or a transfer. */
@@ -93,7 +94,7 @@ abstract class SettlingCommand extends InstructingCommand {
 
   /** The conflict may be with an earlier run's copy, which came just after the look-up. */
   private Receipt send(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
-    Supplier<String> first = deadline(client);
+    Supplier<String> first = deadline(client, withDeadline);
     try {
       return report(client.instructAfresh(() -> withDeadline.apply(first.get())));
     } catch (CompletionException e) {
@@ -111,7 +112,7 @@ abstract class SettlingCommand extends InstructingCommand {
   private CompletableFuture<Receipt> sendStored(
       LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     try {
-      return completedFuture(client.instruct(withDeadline.apply(deadline(client).get())).join());
+      return completedFuture(client.instruct(withDeadline.apply(deadline(client, withDeadline).get())).join());
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       return failedFuture(error == null ? e : new ApiException(error.afterDoubt()));
@@ -123,34 +124,44 @@ abstract class SettlingCommand extends InstructingCommand {
     return client.desk().lookUp(reference(), Consistency.AS_IT_STANDS).join();
   }
 
-  private Supplier<String> deadline(LedgerClient client) {
+  private Supplier<String> deadline(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     String deadline = terms.text(InstructionField.DEADLINE);
     if (deadline == null) {
-      return fromNow(client, RelativeDeadline.DEFAULT);
+      return fromNow(client, RelativeDeadline.DEFAULT, withDeadline);
     }
 
     RelativeDeadline term = RelativeDeadline.parse(deadline);
-    return term == null ? deadline::toString : fromNow(client, term);
+    return term == null ? deadline::toString : fromNow(client, term, withDeadline);
   }
 
   /**
    * A command that is run again keeps its first deadline, or it would conflict with itself. Its
    * term is told from when it arrived, so each try of a first run counts from its own start.
    */
-  private Supplier<String> fromNow(LedgerClient client, RelativeDeadline term) {
+  private Supplier<String> fromNow(LedgerClient client, RelativeDeadline term, Function<String, InstructionRequest> withDeadline) {
     InstructionState earlier = earlier(client);
     if (earlier != null && earlier.instruction() != null && earlier.timeline() != null) {
       String first = earlier.instruction().deadline();
-      if (first != null
-          && term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
+      Instant instructedAt = earlier.timeline().instructedAt();
+      boolean stillHasIt = first != null && term.gave(Instant.parse(first), instructedAt, timeout());
+      boolean amends = withDeadline.apply(term.from(instructedAt).toString()).amendment() != null;
+      if (earlier.instruction().amendment() != null && !amends) {
+        // The ledger keeps only a checksum of the first version, but that tells a repeat.
+        String found =
+            Stream.concat(
+                    Stream.ofNullable(stillHasIt ? first : null),
+                    term.mayHaveGiven(instructedAt, timeout()).map(Instant::toString))
+                .filter(deadline -> isRepeat(client, withDeadline.apply(deadline)))
+                .findFirst()
+                .orElseThrow(() ->
+                    new ApiException(
+                        ErrorCode.REFERENCE_CONFLICT,
+                        "reference",
+                        "this reference was first sent with other terms, has been amended and is %s; nothing new was instructed"
+                            .formatted(Json.name(earlier.status()))));
+        return found::toString;
+      } else if (first != null && stillHasIt) {
         return first::toString;
-      }
-      if (earlier.instruction().amendment() != null) {
-        throw new ApiException(
-            ErrorCode.REFERENCE_CONFLICT,
-            "deadline",
-            "this reference was sent before and is %s, so nothing new was instructed; its deadline has been amended, so the first terms cannot be compared"
-                .formatted(Json.name(earlier.status())));
       }
       throw new ApiException(
           ErrorCode.REFERENCE_CONFLICT,
@@ -160,6 +171,20 @@ abstract class SettlingCommand extends InstructingCommand {
     }
     countsFromNow = true;
     return () -> term.from(Instant.now()).toString();
+  }
+
+  /** Its reference is in use, so it cannot be taken for new. */
+  private static boolean isRepeat(LedgerClient client, InstructionRequest request) {
+    try {
+      client.instruct(request).join();
+      return true;
+    } catch (CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      if (error == null || error.code() != ErrorCode.REFERENCE_CONFLICT) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   final @Nullable InstructionState earlier(LedgerClient client) {

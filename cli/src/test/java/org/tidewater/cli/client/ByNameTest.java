@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.InstructionField;
@@ -180,9 +179,6 @@ class ByNameTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rerun-after-new-deadline-conflicts",
-      withExceptions = AssertionError.class)
   void aCommandCanBeRunAgainOnceItsDeadlineIsAmended() {
     String command = sell("prolonged", 57, "5700") + " --deadline 1h";
     live.succeed(command);
@@ -192,6 +188,9 @@ class ByNameTest {
             + "T12:00:00Z");
 
     assertThat(live.succeed(command)).contains("sent before");
+    assertThat(live.fail(command.replace("5700", "5701"))).contains("other terms");
+    live.succeed("cancel prolonged --ledger alder");
+    assertThat(live.fail(command)).contains("cancelled", "sent before");
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
+import java.util.stream.Stream;
 import org.tidewater.protocol.value.Ticket;
 
 /** One row or message on its way to being an instruction, with the first fault of each field. */
@@ -41,6 +42,7 @@ final class InstructionDraft {
   private Runnable whenByName = () -> {};
 
   private List<String> otherNames = List.of();
+  private List<String> codesBeside = List.of();
 
   // What the file says that its quantity counts.
   private boolean countsUnits;
@@ -105,10 +107,15 @@ final class InstructionDraft {
     otherNames = names;
   }
 
+  /** Such codes must be the counterparty's, but never say who that is. */
+  void mentionsBesideCounterparty(List<String> codes) {
+    codesBeside = codes;
+  }
+
   /** Refuses it, and says so, if another of its names for the counterparty is somebody else's. */
   boolean refuseSecondCounterparty(ApiRules rules) {
     String name = get(Column.COUNTERPARTY);
-    for (String other : otherNames) {
+    for (String other : Stream.concat(otherNames.stream(), codesBeside.stream()).toList()) {
       if (name != null && rules.areTwoParties(name, other, firmNames)) {
         refuse(
             Column.COUNTERPARTY,

@@ -35,6 +35,7 @@ final class Sese023Parties {
 
   private static final List<String> BICS =
       NAMES.stream().filter(path -> path.contains("BIC")).toList();
+  private static final List<String> CODES = Stream.concat(BICS.stream(), Stream.of("LEI")).toList();
   private static final int BIC_OF_FIRM = 8;
   private static final int BIC_WITH_BRANCH = 11;
 
@@ -56,6 +57,13 @@ final class Sese023Parties {
     read(Column.COUNTERPARTY, delivers ? RECEIVING : DELIVERING, cashParty(!delivers));
     refuseThirdParty(Column.PARTY, cashParty(delivers));
     refuseThirdParty(Column.COUNTERPARTY, cashParty(!delivers));
+    draft.mentionsBesideCounterparty(
+        Stream.concat(
+                Stream.ofNullable(named.get(Column.COUNTERPARTY)),
+                message.all(cashParty(!delivers)).stream())
+            .flatMap(party -> CODES.stream().flatMap(path -> party.texts(path).stream()))
+            .filter(code -> !code.isEmpty())
+            .toList());
   }
 
   /** Only a BIC or an LEI proves a difference. A name or a private id has many spellings. */

@@ -55,6 +55,7 @@ public final class AccessCheck {
       case Command.Instruct instruct ->
           instruct.client().equals(grant.client()) ? check(grant, instruct) : FORBIDDEN;
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
+      case Command.TurnedAway item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
       case Approving.Decide _ -> null;
       default -> operatorsOnly(grant);

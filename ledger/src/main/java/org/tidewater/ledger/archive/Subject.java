@@ -13,6 +13,9 @@ import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.wire.ByteReader;
+import java.util.HexFormat;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** What every copy of a request has in common, and so what its refusal is remembered under. */
@@ -86,6 +89,18 @@ public record Subject(int kind, String owner, String text) {
 
   public static Subject revocationOfCards(ClientId sender, PartyName name) {
     return new Subject(31, sender.value(), name.key());
+  }
+
+  public static Subject card(ClientId sender, Card card) {
+    ByteWriter out = new ByteWriter();
+    card.write(out);
+    return new Subject(
+        41, sender.value(), HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray())));
+  }
+
+  /** As in {@link Command.TurnedAway}. */
+  public static Subject screened(ClientId sender, String digest) {
+    return new Subject(42, sender.value(), digest);
   }
 
   public static Subject child(LedgerName child) {

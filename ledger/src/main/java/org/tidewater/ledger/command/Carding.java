@@ -17,7 +17,15 @@ public sealed interface Carding extends Command.Request {
    * @param keys one for each of this ledger's own cards that is in use, or is about to be
    * @param entropy freshly drawn, for addresses and moments
    */
-  record Add(Card card, List<PairKey> keys, Secret entropy) implements Carding {}
+  record Add(Card card, List<PairKey> keys, Secret entropy, @Nullable Try sent) implements Carding {
+    public Add(Card card, List<PairKey> keys, Secret entropy) {
+      this(card, keys, entropy, null);
+    }
+
+    public Add as(Try sender) {
+      return new Add(card, keys, entropy, sender);
+    }
+  }
 
   /** Stops trusting a counterparty's cards up to this generation, for good. */
   record Revoke(PartyName name, int upToGeneration, @Nullable Try sent) implements Carding {
@@ -27,7 +35,16 @@ public sealed interface Carding extends Command.Request {
   }
 
   /** Who sent a request, and the last of its refusals that it had heard of. */
-  record Try(ClientId client, long afterRefusal) {}
+  record Try(ClientId client, long afterRefusal) {
+    void write(ByteWriter out) {
+      client.write(out);
+      out.writeLong(afterRefusal);
+    }
+
+    static Try read(ByteReader in) {
+      return new Try(ClientId.read(in), in.readLong());
+    }
+  }
 
   /** Starts this ledger's next card, once an {@link Add} has brought each counterparty's key. */
   record Rotate(int generation) implements Carding {}
@@ -38,16 +55,19 @@ public sealed interface Carding extends Command.Request {
   default void write(ByteWriter out) {
     switch (this) {
       case Add add -> {
-        add.card().write(out.writeByte(1));
+        Try sent = add.sent();
+        add.card().write(out.writeByte(sent == null ? 1 : 6));
         add.entropy().write(out.writeList(add.keys(), PairKey::write));
+        if (sent != null) {
+          sent.write(out);
+        }
       }
       case Revoke revoke -> {
         Try sent = revoke.sent();
         revoke.name().write(out.writeByte(sent == null ? 2 : 5));
         out.writeInt(revoke.upToGeneration());
         if (sent != null) {
-          sent.client().write(out);
-          out.writeLong(sent.afterRefusal());
+          sent.write(out);
         }
       }
       case Rotate rotate -> out.writeByte(3).writeInt(rotate.generation());
@@ -63,7 +83,8 @@ public sealed interface Carding extends Command.Request {
       case 3 -> new Rotate(in.readInt());
       case 4 -> new Retire(in.readInt());
       case 5 ->
-          new Revoke(PartyName.read(in), in.readInt(), new Try(ClientId.read(in), in.readLong()));
+          new Revoke(PartyName.read(in), in.readInt(), Try.read(in));
+      case 6 -> new Add(Card.read(in), in.readList(PairKey::read), Secret.read(in), Try.read(in));
       default -> throw new MalformedException("no such change of cards: " + tag);
     };
   }

@@ -26,6 +26,7 @@ public sealed interface Command {
           Command.Instruct,
           Command.InOrder,
           Command.Invalid,
+          Command.TurnedAway,
           Command.Admit,
           Command.RaiseLimit,
           Command.RequireTotals,
@@ -113,6 +114,16 @@ public sealed interface Command {
 
   /** Stands in a list for an item that the server found invalid, so that it has its answer too. */
   record Invalid(ClientId client, Reference reference) implements Request {}
+
+  /**
+   * A replica has refused a request that never reaches the log, such as a malformed file. It says
+   * so to the client only once this is logged.
+   *
+   * @param digest of what all copies of the request have in common
+   * @param grounds a checksum of all that it was judged by and that can change: the instruments,
+   *     the calendar, the rule of totals and the cards
+   */
+  record TurnedAway(ClientId client, String digest, int grounds) implements Request {}
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

@@ -47,6 +47,10 @@ public final class CommandCodec {
         item.client().write(out.writeByte(13));
         item.reference().write(out);
       }
+      case Command.TurnedAway refused -> {
+        refused.client().write(out.writeByte(47));
+        out.writeString(refused.digest()).writeInt(refused.grounds());
+      }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
@@ -153,6 +157,7 @@ public final class CommandCodec {
       case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
+      case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -89,6 +89,15 @@ public enum Refusal {
   UNKNOWN_COUNTERPARTY("this ledger has no card with that name, BIC or LEI"),
   CARD_CONFLICT(
       "another counterparty has this card's key or one of its names, or this one has another key of the same or a later generation"),
+  CARD_OF_ANOTHER(
+      "a counterparty here has this name, and this card is another ledger's; its owner must print it under another name, or if it is to take over that one's trades, revoke that one first"),
+  CARD_RENAMED(
+      "this ledger's card is here under another name; its owner must print this one with that name too, or to rename it, revoke the old name first"),
+  CARD_WAS_REFUSED(
+      "nothing was added: when you last sent this card, it conflicted with another or was not approved; to try again, send after_refusal"),
+  /** Worth retrying. */
+  GROUNDS_CHANGED(
+      "the ledger's rules or cards changed while this request was being read; send it again"),
   CARD_REVOKED("this card was revoked here; its owner must rotate, and send the next"),
   CARDS_CHANGED("the cards changed while this request was on its way; send it again"),
   TOO_MANY_CARDS("the ledger has reached its limit of 4,096 counterparties"),
@@ -204,6 +213,7 @@ public enum Refusal {
           OUT_OF_TURN,
           TOO_MANY_PROPOSALS,
           JUST_LISTED,
+          GROUNDS_CHANGED,
           ATTEMPT_UNDER_WAY,
           DRAINING,
           WITHHELD,

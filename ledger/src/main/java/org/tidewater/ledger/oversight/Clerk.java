@@ -26,7 +26,7 @@ public interface Clerk {
   /** Books moves that lack only funds, and fit together. False if the ledger cannot take them. */
   boolean bookTogether(List<Command.Instruct> moves);
 
-  /** Makes this the answer to every copy of a move or of a request for a credential. */
+  /** Makes this the answer to every copy of a move, or of a request for a credential or a card. */
   void refuseForGood(Command.Request request, Result.Refused answer);
 
   /** Whether this reference has been accepted or refused. */

@@ -184,7 +184,10 @@ public final class Oversight {
   }
 
   private void refuseCopies(Proposal proposal, Result.Refused answer) {
-    if (proposal.endsForGood() && !isOvertaken(proposal)) {
+    // A card can be asked for anew, so its copies are refused only as it stops waiting.
+    boolean endsCard =
+        proposal.request() instanceof Carding.Add && proposal.state() == Proposal.State.WAITING;
+    if ((proposal.endsForGood() || endsCard) && !isOvertaken(proposal)) {
       clerk.refuseForGood(proposal.request(), answer);
     }
   }

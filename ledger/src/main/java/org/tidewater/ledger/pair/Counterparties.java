@@ -82,6 +82,7 @@ public final class Counterparties {
   private final Names names;
 
   private final LedgerNames ledgerNames = new LedgerNames();
+  private final Lineage lineage = new Lineage();
   private final RevokedAliases revokedAliases = new RevokedAliases();
   private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
 
@@ -247,13 +248,23 @@ public final class Counterparties {
         .allMatch(own -> add.keys().stream().anyMatch(key -> key.generation() == own))) {
       return Refusal.CARDS_CHANGED;
     }
-    if (known != null) {
-      return known.keys.whyNot(card);
+    Refusal unfit = known == null ? null : known.keys.whyNot(card);
+    if (unfit == null && !byKey.containsKey(card.key())) {
+      unfit = lineage.whyNot(card, known, card.ledger().stream().flatMap(this::contactsAt));
+    }
+    if (unfit != null || known != null) {
+      return unfit;
     }
     if (all.size() >= MOST) {
       return Refusal.TOO_MANY_CARDS;
     }
     return context.memory().hasRoomForAccount() ? null : Refusal.MEMORY_FULL;
+  }
+
+  private Stream<Contact> contactsAt(PartyName ledger) {
+    return Stream.concat(
+        Stream.ofNullable(contactOf(ledger)),
+        ledgerNames.numbersOf(ledger).stream().map(post::contact));
   }
 
   private Contact enrol(PartyName name) {
@@ -287,6 +298,7 @@ public final class Counterparties {
     }
     Contact counterparty = post.contact(number);
     List<PartyName> known = get(number).names();
+    lineage.revoke(counterparty, revoke.upToGeneration());
     unlist(counterparty);
     boolean wasTrusted = counterparty.keys.revoke(revoke.upToGeneration());
     list(counterparty);
@@ -479,6 +491,7 @@ public final class Counterparties {
         post.loans.section(),
         post.siblings.section(),
         revokedAliases.section(),
+        lineage.section(),
         circuits.section());
   }
 

@@ -26,6 +26,11 @@ public final class InstrumentList {
     return isWhole;
   }
 
+  /** The same at every replica that has this list. */
+  public int checksum() {
+    return 31 * Arrays.hashCode(bits) + Boolean.hashCode(isWhole);
+  }
+
   public int size() {
     return bits.length;
   }

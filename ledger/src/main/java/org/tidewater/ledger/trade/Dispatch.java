@@ -24,6 +24,10 @@ import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.ledger.table.Damage;
+import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.ledger.rebuild.Rebuild;
 
 /** Hands a request that is allowed to the part that carries it out. */
@@ -48,8 +52,11 @@ record Dispatch(
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> intake.instruct(lostWork.marked(instruct));
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
+      case Command.TurnedAway refused -> remember(refused);
       case Command.Admit admit -> admit(admit.child());
       case Carding.Revoke revoke -> refusals.guard(revoke, () -> counterparties.change(revoke));
+      case Carding.Add add when !counterparties.trusts(add.card()) ->
+          refusals.guard(add, () -> counterparties.change(add));
       case Carding change -> counterparties.change(change);
       case Control control -> controls.apply(control, signer);
       case Access.Issue issue -> access.issue(issue);
@@ -75,10 +82,33 @@ record Dispatch(
       case Access.Issue issue ->
           credentials.findByToken(issue.grant().tokenSha256()) != null
               || refusals.binding(Subject.issue(issue)) != null;
-      case Carding.Add add -> counterparties.trusts(add.card());
+      case Carding.Add add -> counterparties.trusts(add.card()) || refusals.wasRefused(add);
       case Command.Publish change -> context.rulebook().has(change.bulletin());
       default -> false;
     };
+  }
+
+  /** As {@link Command.TurnedAway#grounds}. */
+  int grounds() {
+    Directory cards = counterparties.directory();
+    ByteWriter out =
+        new ByteWriter()
+            .writeLong(context.rulebook().calendarEdition())
+            .writeInt(context.rulebook().instruments().checksum())
+            .writeInt(cards.generation())
+            .writeInt(cards.oldestGeneration());
+    context.totalsRule().revision().write(out);
+    cards.entries().forEach(entry -> out.writeList(entry.cards(), Card::write));
+    return Damage.checksum(out.toArray(), 0, out.size());
+  }
+
+  /** So whatever would let a copy pass is logged after this, and no replica knows only of that. */
+  private Result remember(Command.TurnedAway refused) {
+    if (refused.grounds() != grounds()) {
+      return new Result.Refused(Refusal.GROUNDS_CHANGED, Field.NONE);
+    }
+    refusals.note(refused);
+    return Result.DONE;
   }
 
   private Result restrict(Command.Restrict request) {

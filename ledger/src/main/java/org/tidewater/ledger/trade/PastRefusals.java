@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Damage;
+import java.util.Set;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
@@ -36,6 +37,10 @@ final class PastRefusals {
 
   private static final Result.Refused REVOCATION_REFUSED =
       new Result.Refused(Refusal.REVOCATION_WAS_REFUSED, Field.NONE);
+  private static final Result.Refused CARD_REFUSED =
+      new Result.Refused(Refusal.CARD_WAS_REFUSED, Field.NONE);
+  private static final Set<Refusal> CONFLICTS =
+      Set.of(Refusal.CARD_CONFLICT, Refusal.CARD_OF_ANOTHER, Refusal.CARD_RENAMED, Refusal.CARD_WAS_REFUSED);
 
   private final Context context;
   private final Archive archive;
@@ -127,17 +132,49 @@ final class PastRefusals {
       return revoke.get();
     }
     Subject subject = Subject.revocationOfCards(client, request.name());
-    StoredRefusal latest = archive.latestRefusal(subject);
-    Result result =
-        latest == null || isNewTry(client, afterRefusal, latest)
-            ? revoke.get()
-            : REVOCATION_REFUSED;
+    Result result = stands(subject, client, afterRefusal) ? REVOCATION_REFUSED : revoke.get();
     if (result instanceof Result.Refused refused) {
-      archive.add(
-          subject,
-          new StoredRefusal(countAfter(latest), archive.numberRefusal(client), refused, 0));
+      keepUntilANewTry(subject, client, refused);
     }
     return result;
+  }
+
+  /** A card that conflicted must not be added once the other is revoked. No other refusal lifts. */
+  Result guard(Carding.Add request, Supplier<Result> add) {
+    Result result = wasRefused(request) ? CARD_REFUSED : add.get();
+    if (result instanceof Result.Refused refused && CONFLICTS.contains(refused.reason())) {
+      note(request, refused);
+    }
+    return result;
+  }
+
+  boolean wasRefused(Carding.Add request) {
+    return request.sent() instanceof Carding.Try(var client, var afterRefusal)
+        && stands(Subject.card(client, request.card()), client, afterRefusal);
+  }
+
+  void note(Carding.Add request, Result.Refused answer) {
+    if (request.sent() instanceof Carding.Try(var client, _)) {
+      keepUntilANewTry(Subject.card(client, request.card()), client, answer);
+    }
+  }
+
+  void note(Command.TurnedAway request) {
+    keepUntilANewTry(
+        Subject.screened(request.client(), request.digest()),
+        request.client(),
+        new Result.Refused(Refusal.INVALID_ITEM, Field.NONE));
+  }
+
+  /** Whether it has been refused, and its sender has not heard of that. */
+  boolean stands(Subject subject, ClientId client, long afterRefusal) {
+    StoredRefusal latest = archive.latestRefusal(subject);
+    return latest != null && !isNewTry(client, afterRefusal, latest);
+  }
+
+  private void keepUntilANewTry(Subject subject, ClientId client, Result.Refused answer) {
+    long count = countAfter(archive.latestRefusal(subject));
+    archive.add(subject, new StoredRefusal(count, archive.numberRefusal(client), answer, 0));
   }
 
   /** Even a refusal that is only repeated is numbered anew, since it too ends every earlier try. */

@@ -38,6 +38,7 @@ import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.suspense.Pocket;
 
 /** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
@@ -165,6 +166,14 @@ public final class Reception implements Clerk {
     return dispatch.isSoAlready(request);
   }
 
+  public int grounds() {
+    return dispatch.grounds();
+  }
+
+  public boolean wasTurnedAway(ClientId client, String digest, long afterRefusal) {
+    return refusals.stands(Subject.screened(client, digest), client, afterRefusal);
+  }
+
   public Proposals proposals() {
     return oversight.proposals();
   }
@@ -196,6 +205,8 @@ public final class Reception implements Clerk {
     if (request instanceof Command.Instruct move) {
       archive.seed(move.entropy());
       refusals.note(move, answer);
+    } else if (request instanceof Carding.Add card) {
+      refusals.note(card, answer);
     } else {
       refusals.keep(Subject.issue((Access.Issue) request), answer);
     }

@@ -55,6 +55,11 @@ public record Card(PartyName name, List<PartyName> aliases, int generation, Card
         .or(() -> Optional.of(name).filter(_ -> Names.isName(own, 0, own.length(), own.length())));
   }
 
+  /** What all the cards of one ledger have in common, under any name. A card of 0.4.0 has none. */
+  public Optional<String> owner() {
+    return institution().map(house -> house + ":" + ledger().orElse(name).key());
+  }
+
   private Optional<Matcher> marker() {
     return aliases.stream()
         .map(alias -> OF_AN_INSTITUTION.matcher(alias.value()))

@@ -18,10 +18,10 @@ export function offerCounterparties({ ledger, me }) {
     byId('retire').hidden = generation === 1;
     redraw(form.querySelector('tbody'), known.length ? known.map(row) : emptyRow(5, 'No card has been added.'));
   };
-  const change = (question, path, document) => confirm(question) && ledger.post(`counterparties/${path}`, {}, document);
+  const change = async (question, path, document) => confirm(question) && ledger.post(`counterparties/${path}`, await ledger.newTry(), document);
   const actions = {
     add: () => add(ledger, form.elements.cards),
-    card: async ({ aliases }) => download(`${me.ledger}.json`, await ledger.file('counterparties/card', { aliases: aliases.trim() })),
+    card: async ({ card_name: name, aliases }) => download(`${me.ledger}.json`, await ledger.file('counterparties/card', { name: name.trim(), aliases: aliases.trim() })),
     rotate: () => change('Draw a new key? Your counterparties will need your new card.', 'rotate', { generation }),
     retire: () => change('End your old cards? Whoever lacks the newest can no longer trade with you by name.', 'retire', { generation: generation - 1 }),
   };
@@ -44,7 +44,7 @@ export function offerCounterparties({ ledger, me }) {
 async function add(ledger, input) {
   if (input.files.length === 0) throw new ApiError({ field: 'cards', message: 'choose one or more' });
   const files = [...input.files];
-  const { results } = await ledger.post('counterparties/batch', {}, { items: await Promise.all(files.map(read)) });
+  const { results } = await ledger.post('counterparties/batch', await ledger.newTry(), { items: await Promise.all(files.map(read)) });
   const refusals = results.flatMap(({ error }, i) => (error ? [`${files[i].name}: ${error.message}`] : []));
   if (refusals.length) throw new ApiError({ field: 'cards', message: refusals.join('; ') });
   input.value = '';

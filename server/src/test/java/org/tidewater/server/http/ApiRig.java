@@ -65,6 +65,7 @@ final class ApiRig implements AutoCloseable {
 
   private static final LedgerName CSD = new LedgerName("csd");
   private static final LedgerName CASH_ROOT = new LedgerName("reserve");
+  private static final Branch ROOT = new Branch(null, 1, List.of(new LedgerName("child")));
   private static final List<Credential> CREDENTIALS =
       List.of(
           new Credential(CSD, new ClientId("operator"), Rights.OPERATOR, Tokens.sha256(OPERATOR)),
@@ -98,6 +99,26 @@ final class ApiRig implements AutoCloseable {
 
   ApiRig(Path folder, Limits limits, Connector connector)
       throws IOException, GeneralSecurityException {
+    this(
+        folder,
+        new LedgerConfig(CSD, Role.DEPOSITORY, ROOT, null, CASH_ROOT, Ladder.DEFAULT, limits),
+        limits,
+        connector);
+  }
+
+  /** One in which "csd" is an institution. */
+  static ApiRig ofAnInstitution(Path folder) throws IOException, GeneralSecurityException {
+    Branch custodian = new Branch(new LedgerName("custodian"), 3, List.of());
+    Branch bank = new Branch(new LedgerName("bank"), 3, List.of());
+    return new ApiRig(
+        folder,
+        new LedgerConfig(CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
+        Limits.DEFAULT,
+        new Connector(1));
+  }
+
+  private ApiRig(Path folder, LedgerConfig first, Limits limits, Connector connector)
+      throws IOException, GeneralSecurityException {
     this.connector = connector;
     knownOperators = new LoneOperator(authority);
     caFile = Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
@@ -105,14 +126,11 @@ final class ApiRig implements AutoCloseable {
     http = HttpClient.newBuilder().sslContext(trust).version(HttpClient.Version.HTTP_1_1).build();
     Identity identity = authority.issue(List.of("127.0.0.1"));
     SslContext tls = SslContextBuilder.forServer(identity.key(), identity.certificate()).build();
-    Branch root = new Branch(null, 1, List.of(new LedgerName("child")));
-    csd =
-        new Ledger(
-            new LedgerConfig(CSD, Role.DEPOSITORY, root, null, CASH_ROOT, Ladder.DEFAULT, limits));
+    csd = new Ledger(first);
     reserve =
         new Ledger(
             new LedgerConfig(
-                CASH_ROOT, Role.CENTRAL_BANK, null, root, CSD, Ladder.DEFAULT, limits));
+                CASH_ROOT, Role.CENTRAL_BANK, null, ROOT, CSD, Ladder.DEFAULT, limits));
     for (int place = 0; place < 3; place++) {
       replicas.add(new ScriptedReplica(csd, place));
       reserveReplicas.add(new ScriptedReplica(reserve, place));

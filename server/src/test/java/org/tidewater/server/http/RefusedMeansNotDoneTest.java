@@ -25,7 +25,6 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
@@ -52,6 +51,7 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.translate.Orders;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.server.translate.Refusals;
 
 /** Nothing that is called refused has acted, or still can. */
@@ -354,7 +354,6 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
-  @ExpectedToFail(value = "fraction-refused-by-one-replica", withExceptions = AssertionError.class)
   void noCopyOfAFileThatWasRefusedForAFractionActs() throws Exception {
     String file = HEADER + row("f", "a", "").replace(ApiRig.ISIN + ",1,", "IE00B4L5Y983,1.5,");
     int first = rig.send(OPERATOR, "POST", "files", file).statusCode();
@@ -364,6 +363,50 @@ class RefusedMeansNotDoneTest extends WithClient {
         .join();
 
     assertThat(rig.send(OPERATOR, "POST", "files", file).statusCode()).isEqualTo(first);
+    assertThat(rig.send(OPERATOR, "POST", "files?dry_run=true", file).body())
+        .contains("after_refusal");
+    assertThat(code(client.lookUp("f"))).isEqualTo(ErrorCode.UNKNOWN_REFERENCE);
+    assertThat(client.files().upload(file.getBytes(UTF_8), Map.of()).join().accepted()).isOne();
+  }
+
+  @Test
+  void norOfOneThatLackedItsTotalsThoughACorrectedFileNeedsNoNewTry() throws Exception {
+    String file = HEADER + row("f", "a", "");
+    String desk = Tokens.draw();
+    client.credentials().issue("a-desk", null, CredentialRole.TRADER, "a", desk).join();
+    rig.replicas.getFirst().missed.add(new Command.RequireTotals(true, Revision.ANY));
+    client.open("c").join();
+    assertThat(rig.send(desk, "POST", "files", file).statusCode()).isEqualTo(400);
+    rig.replicas.getFirst().missed.add(new Command.RequireTotals(false, Revision.ANY));
+    client.open("c").join();
+
+    assertThat(rig.send(desk, "POST", "files", file).body()).contains("after_refusal");
+    assertThat(rig.send(desk, "POST", "files?count=1", file).body()).contains("\"created\":true");
+  }
+
+  @Test
+  void aFileIsNotCalledMalformedUntilTheLedgerHasNotedThat() throws Exception {
+    rig.replicas.getFirst().delayingOnce = true;
+
+    assertThat(upload("f,sideways\n").statusCode()).isEqualTo(503);
+    assertThat(upload("f,sideways\n").statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void noCopyOfARefusedRotationOrRetirementActs() throws Exception {
+    rig.close();
+    rig = ApiRig.ofAnInstitution(folder);
+    client = client(ClientOptions.DEFAULT);
+    assertThat(post("counterparties/retire", "{\"generation\": 1}")).contains("rotate first");
+    client.counterparties().rotate(1).join();
+    assertThat(post("counterparties/rotate", "{\"generation\": 2}")).contains("third card");
+
+    assertThat(post("counterparties/retire", "{\"generation\": 1}")).contains("after_refusal");
+    client.counterparties().retire(1).join();
+    assertThat(post("counterparties/rotate", "{\"generation\": 2}")).contains("after_refusal");
+    assertThat(client.counterparties().card().join().generation()).isEqualTo(2);
+    client.counterparties().rotate(2).join();
+    assertThat(client.counterparties().card().join().generation()).isEqualTo(3);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.protocol.value.PartyName;
 
 /** Which rows go by name. One that got a ticket from 0.3.0 must get one still. */
@@ -223,6 +224,34 @@ class FilesByNameTest {
       assertThat(refusal).hasMessageContainingAll("counterparty", name, bic);
     } else {
       assertThat(refusal).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "birch, CEDRGB2L, true",
+    "birch, OTHRGB2L, true",
+    "birch, BRCHGB2L123, false",
+    "Birch Asset Management, CEDRGB2L, false"
+  })
+  void soIsTheBicOfWhoeverPaysBesideAMessagesName(String name, String bic, boolean differ) {
+    Directory cards =
+        new Directory(1, 1, List.of(entry("birch", "BRCHGB2L"), entry("cedar", "CEDRGB2L")));
+    FileRules rules =
+        new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards);
+    byte[] file =
+        MESSAGE
+            .replace("NOTES", "MATCH/NAME")
+            .replace("<AnyBIC>BRCHGB2L</AnyBIC>", "<NmAndAdr><Nm>" + name + "</Nm></NmAndAdr>")
+            .replace("<SttlmAmt>", "<CshPties><Dbtr><Id><BICFI>" + bic + "</BICFI></Id></Dbtr></CshPties><SttlmAmt>")
+            .getBytes(UTF_8);
+    Supplier<List<InstructionRow>> rows =
+        () -> InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1);
+
+    if (differ) {
+      assertThatThrownBy(rows::get).hasMessageContainingAll("not one party", name, bic);
+    } else {
+      assertThat(rows.get().getFirst().instruction().counterparty()).isEqualTo(name);
     }
   }
 

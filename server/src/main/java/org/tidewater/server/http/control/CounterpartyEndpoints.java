@@ -1,5 +1,7 @@
 package org.tidewater.server.http.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -34,6 +36,10 @@ import org.tidewater.server.translate.CardViews;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Refusals;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.server.http.side.Screening;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -43,6 +49,8 @@ public final class CounterpartyEndpoints {
   private static final ObjectReader BATCH = Documents.batchReaderFor(CounterpartyCard.class);
   private static final ItemResult<Done> DONE = ItemResult.of(new Done(true));
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final String REFUSED_BEFORE =
+      "nothing changed: this was refused when you last sent it; to try again, send after_refusal";
   private static final int CHANGES_IN_AN_ENTRY = 100;
   private static final int LOOKS_FOR_THE_KEY = 10;
   private static final int BETWEEN_LOOKS_MILLIS = 200;
@@ -66,11 +74,13 @@ public final class CounterpartyEndpoints {
       case OWN_CARD -> answer(directory -> ownCard(request, directory));
       case ADD_CARD -> {
         CounterpartyCard card = Documents.read(CounterpartyCard.class, body);
-        answer(directory -> add(List.of(card), directory).getFirst().orThrow());
+        Carding.Try sent = tryOf(request);
+        answer(directory -> add(List.of(card), sent, directory).getFirst().orThrow());
       }
       case ADD_CARDS -> {
         List<?> cards = Documents.items(BATCH, body);
-        answer(directory -> new Batch.Reply<>(add(cards, directory)));
+        Carding.Try sent = tryOf(request);
+        answer(directory -> new Batch.Reply<>(add(cards, sent, directory)));
       }
       case REVOKE_CARDS -> {
         Counterparty.Revocation asked = Documents.read(Counterparty.Revocation.class, body);
@@ -79,20 +89,29 @@ public final class CounterpartyEndpoints {
             new Carding.Revoke(
                 CardViews.name("name", asked.name()),
                 CardViews.generation(asked.generation()),
-                new Carding.Try(
-                    caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0))),
+                tryOf(request)),
             reply);
       }
       case ROTATE_CARD -> {
         int seen = generationIn(body);
-        answer(directory -> rotate(seen, directory));
+        Screening screening = screen(request, seen);
+        answer(directory -> rotate(seen, screening, directory));
       }
       case RETIRE_CARDS -> {
         int last = generationIn(body);
-        answer(directory -> retire(last, directory));
+        Screening screening = screen(request, last);
+        answer(directory -> retire(last, screening, directory));
       }
       default -> throw new IllegalArgumentException(request.endpoint() + " is not about cards");
     }
+  }
+
+  private Carding.Try tryOf(Request request) {
+    return new Carding.Try(caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0));
+  }
+
+  private Screening screen(Request request, int generation) {
+    return Screening.begin(request, job).of(Integer.toString(generation).getBytes(UTF_8));
   }
 
   private static int generationIn(ByteBuf body) {
@@ -131,7 +150,7 @@ public final class CounterpartyEndpoints {
   }
 
   /** A directory that all ledgers share has this one's card too, which is passed over. */
-  private List<ItemResult<Done>> add(List<?> cards, Directory directory) {
+  private List<ItemResult<Done>> add(List<?> cards, Carding.Try sent, Directory directory) {
     List<Carding> changes = new ArrayList<>();
     Map<Integer, ItemResult<Done>> unsent = new TreeMap<>();
     for (int place = 0; place < cards.size(); place++) {
@@ -143,7 +162,7 @@ public final class CounterpartyEndpoints {
           unsent.put(place, DONE);
         } else {
           changes.add(
-              Fields.required("public_key", card, theirs -> keys.add(theirs, directory, RANDOM)));
+              Fields.required("public_key", card, theirs -> keys.add(theirs, directory, RANDOM)).as(sent));
         }
       } catch (ApiException e) {
         unsent.put(place, ItemResult.failed(e.error()));
@@ -154,31 +173,46 @@ public final class CounterpartyEndpoints {
     return results;
   }
 
-  private Done rotate(int seen, Directory directory) {
+  private Done rotate(int seen, Screening screening, Directory directory) {
     if (seen > directory.generation()) {
-      throw Fields.invalid(
-          "generation", "this ledger's card is of generation " + directory.generation());
+      throw refuse(screening, "this ledger's card is of generation " + directory.generation());
     }
     if (seen == directory.generation()) {
       if (directory.oldestGeneration() < seen) {
-        throw Fields.invalid(
-            "generation",
+        throw refuse(
+            screening,
             "nothing changed: a third card would end that of generation "
                 + directory.oldestGeneration()
                 + ", which counterparties may still use; retire it once they have added the newer one");
+      } else if (screening.wasRefused()) {
+        throw refuse(screening, REFUSED_BEFORE);
       }
       submit(keys.rotate(directory, RANDOM)).getLast().orThrow();
     }
     return DONE.orThrow();
   }
 
-  private Done retire(int last, Directory directory) {
+  private Done retire(int last, Screening screening, Directory directory) {
     if (last >= directory.generation()) {
-      throw Fields.invalid(
-          "generation",
+      throw refuse(
+          screening,
           "the newest card, of generation " + directory.generation() + ", stays; rotate first");
+    } else if (last >= directory.oldestGeneration() && screening.wasRefused()) {
+      throw refuse(screening, REFUSED_BEFORE);
     }
     return submit(List.of(new Carding.Retire(last))).getFirst().orThrow();
+  }
+
+  private static ApiException refuse(Screening screening, String why) {
+    screening.noteRefusal();
+    return Fields.invalid("generation", why);
+  }
+
+  /** Keys are worked out anew for each copy, so stale ones are no answer to the request. */
+  private static ApiError errorOf(Result.Refused refused) {
+    return refused.reason() == Refusal.CARDS_CHANGED
+        ? Refusals.of(Refusal.GROUNDS_CHANGED, Field.NONE)
+        : Refusals.of(refused);
   }
 
   private List<ItemResult<Done>> submit(List<Carding> changes) {
@@ -190,7 +224,7 @@ public final class CounterpartyEndpoints {
             answers.forEach(answer ->
                 results.add(
                     answer instanceof Result.Refused refused
-                        ? ItemResult.failed(Refusals.of(refused))
+                        ? ItemResult.failed(errorOf(refused))
                         : DONE));
         case Answer.Failed<List<Result>>(var failure) ->
             throw new ApiException(

@@ -58,6 +58,7 @@ final class FileSubmission {
   private final SideJob sideJob;
   private final List<InstructionRow> rows;
   private final Function<InstructionRequest, Command.Request> commands;
+  private final Runnable onceFresh;
   private final List<RowVerdict> verdicts = new ArrayList<>();
 
   /** The rows of which a copy went unanswered, and may yet arrive. */
@@ -69,11 +70,14 @@ final class FileSubmission {
   /** The ledger's time at its latest answer. Only the loop may ask for it. */
   private volatile long nowMillis;
 
+  /** {@code onceFresh} runs after the first fresh read, and may throw to refuse the whole file. */
   FileSubmission(
       Caller caller,
       SideJob sideJob,
       List<InstructionRow> rows,
-      Function<InstructionRequest, Command.Request> commands) {
+      Function<InstructionRequest, Command.Request> commands,
+      Runnable onceFresh) {
+    this.onceFresh = onceFresh;
     this.caller = caller;
     this.sideJob = sideJob;
     this.rows = rows;
@@ -114,6 +118,7 @@ final class FileSubmission {
                 : alone);
       }
     }
+    onceFresh.run();
     return new FileAnswers(true, Instant.ofEpochMilli(nowMillis), verdicts);
   }
 
@@ -130,7 +135,10 @@ final class FileSubmission {
   private boolean begin() {
     if (beganMillis.isEmpty()) {
       switch (sideJob.<Long>visit(this::readTime).join()) {
-        case Answer.Ok<Long>(Long millis) -> beganMillis = OptionalLong.of(millis);
+        case Answer.Ok<Long>(Long millis) -> {
+          onceFresh.run();
+          beganMillis = OptionalLong.of(millis);
+        }
         case Answer.Failed<Long>(Failure failure) -> {
           boolean leaderless = failure == Failure.NOT_FRESH || failure == Failure.UNKNOWN_OUTCOME;
           ApiError error = leaderless ? NOT_SENT : Refusals.of(failure);

@@ -55,6 +55,8 @@ import org.tidewater.server.http.side.ByteChunks;
 import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.FileRules;
+import java.util.concurrent.atomic.AtomicReference;
+import org.tidewater.server.http.side.Screening;
 import org.tidewater.server.translate.PublishedMarket;
 
 /** One instruction file: gathered on the loop, then read, carried out and answered off it. */
@@ -67,6 +69,13 @@ public final class Upload implements Body {
   /** The reply to a file that is not well formed. */
   record Malformed(ApiError error, List<Problem> problems) {}
 
+  private static final Problem REFUSED_BEFORE =
+      new Problem(
+          0,
+          "",
+          "this file was refused when you last sent it, and this may be a late copy; to try again, send after_refusal");
+
+  private final Request request;
   private final Caller caller;
   private final Reply reply;
   private final Function<InstructionRequest, Command.Request> commands;
@@ -88,6 +97,7 @@ public final class Upload implements Body {
   /** {@code commands} is called off the loop. */
   public Upload(
       Request request, Reply reply, Function<InstructionRequest, Command.Request> commands) {
+    this.request = request;
     this.caller = request.caller();
     this.reply = reply;
     this.commands = commands;
@@ -140,7 +150,8 @@ public final class Upload implements Body {
     started = true;
     rule = caller.replica().status().isCaughtUp() ? caller.replica().inspect().totalsRule() : null;
     SideJob sideJob = new SideJob(caller, reply);
-    var _ = sideJob.start(() -> answerOrRefuse(sideJob)).thenRunAsync(this::leave, reply.loop());
+    Screening.Begun begun = Screening.begin(request, sideJob);
+    var _ = sideJob.start(() -> answerOrRefuse(begun)).thenRunAsync(this::leave, reply.loop());
   }
 
   @Override
@@ -176,12 +187,17 @@ public final class Upload implements Body {
     return reply.loop().schedule(reply::hangUp, TRAVEL_SECONDS, TimeUnit.SECONDS);
   }
 
-  private Runnable answerOrRefuse(SideJob sideJob) {
+  private Runnable answerOrRefuse(Screening.Begun begun) {
+    AtomicReference<byte[]> content = new AtomicReference<>(file.take());
+    Screening screening = begun.of(content.get());
     ByteChunks answer = new ByteChunks();
     HttpHeaders counts;
     try {
-      counts = answer(sideJob, answer);
+      counts = answer(content, screening, answer);
     } catch (FileException e) {
+      if (!dryRun) {
+        screening.noteRefusal();
+      }
       return () -> reply.json(HttpResponseStatus.BAD_REQUEST, malformed(e.problems()));
     }
     // Joined only now that the rows are garbage.
@@ -200,7 +216,9 @@ public final class Upload implements Body {
     };
   }
 
-  private HttpHeaders answer(SideJob sideJob, ByteChunks out) {
+  /** Takes the content, so that it is garbage once it has been read. */
+  private HttpHeaders answer(AtomicReference<byte[]> content, Screening screening, ByteChunks out) {
+    SideJob sideJob = screening.job();
     Declared declared =
         new Declared(
             totals,
@@ -210,7 +228,7 @@ public final class Upload implements Body {
         AliasSearch.resolve(
             InstructionFile.read(
                 "file",
-                file.take(),
+                content.getAndSet(new byte[0]),
                 conventions,
                 declared,
                 new FileRules(
@@ -224,7 +242,15 @@ public final class Upload implements Body {
             sideJob);
     FileSubmission submission =
         new FileSubmission(
-            caller, sideJob, SpacedReferences.resolve(rows, caller, sideJob), commands);
+            caller,
+            sideJob,
+            SpacedReferences.resolve(rows, caller, sideJob),
+            commands,
+            () -> {
+              if (screening.wasRefused()) {
+                throw new FileException("file", List.of(REFUSED_BEFORE));
+              }
+            });
     FileAnswers answers = dryRun ? submission.rehearse() : carryOut(submission);
     answers.write(format, out, new PublishedMarket(caller.rulebook()));
     return new DefaultHttpHeaders()

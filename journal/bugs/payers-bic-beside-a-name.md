@@ -1,0 +1,21 @@
+# A sese.023 passed with another firm's BIC beside a name
+
+## Found by
+
+A tester of the clients, by reading the code.
+
+## How it showed
+
+A message named its counterparty `birch`, and gave another firm's BIC as the debtor. It was instructed against birch.
+
+## Cause
+
+A debtor's or a creditor's code was compared only with a code of the same kind in the chain.
+
+## Fix
+
+The ledger's cards compare it with the counterparty's name too, as they do two columns of a CSV file. Such a code never chooses the counterparty. A name that is on no card still cannot be judged, and nor can this side's own.
+
+## Test
+
+`FilesByNameTest.soIsTheBicOfWhoeverPaysBesideAMessagesName`.
