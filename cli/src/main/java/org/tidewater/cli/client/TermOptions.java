@@ -101,7 +101,8 @@ final class TermOptions {
       case CASH_ALLOCATIONS -> given(InstructionField.CASH_ACCOUNT) != null;
       case CASH_ACCOUNT ->
           given(InstructionField.CASH_ALLOCATIONS) != null
-              || (given(InstructionField.SECURITIES_ACCOUNT) != null
+              || ((given(InstructionField.SECURITIES_ACCOUNT) != null
+                      || given(InstructionField.SECURITIES_ALLOCATIONS) != null)
                   && Objects.equals(base.cashAccount(), base.securitiesAccount()));
 
       default -> false;

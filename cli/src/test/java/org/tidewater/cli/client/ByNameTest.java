@@ -155,6 +155,18 @@ class ByNameTest {
   }
 
   @Test
+  void aTradeThatBecomesABlockLeavesNoCashAccountBehind() {
+    live.client(ALDER).open(List.of("split/a", "split/b")).join();
+    live.succeed(sell("split", 43, "4300"));
+    String amend = "amend split --ledger alder --allocate split/a=40 --allocate split/b=3";
+
+    assertThat(live.fail(amend)).contains("cash_account");
+    live.succeed(amend + " --cash-account split/a");
+    assertThat(termsOf("split").cashAccount()).isEqualTo("split/a");
+    live.succeed("cancel split --ledger alder");
+  }
+
+  @Test
   void anAmendmentUndoesNoRelease() {
     live.succeed(sell("freed", 41, "4100") + " --hold");
     live.succeed("release freed --ledger alder");
