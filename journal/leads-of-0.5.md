@@ -12,7 +12,6 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 | Cards | A pair whose old card is retired too early waits up to 20 s after the new one is added |
 | Rebuilds | Seen: a rebuilt fund with a debit in suspense shows a new purchase as waiting for the other side |
 | Recovery | `recover` from a folder that missed a `replace` may not shut that successor out |
-| Commands | `certificate revoke --superseded` and `upgrade --cancel` overlook a silent replica |
 | Upgrades | Seen once: `upgrade` hung for over 200 s at a ledger with a keeper's folder and no `kept-by.json` |
 | Matching | Seen: a near miss can read "deadline is not given here and not given there" |
 | Rebuilds | A restore may undo a raised `postings_days`, or bring back a card's removed alias |

@@ -29,7 +29,9 @@ class CardLineageTest {
   }
 
   private Refusal add(Card card) {
-    return Cards.add(net, "alpha", card) instanceof Result.Refused refused ? refused.reason() : null;
+    return Cards.add(net, "alpha", card) instanceof Result.Refused refused
+        ? refused.reason()
+        : null;
   }
 
   private void revoke(int upToGeneration) {

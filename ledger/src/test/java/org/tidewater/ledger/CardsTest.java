@@ -7,6 +7,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
@@ -22,7 +23,6 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** Adding, rotating and revoking cards, and what their keys prove. */

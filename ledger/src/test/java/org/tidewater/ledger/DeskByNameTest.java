@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -18,9 +19,8 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.Subtree;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.PartyName;
 
 /**

@@ -58,11 +58,13 @@ public final class CounterpartyClient {
 
   /** Gives this ledger its next key, if its card is still of this generation. */
   public CompletableFuture<Done> rotate(int generation) {
-    return ledger.postAfresh("counterparties/rotate", new CounterpartyCard.Generation(generation), DONE);
+    return ledger.postAfresh(
+        "counterparties/rotate", new CounterpartyCard.Generation(generation), DONE);
   }
 
   /** Stops answering to this ledger's own cards up to this generation. */
   public CompletableFuture<Done> retire(int generation) {
-    return ledger.postAfresh("counterparties/retire", new CounterpartyCard.Generation(generation), DONE);
+    return ledger.postAfresh(
+        "counterparties/retire", new CounterpartyCard.Generation(generation), DONE);
   }
 }

@@ -9,12 +9,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tidewater.api.client.BatchCall.Overload;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.ItemResult;
@@ -26,9 +29,6 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
-import java.util.function.Function;
-import org.tidewater.api.json.ApiError;
-import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
@@ -269,12 +269,14 @@ public final class LedgerClient implements AutoCloseable {
   <T> CompletableFuture<T> afresh(String path, Function<String, CompletableFuture<T>> send) {
     return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO)
         .thenCompose(send)
-        .exceptionallyCompose(failure ->
-            ApiException.errorOf(failure) instanceof ApiError error
-                    && error.code() == ErrorCode.UNKNOWN_FIELD
-                    && Wire.AFTER_REFUSAL.equals(error.field())
-                ? send.apply(path)
-                : CompletableFuture.failedFuture(failure));
+        .exceptionallyCompose(failure -> {
+          ApiError error = ApiException.errorOf(failure);
+          return error != null
+                  && error.code() == ErrorCode.UNKNOWN_FIELD
+                  && Wire.AFTER_REFUSAL.equals(error.field())
+              ? send.apply(path)
+              : CompletableFuture.failedFuture(failure);
+        });
   }
 
   <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {

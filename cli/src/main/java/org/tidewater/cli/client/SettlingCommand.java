@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
@@ -25,7 +26,6 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import java.util.stream.Stream;
 import picocli.CommandLine.Spec;
 
 /** A command that starts one side of a trade or a transfer. */
@@ -112,7 +112,8 @@ abstract class SettlingCommand extends InstructingCommand {
   private CompletableFuture<Receipt> sendStored(
       LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     try {
-      return completedFuture(client.instruct(withDeadline.apply(deadline(client, withDeadline).get())).join());
+      return completedFuture(
+          client.instruct(withDeadline.apply(deadline(client, withDeadline).get())).join());
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       return failedFuture(error == null ? e : new ApiException(error.afterDoubt()));
@@ -124,7 +125,8 @@ abstract class SettlingCommand extends InstructingCommand {
     return client.desk().lookUp(reference(), Consistency.AS_IT_STANDS).join();
   }
 
-  private Supplier<String> deadline(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
+  private Supplier<String> deadline(
+      LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     String deadline = terms.text(InstructionField.DEADLINE);
     if (deadline == null) {
       return fromNow(client, RelativeDeadline.DEFAULT, withDeadline);
@@ -138,12 +140,16 @@ abstract class SettlingCommand extends InstructingCommand {
    * A command that is run again keeps its first deadline, or it would conflict with itself. Its
    * term is told from when it arrived, so each try of a first run counts from its own start.
    */
-  private Supplier<String> fromNow(LedgerClient client, RelativeDeadline term, Function<String, InstructionRequest> withDeadline) {
+  private Supplier<String> fromNow(
+      LedgerClient client,
+      RelativeDeadline term,
+      Function<String, InstructionRequest> withDeadline) {
     InstructionState earlier = earlier(client);
     if (earlier != null && earlier.instruction() != null && earlier.timeline() != null) {
       String first = earlier.instruction().deadline();
       Instant instructedAt = earlier.timeline().instructedAt();
-      boolean stillHasIt = first != null && term.gave(Instant.parse(first), instructedAt, timeout());
+      boolean stillHasIt =
+          first != null && term.gave(Instant.parse(first), instructedAt, timeout());
       boolean amends = withDeadline.apply(term.from(instructedAt).toString()).amendment() != null;
       if (earlier.instruction().amendment() != null && !amends) {
         // The ledger keeps only a checksum of the first version, but that tells a repeat.

@@ -154,14 +154,15 @@ record LiveUpgrade(
     }
   }
 
-  /** Withdraws the staged release, and throws if it is too late. */
-  void cancel(List<ProcessPlan> processes) throws IOException {
+  /** Withdraws the staged release, and throws if it is too late. Returns those that are silent. */
+  List<ProcessPlan> cancel(List<ProcessPlan> processes) throws IOException {
     try (GroupSwitch group = new GroupSwitch(folder, processes, RULES, polling)) {
       boolean wasStaged =
           group.reach().values().stream()
               .anyMatch(state -> state.stage() != UpgradeState.Stage.NONE);
       String operator = processes.getFirst().operator();
-      Collection<UpgradeState> after = group.cancel().values();
+      Map<ProcessPlan, UpgradeState> answers = group.cancel();
+      Collection<UpgradeState> after = answers.values();
       if (after.stream().anyMatch(state -> state.stage() == UpgradeState.Stage.SWITCHING)
           || after.stream().map(UpgradeState::rules).distinct().count() > 1) {
         throw new IOException(
@@ -174,6 +175,7 @@ record LiveUpgrade(
                   operator,
                   wasStaged ? "withdrawn" : "nothing was staged",
                   isThis ? "this" : "another"));
+      return processes.stream().filter(process -> !answers.containsKey(process)).toList();
     }
   }
 

@@ -145,7 +145,7 @@ public final class UpgradeCommand extends Subcommand {
     for (List<ProcessPlan> group : chosen(folder.readPlan())) {
       ledgers += group.getFirst().ledgers().size();
       if (cancel) {
-        live.cancel(group);
+        missed.addAll(live.cancel(group));
       } else {
         missed.addAll(live.upgrade(group, !stageOnly));
       }
@@ -157,14 +157,13 @@ public final class UpgradeCommand extends Subcommand {
     out()
         .println(
             cancel
-                ? "nothing is staged for " + which
+                ? "nothing is staged for " + which + (missed.isEmpty() ? "" : ", where it answers")
                 : "the rules %s %s %s"
                     .formatted(
                         RunningRules.RULES, stageOnly ? "are staged for" : "now serve", which));
+    String fault = cancel ? " does not answer, and may have it staged" : " lacks this release";
     missed.forEach(process ->
-        out()
-            .println(
-                process.name() + " lacks this release; run this again when its machine is back"));
+        out().println(process.name() + fault + "; run this again when its machine is back"));
     out().flush();
     return missed.isEmpty();
   }

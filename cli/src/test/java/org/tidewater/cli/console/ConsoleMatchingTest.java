@@ -30,7 +30,8 @@ class ConsoleMatchingTest extends ConsoleFixture {
   @Order(1)
   void anOperatorExchangesCards() throws IOException {
     // The last case can then revoke birch only as a new try.
-    assertThat(live.fail("counterparty revoke --ledger alder birch")).contains("unknown_counterparty");
+    assertThat(live.fail("counterparty revoke --ledger alder birch"))
+        .contains("unknown_counterparty");
     openCounterparties();
     browser.sees("#counterparties", "generation 1", "No card has been added.");
     browser.fill("#counterparties", "aliases", "ALDRGB2L");

@@ -144,6 +144,7 @@ class RunbooksTest {
     replicas.get(2).kill();
     assertThat(live.fail("restart --ledger alder --wait 1 --with", "exit 7"))
         .contains("replica 2 of alder does not answer");
+    assertThat(live.fail("upgrade --ledger alder --cancel")).contains("may have it staged");
     trading.awaitMoreSettled();
     replicas.get(1).kill();
     replicas.get(1).start();

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.InstructionField;
@@ -25,7 +26,6 @@ import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
-import java.util.stream.Stream;
 import org.tidewater.protocol.value.Ticket;
 
 /** One row or message on its way to being an instruction, with the first fault of each field. */

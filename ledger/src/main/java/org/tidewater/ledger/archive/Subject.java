@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
@@ -10,13 +11,12 @@ import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.wire.ByteReader;
-import java.util.HexFormat;
-import org.tidewater.protocol.value.Card;
-import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.Sha256;
 
 /** What every copy of a request has in common, and so what its refusal is remembered under. */
 public record Subject(int kind, String owner, String text) {

@@ -82,8 +82,7 @@ public sealed interface Carding extends Command.Request {
       case 2 -> new Revoke(PartyName.read(in), in.readInt());
       case 3 -> new Rotate(in.readInt());
       case 4 -> new Retire(in.readInt());
-      case 5 ->
-          new Revoke(PartyName.read(in), in.readInt(), Try.read(in));
+      case 5 -> new Revoke(PartyName.read(in), in.readInt(), Try.read(in));
       case 6 -> new Add(Card.read(in), in.readList(PairKey::read), Secret.read(in), Try.read(in));
       default -> throw new MalformedException("no such change of cards: " + tag);
     };

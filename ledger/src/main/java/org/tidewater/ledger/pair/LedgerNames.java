@@ -20,8 +20,10 @@ final class LedgerNames {
   }
 
   void remove(Card card, int number) {
-    keyOf(card).ifPresent(key ->
-        numbers.computeIfPresent(key, (_, all) -> all.remove(number) && all.isEmpty() ? null : all));
+    keyOf(card)
+        .ifPresent(key ->
+            numbers.computeIfPresent(
+                key, (_, all) -> all.remove(number) && all.isEmpty() ? null : all));
   }
 
   Set<Integer> numbersOf(PartyName ledger) {

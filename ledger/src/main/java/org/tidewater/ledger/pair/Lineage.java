@@ -39,8 +39,8 @@ final class Lineage {
         card.owner().isPresent()
             && others
                 .flatMap(other -> Stream.ofNullable(newestOf(other)))
-                .anyMatch(
-                    last -> last.owner().equals(card.owner()) && last.generation() != card.generation());
+                .anyMatch(last ->
+                    last.owner().equals(card.owner()) && last.generation() != card.generation());
     return isRenamed ? Refusal.CARD_RENAMED : null;
   }
 

@@ -24,11 +24,11 @@ import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
-import org.tidewater.ledger.view.Directory;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.table.Damage;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.rebuild.Rebuild;
 
 /** Hands a request that is allowed to the part that carries it out. */
 record Dispatch(

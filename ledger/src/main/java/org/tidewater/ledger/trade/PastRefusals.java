@@ -1,6 +1,7 @@
 package org.tidewater.ledger.trade;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
@@ -18,7 +19,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Damage;
-import java.util.Set;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
@@ -40,7 +40,11 @@ final class PastRefusals {
   private static final Result.Refused CARD_REFUSED =
       new Result.Refused(Refusal.CARD_WAS_REFUSED, Field.NONE);
   private static final Set<Refusal> CONFLICTS =
-      Set.of(Refusal.CARD_CONFLICT, Refusal.CARD_OF_ANOTHER, Refusal.CARD_RENAMED, Refusal.CARD_WAS_REFUSED);
+      Set.of(
+          Refusal.CARD_CONFLICT,
+          Refusal.CARD_OF_ANOTHER,
+          Refusal.CARD_RENAMED,
+          Refusal.CARD_WAS_REFUSED);
 
   private final Context context;
   private final Archive archive;

@@ -12,6 +12,7 @@ import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -38,7 +39,6 @@ import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.suspense.Pocket;
 
 /** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */

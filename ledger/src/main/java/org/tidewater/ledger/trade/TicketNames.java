@@ -30,8 +30,8 @@ record TicketNames(PartyName ledger, Naming naming) {
     }
     Counterparty other = naming.counterpartyOf(order);
     return (other != null ? Stream.of(other) : naming.counterpartiesAt(given))
-            .flatMap(one -> Stream.concat(one.names().stream(), one.ledger().stream()))
-            .anyMatch(name -> mayName(ticket.issuer(), name, ticket));
+        .flatMap(one -> Stream.concat(one.names().stream(), one.ledger().stream()))
+        .anyMatch(name -> mayName(ticket.issuer(), name, ticket));
   }
 
   /** Where two ledgers name each other, the name in the ticket must be compared with something. */

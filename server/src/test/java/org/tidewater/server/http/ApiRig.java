@@ -112,7 +112,8 @@ final class ApiRig implements AutoCloseable {
     Branch bank = new Branch(new LedgerName("bank"), 3, List.of());
     return new ApiRig(
         folder,
-        new LedgerConfig(CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
+        new LedgerConfig(
+            CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
         Limits.DEFAULT,
         new Connector(1));
   }

@@ -41,6 +41,7 @@ import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Reference;
@@ -51,7 +52,6 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.translate.Orders;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.server.translate.Refusals;
 
 /** Nothing that is called refused has acted, or still can. */

@@ -15,11 +15,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
-import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.protocol.value.PartyName;
 
 /** Which rows go by name. One that got a ticket from 0.3.0 must get one still. */
@@ -243,7 +243,9 @@ class FilesByNameTest {
         MESSAGE
             .replace("NOTES", "MATCH/NAME")
             .replace("<AnyBIC>BRCHGB2L</AnyBIC>", "<NmAndAdr><Nm>" + name + "</Nm></NmAndAdr>")
-            .replace("<SttlmAmt>", "<CshPties><Dbtr><Id><BICFI>" + bic + "</BICFI></Id></Dbtr></CshPties><SttlmAmt>")
+            .replace(
+                "<SttlmAmt>",
+                "<CshPties><Dbtr><Id><BICFI>" + bic + "</BICFI></Id></Dbtr></CshPties><SttlmAmt>")
             .getBytes(UTF_8);
     Supplier<List<InstructionRow>> rows =
         () -> InstructionFile.read("day", file, Conventions.DEFAULT, Declared.NOTHING, rules, 1);

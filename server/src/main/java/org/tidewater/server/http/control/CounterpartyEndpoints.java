@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Counterparty;
@@ -20,6 +21,8 @@ import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
@@ -30,16 +33,13 @@ import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.Screening;
 import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.CardViews;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Refusals;
-import org.tidewater.api.json.ApiError;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.server.http.side.Screening;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -107,7 +107,8 @@ public final class CounterpartyEndpoints {
   }
 
   private Carding.Try tryOf(Request request) {
-    return new Carding.Try(caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0));
+    return new Carding.Try(
+        caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0));
   }
 
   private Screening screen(Request request, int generation) {
@@ -162,7 +163,8 @@ public final class CounterpartyEndpoints {
           unsent.put(place, DONE);
         } else {
           changes.add(
-              Fields.required("public_key", card, theirs -> keys.add(theirs, directory, RANDOM)).as(sent));
+              Fields.required("public_key", card, theirs -> keys.add(theirs, directory, RANDOM))
+                  .as(sent));
         }
       } catch (ApiException e) {
         unsent.put(place, ItemResult.failed(e.error()));

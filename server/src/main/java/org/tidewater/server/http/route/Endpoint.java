@@ -226,7 +226,8 @@ public enum Endpoint {
   public List<String> parameters() {
     return switch (this) {
       case INSTRUCT, INSTRUCT_BATCH -> List.of(Wire.AFTER_REFUSAL);
-      case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> List.of(Wire.AFTER_REFUSAL);
+      case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
+          List.of(Wire.AFTER_REFUSAL);
       case MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH -> List.of(Wire.AFTER);
       case LOOK_UP, ADVICE -> List.of("client", "consistency");
       case CANCEL, CONFIRMATION -> List.of("client");

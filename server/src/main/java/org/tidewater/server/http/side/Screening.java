@@ -65,7 +65,8 @@ public record Screening(Caller caller, SideJob job, long afterRefusal, int groun
 
   /** Comes before the refusal is given. If it throws, the request has no answer yet. */
   public void noteRefusal() {
-    List<Command.TurnedAway> note = List.of(new Command.TurnedAway(caller.client(), digest, grounds));
+    List<Command.TurnedAway> note =
+        List.of(new Command.TurnedAway(caller.client(), digest, grounds));
     Answer<List<Result>> answer =
         job.<List<Result>>visit(done -> caller.submit(note, job::isAwaited, done)).join();
     if (valueOf(answer).getFirst() instanceof Result.Refused refused) {

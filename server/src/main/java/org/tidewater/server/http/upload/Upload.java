@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
@@ -52,11 +53,10 @@ import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.side.ByteChunks;
+import org.tidewater.server.http.side.Screening;
 import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.FileRules;
-import java.util.concurrent.atomic.AtomicReference;
-import org.tidewater.server.http.side.Screening;
 import org.tidewater.server.translate.PublishedMarket;
 
 /** One instruction file: gathered on the loop, then read, carried out and answered off it. */
@@ -189,7 +189,7 @@ public final class Upload implements Body {
 
   private Runnable answerOrRefuse(Screening.Begun begun) {
     AtomicReference<byte[]> content = new AtomicReference<>(file.take());
-    Screening screening = begun.of(content.get());
+    Screening screening = begun.of(Objects.requireNonNull(content.get()));
     ByteChunks answer = new ByteChunks();
     HttpHeaders counts;
     try {
@@ -228,7 +228,7 @@ public final class Upload implements Body {
         AliasSearch.resolve(
             InstructionFile.read(
                 "file",
-                content.getAndSet(new byte[0]),
+                Objects.requireNonNull(content.getAndSet(new byte[0])),
                 conventions,
                 declared,
                 new FileRules(
