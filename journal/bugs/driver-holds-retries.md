@@ -14,7 +14,9 @@ The driver put a retry at the back of its queue for that ledger, behind hundreds
 
 ## Fix
 
-A retry, and a buyer who has a ticket, go ahead of that queue. What is offered, and what is checked, are the same.
+A retry goes ahead of that queue. What is offered, and what is checked, are the same.
+
+At first a buyer with a ticket went ahead on its first try too, which made the run easier. It waits its turn again. `medium-auction --rate 700` by name then told nobody late in one run. `full-auction` has not been run since.
 
 ## Test
 
