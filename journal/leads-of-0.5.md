@@ -14,7 +14,7 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 | Recovery | `recover` from a folder that missed a `replace` may not shut that successor out |
 | Upgrades | Seen once: `upgrade` hung for over 200 s at a ledger with a keeper's folder and no `kept-by.json` |
 | Matching | Seen: a near miss can read "deadline is not given here and not given there" |
-| Rebuilds | A restore may undo a raised `postings_days`, or bring back a card's removed alias |
+| Rebuilds | A restore may bring back a card's removed alias |
 | Tests | Seen once each at three times the machine's load: `admit` got no answer in 10 s in `MembershipTest`, and `ConsoleControlsTest` saw no notice after a hold. There the attempt may have lapsed while its seller was paused |
 | Simulator | Seed 236 failed once at `ab23c5a4` with no bug planted, at three times the machine's load, and its reason was not kept. It passed twice afterwards, in 15 and 27 s. It may have met the limit of 120 s |
 | Reads | Seen on a busy machine: twelve requests failed after 5.5 to 6 s, where 4 s is promised. By the code, a read that is proved fresh at the last moment may then wait 1 s for its turn and 250 ms to be confirmed. That does not explain all of it |

@@ -51,6 +51,20 @@ class KeepingTimeTest {
     assertWarnedAndDroppedAfter(3_653);
   }
 
+  @Test
+  void noneGoesAfterALossUntilTheOperatorHasHadTheChanceToRaiseItAgain() {
+    liveUntil(() -> ledger.oldPostings().expiring());
+    apply(new Command.Restored());
+    config.neighbours().forEach(one -> apply(new Command.Compared(one, 0, 0)));
+
+    liveUntil(() -> day == 600);
+    assertThat(ledger.postings().keptFromMillis()).isZero();
+
+    apply(new Command.ClearAlarms(ledger.alarmRevision()));
+    liveUntil(() -> day == 660);
+    assertThat(ledger.postings().keptFromMillis()).isPositive();
+  }
+
   private void assertWarnedAndDroppedAfter(int days) {
     liveUntil(() -> ledger.oldPostings().expiring());
     int warned = day;

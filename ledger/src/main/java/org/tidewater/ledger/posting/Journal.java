@@ -160,9 +160,13 @@ public final class Journal {
     return SPACING * Math.max(checkpointBytes, context.limits().pageBytes());
   }
 
-  /** Keeps the newest checkpoint from which the whole keeping time can be stated. */
+  /**
+   * Keeps the newest checkpoint from which the whole keeping time can be stated. In quarantine it
+   * keeps all, since a raise of that time may have been lost.
+   */
   private void forgetOld() {
     while (!readings.isEmpty()
+        && !context.isInQuarantine()
         && clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
       droppedUnderMillis = keepMillis();
       readings.removeFirst();
