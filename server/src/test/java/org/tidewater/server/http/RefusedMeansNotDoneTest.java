@@ -52,6 +52,7 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.translate.Orders;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.server.translate.Refusals;
 
 /** Nothing that is called refused has acted, or still can. */
@@ -517,6 +518,23 @@ class RefusedMeansNotDoneTest extends WithClient {
 
     assertThat(rig.send(OPERATOR, "POST", "files?dry_run=true", HEADER + rows).body())
         .contains("is the same as in row 2, with its accents composed otherwise");
+  }
+
+  @Test
+  @ExpectedToFail(value = "resent-upload-says-sent-before", withExceptions = AssertionError.class)
+  void aRowIsNewThoughTheClientSentItsFileTwice() {
+    ScriptedReplica first = rig.replicas.getFirst();
+    first.answeringLate = true;
+    first.submissions.set(0);
+    CompletableFuture<FileClient.Answer> upload =
+        client.files().upload((HEADER + row("new", "a", "")).getBytes(UTF_8), Map.of());
+    while (client.lookUp("new").handle((found, _) -> found).join() == null) {
+      Thread.onSpinWait();
+    }
+    assertThat(first.submissions).as("the first replica took the file").hasPositiveValue();
+    rig.loops.getFirst().close();
+
+    assertThat(upload.join().text()).contains("\"created\":true");
   }
 
   @Test

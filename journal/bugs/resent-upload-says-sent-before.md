@@ -1,0 +1,28 @@
+# A first upload calls its own rows `sent_before`
+
+## Found by
+
+Testers of the clients, on real processes.
+
+## How it showed
+
+One run of `instruct FILE` marked new rows `sent_before`, once after a failover and once with 9,000 rows. Each row acted once, and its status and ticket were right.
+
+## Cause
+
+When a replica is lost, the client sends the file again to another. That one cannot tell the lost copy from an earlier run.
+The case of 9,000 rows did not come back in four uploads on a crowded machine. It may have been a replica that the client took for lost.
+
+## Fix
+
+Not made. A replica knows its own second copy by [the log's time before the first](console-repeats-called-accepted.md), and the client would have to bring that time along.
+
+| Option | Why not |
+|---|---|
+| `whoami` gives the log's time | It is the time of the last entry, and would show a desk when others work |
+| The client says how long ago it began | The replica's own time then decides, which has called a true repeat new |
+| Each row keeps a mark of its upload | It widens every row and outcome |
+
+## Test
+
+`RefusedMeansNotDoneTest.aRowIsNewThoughTheClientSentItsFileTwice` is expected to fail.
