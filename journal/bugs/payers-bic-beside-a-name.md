@@ -14,7 +14,9 @@ A debtor's or a creditor's code was compared only with a code of the same kind i
 
 ## Fix
 
-The ledger's cards compare it with the counterparty's name too, as they do two columns of a CSV file. Such a code never chooses the counterparty. A name that is on no card still cannot be judged, and nor can this side's own.
+It is refused if the counterparty's card has codes of that kind, and none of that firm. Such a code never chooses the counterparty. A name that is on no card still cannot be judged, and nor can this side's own.
+
+At first it was compared as two columns of a CSV file are. A tester of that fix showed that it refused a head office's BIC beside a branch's.
 
 ## Test
 

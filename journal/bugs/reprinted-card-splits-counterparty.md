@@ -14,7 +14,7 @@ A counterparty was known by its card's name alone. Neither `rotate` nor the manu
 
 ## Fix
 
-A card is refused if its ledger's card of another generation is trusted under another name. To rename a counterparty, revoke the old name first. `rotate` says to keep the name, and the console has a field for it.
+A card is refused if its ledger's card of another generation is trusted under another name. A new name can be an alias. It is [still open](rename-strands-open-trades.md) once the old name is revoked. `rotate` says to keep the name, and the console has a field for it.
 A card that 0.4.0 printed does not say whose it is, so the card after it is not checked.
 
 ## Test

@@ -38,6 +38,9 @@ public interface ApiRules {
   /** Whether the ledger's cards show that these do not name one counterparty. */
   boolean areTwoParties(String name, String other, List<String> noCodes);
 
+  /** Whether the card of that name lists BICs or an LEI, as this code is, but none of its firm. */
+  boolean isAnotherFirms(String code, String name);
+
   boolean isOnACard(String name);
 
   /** Whether a longer account starts with this one, and its sender could use both. */

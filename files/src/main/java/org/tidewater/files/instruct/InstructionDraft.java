@@ -116,7 +116,10 @@ final class InstructionDraft {
   boolean refuseSecondCounterparty(ApiRules rules) {
     String name = get(Column.COUNTERPARTY);
     for (String other : Stream.concat(otherNames.stream(), codesBeside.stream()).toList()) {
-      if (name != null && rules.areTwoParties(name, other, firmNames)) {
+      if (name != null
+          && (otherNames.contains(other)
+              ? rules.areTwoParties(name, other, firmNames)
+              : rules.isAnotherFirms(other, name))) {
         refuse(
             Column.COUNTERPARTY,
             "is given as both %s and %s, which by this ledger's cards are not one party"

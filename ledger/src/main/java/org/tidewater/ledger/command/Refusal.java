@@ -92,7 +92,7 @@ public enum Refusal {
   CARD_OF_ANOTHER(
       "a counterparty here has this name, and this card is another ledger's; its owner must print it under another name, or if it is to take over that one's trades, revoke that one first"),
   CARD_RENAMED(
-      "this ledger's card is here under another name; its owner must print this one with that name too, or to rename it, revoke the old name first"),
+      "this ledger's card is here under another name; its owner must print this one with that name too, and can give a new one as an alias"),
   CARD_WAS_REFUSED(
       "nothing was added: when you last sent this card, it conflicted with another or was not approved; to try again, send after_refusal"),
   /** Worth retrying. */

@@ -81,6 +81,11 @@ public final class FileRules implements ApiRules {
   }
 
   @Override
+  public boolean isAnotherFirms(String code, String name) {
+    return parties().isAnotherFirms(code, name);
+  }
+
+  @Override
   public boolean isOnACard(String name) {
     return parties().has(name);
   }

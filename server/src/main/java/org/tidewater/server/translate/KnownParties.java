@@ -47,6 +47,19 @@ public final class KnownParties {
         : second != null && !noCodes.contains(name) && lacksCode(second, name);
   }
 
+  /** Whether that name's card has codes of this one's kind, and none is of its firm. */
+  public boolean isAnotherFirms(String code, String name) {
+    Set<String> card = cards.get(PartyName.key(name));
+    String firm = firmOf(PartyName.key(code));
+    return card != null
+        && lacksCode(card, code)
+        && card.stream().map(KnownParties::firmOf).noneMatch(firm::equals);
+  }
+
+  private static String firmOf(String key) {
+    return PartyCodes.BIC.matcher(key).matches() ? key.substring(0, BIC_OF_FIRM) : key;
+  }
+
   public boolean has(String name) {
     return cards.containsKey(PartyName.key(name));
   }

@@ -25,6 +25,7 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
@@ -52,7 +53,6 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.translate.Orders;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.server.translate.Refusals;
 
 /** Nothing that is called refused has acted, or still can. */

@@ -232,11 +232,22 @@ class FilesByNameTest {
     "birch, CEDRGB2L, true",
     "birch, OTHRGB2L, true",
     "birch, BRCHGB2L123, false",
+    "oak, OAKKGB2L, false",
+    "oak, OAKKGB2LTRS, false",
+    "OAKKGB2LSEC, OAKKGB2LXXX, false",
+    "oak, BRCHGB2L, true",
     "Birch Asset Management, CEDRGB2L, false"
   })
   void soIsTheBicOfWhoeverPaysBesideAMessagesName(String name, String bic, boolean differ) {
     Directory cards =
-        new Directory(1, 1, List.of(entry("birch", "BRCHGB2L"), entry("cedar", "CEDRGB2L")));
+        new Directory(
+            1,
+            1,
+            List.of(
+                entry("birch", "BRCHGB2L"),
+                entry("cedar", "CEDRGB2L"),
+                entry("oak", "OAKKGB2LSEC"),
+                entry("oak-group", "OAKKGB2L")));
     FileRules rules =
         new FileRules(InstrumentList.NONE, BusinessCalendar.ALWAYS_OPEN, _ -> false, () -> cards);
     byte[] file =
