@@ -8,6 +8,8 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
@@ -23,6 +25,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
@@ -75,6 +78,54 @@ class LostRefusalsTest extends RebuildFixture {
     assertThatItWaitsForARuling(early);
   }
 
+  @Test
+  void andOneWhoseDeadlineWasTooFarThen() {
+    Command.Instruct early =
+        request(ONE, sale(SHARE).withDeadline(net.in(Ladder.HORIZON_MILLIS + 60_000)));
+    assertThat(net.apply("alpha", early)).isInstanceOf(Result.Refused.class);
+    net.pass(90_000);
+
+    assertThatItWaitsForARuling(early);
+  }
+
+  @Test
+  void theRulingLeavesTheHoldOfItsDesk() {
+    list(SHARE);
+    backUp();
+    list(GILT);
+    rebuild("alpha");
+    net.pass(2_000);
+    net.apply("alpha", request(ONE, sale(GILT).deferred(SettlementDate.NONE, true)));
+    assertThat(lookUp(ONE).standing().cause()).isEqualTo(Standing.Cause.HOLD);
+    goOn("alpha");
+    assertThat(lookUp(ONE).standing().cause()).isEqualTo(Standing.Cause.REFUSAL_IN_DOUBT);
+
+    Control ruling = new Control.Hold(CLIENT, ONE, false, lookUp(ONE).standing().holdRevision());
+    List.of(ruling, ruling).forEach(copy -> net.apply("alpha", copy));
+    assertThat(lookUp(ONE).standing().cause()).isEqualTo(Standing.Cause.HOLD);
+
+    net.apply("alpha", new Control.Hold(CLIENT, ONE, false));
+    assertThat(lookUp(ONE).standing().held()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "refused-by-older-rules-acts-after-rebuild",
+      withExceptions = AssertionError.class)
+  void oneWhoseAccountIsOpenedAheadOfItWaitsForARulingToo() {
+    AccountPath late = new AccountPath("late");
+    Command.Instruct early = request(ONE, sale(SHARE, late));
+    net.apply("alpha", early);
+    net.apply("alpha", new Command.Open(late));
+    rebuild("alpha");
+
+    List.of(new Command.Open(late), early, new Control.Hold(CLIENT, ONE, false))
+        .forEach(request -> net.apply("alpha", request));
+    goOn("alpha");
+
+    assertThat(lookUp(ONE).status()).isEqualTo(Status.HELD);
+  }
+
   private void assertThatItWaitsForARuling(Command.Instruct refused) {
     Command.Instruct usual = request(new Reference("usual"), sale(SHARE));
     rebuild("alpha");
@@ -111,9 +162,13 @@ class LostRefusalsTest extends RebuildFixture {
   }
 
   private Order.Settle sale(Asset isin) {
+    return sale(isin, MAIN);
+  }
+
+  private Order.Settle sale(Asset isin, AccountPath from) {
     return new Order.Settle(
         Side.DELIVER,
-        Split.of(isin, new Amount(40), MAIN),
+        Split.of(isin, new Amount(40), from),
         TestNetwork.split(TestNetwork.EURO, 400),
         net.in(600_000),
         Scope.NETWORK,

@@ -23,6 +23,7 @@ import org.tidewater.ledger.rebuild.Searches;
 import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Direction;
@@ -387,10 +388,7 @@ public final class LostWork {
     }
     if (context.isInQuarantine()) {
       suspense.moves().note(row.order());
-      // An amendment may have met a match that has expired since, which nobody repeats.
-      row.setDoubts(
-          row.order().amendment() > 0 || context.aftermath().newRules().mayHaveRefused(row.order()),
-          false);
+      row.setDoubts(mayHaveBeenRefused(row.order()), false);
     }
     // One that comes late may have a rival that comes later still.
     if (context.isInQuarantine()
@@ -401,6 +399,16 @@ public final class LostWork {
     if (context.isRaised(Alarm.REBUILT) || isHalfFound(row)) {
       var _ = seekLegs(row, true);
     }
+  }
+
+  /** An amendment may have met a match that has expired since, which nobody repeats. */
+  private boolean mayHaveBeenRefused(Order.Settle order) {
+    boolean wasTooFar =
+        context.isRaised(Alarm.REBUILT)
+            && order.deadline().epochMillis() - rebuild.lostFromMillis() > Ladder.HORIZON_MILLIS;
+    return order.amendment() > 0
+        || wasTooFar
+        || context.aftermath().newRules().mayHaveRefused(order);
   }
 
   /** The old books' version of one that was amended ends with no outcome, as it did then. */

@@ -421,12 +421,15 @@ final class Party implements Holder.Owner {
         : row.hold().change(change, sender, this::takeHold);
   }
 
-  /** A release after the quarantine is the operator's word on what was in doubt. */
+  /** A release after the quarantine is the operator's word on what was in doubt, and no more. */
   private void takeHold(HoldState next) {
-    if (!next.isHeld() && !row.quarantine().stops()) {
+    boolean isRuling = !next.isHeld() && !row.quarantine().stops();
+    HoldState left =
+        isRuling && row.hasAHoldBesideItsDoubt() ? row.hold().heldBy(Subtree.WHOLE) : next;
+    if (isRuling) {
       row.setDoubts(false, false);
     }
-    setHold(next);
+    setHold(left);
   }
 
   void setHold(HoldState next) {

@@ -6,6 +6,7 @@ import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.liquidity.Approach;
 import org.tidewater.ledger.table.RowLayout;
@@ -278,6 +279,14 @@ final class PartyRow extends NamedRow {
 
   boolean hasCancelInDoubt() {
     return is(CANCEL_IN_DOUBT);
+  }
+
+  /** One that had settled before its cancel has no hold to keep. */
+  boolean hasAHoldBesideItsDoubt() {
+    return mayHaveBeenRefused()
+        && !hasCancelInDoubt()
+        && hold().isHeld()
+        && hold().cause() == Standing.Cause.HOLD;
   }
 
   void setDoubts(boolean ofRefusal, boolean ofCancel) {

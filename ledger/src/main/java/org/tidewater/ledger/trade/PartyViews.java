@@ -95,7 +95,10 @@ final class PartyViews {
   }
 
   private static Wait standingBy(PartyRow row, long nowMillis) {
-    if (row.isInDoubt() && !row.hold().warns()) {
+    // A release in the quarantine would lift the desk's hold, so that is shown until it ends.
+    boolean showsItsHold =
+        row.hold().warns() || (row.quarantine().stops() && row.hasAHoldBesideItsDoubt());
+    if (row.isInDoubt() && !showsItsHold) {
       return new Wait(
           Status.HELD,
           row.hasCancelInDoubt()

@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
@@ -157,7 +158,11 @@ public final class Quarantines {
             || row.isMatched()
             || parties.naming().lostMatchOf(row) == LostMatches.Word.MATCHED;
     if (!hasEvidence) {
-      row.setHold(row.hold().heldBy(Subtree.WHOLE));
+      HoldState hold = row.hold();
+      row.setHold(
+          hold.isHeld() && hold.cause() != Standing.Cause.LOST_WORK
+              ? hold.heldBy(Subtree.WHOLE)
+              : hold.doubtedBy(Subtree.WHOLE));
       return;
     } else if (row.hasCancelInDoubt()) {
       row.become(PartyRow.Course.CANCELLING);
