@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -89,5 +90,16 @@ class CardLineageTest {
 
     assertThat(add(printed("beta", 1, NAME))).isEqualTo(Refusal.CARD_REVOKED);
     assertThat(add(printed("gamma", 1, NAME))).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "revoked-old-card-blocks-replacement",
+      withExceptions = AssertionError.class)
+  void norOneThatTakesItOverFromACardOfTheOldRelease() {
+    add(ofOldRelease("beta", 1, NAME, "BETAGB2L"));
+    revoke(1);
+
+    assertThat(add(printed("gamma", 1, NAME, "GAMMGB2L"))).isNull();
   }
 }

@@ -1,0 +1,22 @@
+# A revoked card of 0.4.0 blocks another ledger's of that name
+
+## Found by
+
+A tester of the fixes to cards, on real processes of `48c1683d`.
+
+## How it showed
+
+A card that 0.4.0 had printed was revoked to make way for another ledger. That ledger's first card, with another key and BIC, was refused as revoked.
+
+## Cause
+
+It came with [the fix for revoked generations](revoked-generation-is-added-again.md). A card of 0.4.0 does not say whose it is, so its revocation binds every card of that name up to that generation.
+
+## Fix
+
+Not made, for lack of time to test a change to the ledger. The newcomer rotates past the revoked generation, or takes another name.
+`Lineage` could keep the revoked card's aliases, and let in a card that shares none. The earlier fix stays, since without it a payment settled under a revoked key.
+
+## Test
+
+`CardLineageTest.norOneThatTakesItOverFromACardOfTheOldRelease` is expected to fail.
