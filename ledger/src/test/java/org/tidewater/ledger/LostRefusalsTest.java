@@ -31,6 +31,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Tag;
 
 /** A refusal is lost with the books, and its request is sent again with the rest. */
 class LostRefusalsTest extends RebuildFixture {
@@ -124,6 +125,43 @@ class LostRefusalsTest extends RebuildFixture {
     goOn("alpha");
 
     assertThat(lookUp(ONE).status()).isEqualTo(Status.HELD);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "newer-rules-refuse-confirmed-work",
+      withExceptions = AssertionError.class)
+  void oneThatWasTakenIsTakenAgainThoughItsDayHasBeenClosed() {
+    int today = (int) (net.nowMillis / SettlementDate.DAY_MILLIS);
+    Command.Instruct taken = request(ONE, sale(SHARE).deferred(SettlementDate.ofDay(today), false));
+    var _ = (Result.Accepted) net.apply("alpha", taken);
+    publish(closedOn(today));
+    rebuild("alpha");
+    net.pass(2_000);
+
+    assertThat(net.apply("alpha", taken)).isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "newer-rules-refuse-confirmed-work",
+      withExceptions = AssertionError.class)
+  void aMistakeThatIsNowSoundLeavesItsReferenceToItsCorrection() {
+    list(SHARE);
+    backUp();
+    Command.Instruct mistake = request(ONE, sale(GILT));
+    net.apply("alpha", mistake);
+    long seen = net.ledgers.get("alpha").lastRefusal(CLIENT);
+    Command correction =
+        new Command.Instruct(CLIENT, ONE, sale(SHARE), net.drawSecret(), 0, Tag.NONE, seen);
+    var _ = (Result.Accepted) net.apply("alpha", correction);
+    list(GILT);
+    rebuild("alpha");
+    net.pass(2_000);
+
+    net.apply("alpha", mistake);
+
+    assertThat(net.apply("alpha", correction)).isInstanceOf(Result.Accepted.class);
   }
 
   private void assertThatItWaitsForARuling(Command.Instruct refused) {
