@@ -14,9 +14,9 @@ The card makes a second counterparty, and the open trades stay with the revoked 
 
 ## Fix
 
-Not made, for lack of time to test a change to the ledger. The manual and the refusal no longer advise this way to rename, and say to use an alias.
-`Lineage` knows the owner of a revoked card, so it could refuse that owner's card under another name, as it does while the old one is trusted.
+A revoked owner's card is refused under another name, as a trusted one's is, until another ledger has taken the old name over. That also stops a revoked key from coming back under a new name.
+It stays open for a revoked card that 0.4.0 printed, which does not show its owner.
 
 ## Test
 
-`RenamedCardTest.soItDoesUnderAnotherName` is expected to fail.
+`RenamedCardTest` and `CardLineageTest.aNextCardUnderAnotherNameIsNoSecondCounterparty`. `aRevokedCounterpartyOfTheOldReleaseKeepsItsNameToo` is expected to fail.

@@ -14,9 +14,8 @@ It came with [the fix for revoked generations](revoked-generation-is-added-again
 
 ## Fix
 
-Not made, for lack of time to test a change to the ledger. The newcomer rotates past the revoked generation, or takes another name.
-`Lineage` could keep the revoked card's aliases, and let in a card that shares none. The earlier fix stays, since without it a payment settled under a revoked key.
+A card that shows its owner is let in if it and the revoked one both have aliases, and share none. With no alias to go by, the newcomer must still rotate.
 
 ## Test
 
-`CardLineageTest.norOneThatTakesItOverFromACardOfTheOldRelease` is expected to fail.
+`CardLineageTest.norOneThatTakesItOverFromACardOfTheOldRelease`.

@@ -66,6 +66,9 @@ class CardLineageTest {
 
     assertThat(add(printed("beta", 2, after))).isEqualTo(Refusal.CARD_RENAMED);
     net.apply("alpha", new Carding.Revoke(new PartyName(before), 1));
+    assertThat(add(printed("beta", 1, after))).isEqualTo(Refusal.CARD_RENAMED);
+    assertThat(add(printed("beta", 2, after))).isEqualTo(Refusal.CARD_RENAMED);
+    assertThat(add(printed("gamma", 1, before))).isNull();
     assertThat(add(printed("beta", 2, after))).isNull();
   }
 
@@ -93,13 +96,22 @@ class CardLineageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "revoked-old-card-blocks-replacement",
-      withExceptions = AssertionError.class)
   void norOneThatTakesItOverFromACardOfTheOldRelease() {
     add(ofOldRelease("beta", 1, NAME, "BETAGB2L"));
+    revoke(2);
+
+    assertThat(add(printed("beta", 2, NAME, "BETAGB2L"))).isEqualTo(Refusal.CARD_REVOKED);
+    assertThat(add(printed("beta", 2, NAME))).isEqualTo(Refusal.CARD_REVOKED);
+    assertThat(add(printed("gamma", 1, NAME, "GAMMGB2L"))).isNull();
+    assertThat(add(printed("gamma", 2, NAME, "GAMMGB2L"))).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "rename-strands-open-trades", withExceptions = AssertionError.class)
+  void aRevokedCounterpartyOfTheOldReleaseKeepsItsNameToo() {
+    add(ofOldRelease("beta", 1, NAME));
     revoke(1);
 
-    assertThat(add(printed("gamma", 1, NAME, "GAMMGB2L"))).isNull();
+    assertThat(add(printed("beta", 2, "World Fund"))).isEqualTo(Refusal.CARD_RENAMED);
   }
 }

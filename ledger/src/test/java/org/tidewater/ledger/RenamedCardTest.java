@@ -1,7 +1,6 @@
 package org.tidewater.ledger;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Status;
@@ -16,24 +15,25 @@ class RenamedCardTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "rename-strands-open-trades", withExceptions = AssertionError.class)
-  void soItDoesUnderAnotherName() {
-    settleAfterNextCard("Beta Capital");
+  void soItDoesIfThatCardFirstComesUnderAnotherName() {
+    settleAfterNextCard("Beta Capital", "beta");
   }
 
-  private void settleAfterNextCard(String name) {
+  private void settleAfterNextCard(String... names) {
     Handle sale = sale().held().send();
     Handle purchase = purchase().send();
     talk();
     Cards.rotate(net, "beta");
     net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
     Card plain = Cards.of("beta", 2);
-    Cards.add(
-        net,
-        "alpha",
-        new Card(new PartyName(name), plain.aliases(), 2, plain.key())
-            .within(net.ledgers.get("beta").directory().institution(), "beta"));
-    net.pass(10_000);
+    for (String name : names) {
+      Cards.add(
+          net,
+          "alpha",
+          new Card(new PartyName(name), plain.aliases(), 2, plain.key())
+              .within(net.ledgers.get("beta").directory().institution(), "beta"));
+      net.pass(10_000);
+    }
     hold(sale, false);
     net.pass(20_000);
 

@@ -250,7 +250,12 @@ public final class Counterparties {
     }
     Refusal unfit = known == null ? null : known.keys.whyNot(card);
     if (unfit == null && !byKey.containsKey(card.key())) {
-      unfit = lineage.whyNot(card, known, card.ledger().stream().flatMap(this::contactsAt));
+      unfit =
+          lineage.whyNot(
+              card, known, card.ledger().stream().flatMap(this::contactsAt), revokedAliases);
+    }
+    if (unfit == null && !byKey.containsKey(card.key()) && isAwaitedElsewhere(card, known)) {
+      unfit = Refusal.CARD_RENAMED;
     }
     if (unfit != null || known != null) {
       return unfit;
@@ -259,6 +264,13 @@ public final class Counterparties {
       return Refusal.TOO_MANY_CARDS;
     }
     return context.memory().hasRoomForAccount() ? null : Refusal.MEMORY_FULL;
+  }
+
+  /** Its owner's open trades wait under a revoked name, and would not follow it to another. */
+  private boolean isAwaitedElsewhere(Card card, @Nullable Contact known) {
+    List<Contact> earlier = lineage.revokedUnder(card).mapToObj(post::contact).toList();
+    return (known == null || (known.keys.isEmpty() && !earlier.contains(known)))
+        && earlier.stream().anyMatch(one -> one.keys.isEmpty());
   }
 
   private Stream<Contact> contactsAt(PartyName ledger) {

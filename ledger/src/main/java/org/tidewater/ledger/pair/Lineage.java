@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Refusal;
@@ -27,9 +28,11 @@ final class Lineage {
   /**
    * @param known the counterparty that has the card's name
    * @param others those that may be the same ledger under another name
+   * @param wereKnown the aliases of those whose cards are all revoked
    */
-  @Nullable Refusal whyNot(Card card, @Nullable Contact known, Stream<Contact> others) {
-    if (known != null && isRevoked(known.number, card)) {
+  @Nullable Refusal whyNot(
+      Card card, @Nullable Contact known, Stream<Contact> others, RevokedAliases wereKnown) {
+    if (known != null && isRevoked(known, card, wereKnown)) {
       return Refusal.CARD_REVOKED;
     } else if (known != null && !known.keys.isEmpty()) {
       return isAnothers(card, known) ? Refusal.CARD_OF_ANOTHER : null;
@@ -42,6 +45,14 @@ final class Lineage {
                 .anyMatch(last ->
                     last.owner().equals(card.owner()) && last.generation() != card.generation());
     return isRenamed ? Refusal.CARD_RENAMED : null;
+  }
+
+  /** The counterparties under whose names cards of this one's owner have been revoked. */
+  IntStream revokedUnder(Card card) {
+    return revoked.keySet().stream()
+        .map(key -> key.split(" ", 2))
+        .filter(parts -> card.owner().filter(parts[1]::equals).isPresent())
+        .mapToInt(parts -> Integer.parseInt(parts[0]));
   }
 
   private static @Nullable Card newestOf(Contact contact) {
@@ -58,7 +69,10 @@ final class Lineage {
     if (told.isPresent() && card.institution().isPresent()) {
       return !told.equals(card.institution());
     }
-    List<String> before = last.otherNames().map(PartyName::key).toList();
+    return sharesNoAlias(card, last.otherNames().map(PartyName::key).toList());
+  }
+
+  private static boolean sharesNoAlias(Card card, List<String> before) {
     List<String> now = card.otherNames().map(PartyName::key).toList();
     return !before.isEmpty() && !now.isEmpty() && Collections.disjoint(before, now);
   }
@@ -78,13 +92,19 @@ final class Lineage {
   }
 
   /** A ledger that is plainly another may take over the name, and counts its own generations. */
-  private boolean isRevoked(int number, Card card) {
+  private boolean isRevoked(Contact known, Card card, RevokedAliases wereKnown) {
+    Card last = newestOf(known);
+    // A card of 0.4.0 has only its aliases to show whose it was.
+    boolean isNewcomer =
+        last == null
+            ? sharesNoAlias(card, wereKnown.aliasesOf(known))
+            : last.owner().equals(card.owner());
     Stream<Integer> generations =
         card.owner().isEmpty()
-            ? of(number).values().stream()
-            : Stream.of(card.owner().get(), UNKNOWN)
-                .map(owner -> revoked.getOrDefault(keyOf(number, owner), 0));
-    return generations.anyMatch(last -> card.generation() <= last);
+            ? of(known.number).values().stream()
+            : Stream.concat(card.owner().stream(), isNewcomer ? Stream.of() : Stream.of(UNKNOWN))
+                .map(owner -> revoked.getOrDefault(keyOf(known.number, owner), 0));
+    return generations.anyMatch(upTo -> card.generation() <= upTo);
   }
 
   private Map<String, Integer> of(int number) {

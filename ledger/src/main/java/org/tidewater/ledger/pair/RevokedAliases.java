@@ -24,6 +24,15 @@ final class RevokedAliases {
     card.names().forEach(name -> numbers.remove(name.key()));
   }
 
+  /** As {@link PartyName#key}, and without its name. */
+  List<String> aliasesOf(Contact counterparty) {
+    return numbers.entrySet().stream()
+        .filter(held -> held.getValue() == counterparty.number)
+        .map(Map.Entry::getKey)
+        .filter(alias -> !alias.equals(counterparty.name.key()))
+        .toList();
+  }
+
   /** Or 0. */
   int numberOf(PartyName name) {
     return numbers.getOrDefault(name.key(), 0);
