@@ -126,7 +126,7 @@ Another model that wrote none of these changes read them, and built and ran noth
 
 | Check | Verdict | What changed |
 |---|---|---|
-| `Replay` and `SendQueue`, the benchmark's driver | **Weaker** in order | After three runs failed with late refusals, a retry goes ahead of the waiting burst. [The driver was at fault](bugs/driver-holds-retries.md) there. But the first try of a buyer with a ticket goes ahead too, so it no longer waits behind the fills. The trades, deadlines and checks are the same. Runs before and after do not compare |
+| `Replay` and `SendQueue`, the benchmark's driver | **Weaker** in order | After three runs failed with late refusals, a retry goes ahead of the waiting burst. [The driver was at fault](bugs/driver-holds-retries.md) there. But the first try of a buyer with a ticket goes ahead too, so it no longer waits behind the fills. The trades, deadlines and checks are the same. Runs before and after do not compare. Since restored: only retries go ahead |
 | `RebuildTest`, the size of an entry; `RebuildFixture` | **Weaker** in one respect | The expected failure must now pass, but the fixture itself chooses three steps an entry, where a leader takes up to 2,000. It would still pass if the leader booked everything at once |
 | `LevelsTest`, going back | **Weaker,** with a new rule | The expected failure went back from level 2 to 1. The test that passes goes from 3 to 2, and demands more there. The first case is still refused, and [the reason is recorded](going-back.md) |
 | `Stranger` | **Weaker** in one case, stricter on the whole | Unless its ledger cheats, its bids now always bear the true buyer's proof under the first cards. That is harder to resist, but it replaces the bid without that proof, and is not drawn beside it. The planted any-proof-will-do may be harder to catch. Since restored: half its bids lack the proof |
