@@ -8,7 +8,7 @@ A tester of the fixes for requests that are sent again.
 
 An instruction was taken for a day that the depository then closed. Sent again after a rebuild, it was refused.
 
-Another was refused for an unlisted ISIN, and corrected under its reference. That ISIN was then listed. After a rebuild the mistake was taken, [in doubt](refused-by-older-rules-acts-after-rebuild.md), and the correction was refused.
+Another was refused for an unlisted ISIN, and corrected under its reference. That ISIN was then listed. After a rebuild the mistake was taken, [in doubt](refused-by-older-rules-acts-after-rebuild.md), and the correction was refused. An amendment that had been refused so replaces the confirmed version, and no ruling brings that back. That case has no test.
 
 ## Cause
 
