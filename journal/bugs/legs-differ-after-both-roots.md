@@ -1,4 +1,4 @@
-# Two trades ended with one leg after nearly every ledger was lost
+# An operator's late refund left a settled trade with one leg
 
 ## Found by
 
@@ -6,14 +6,17 @@ The simulator, in seed 7003562, one of about 3,300 new seeds. It has not been sh
 
 ## How it showed
 
-Eight of nine ledgers were lost at once: both roots, every custodian and bank, and the seller. Only the buyer was spared. Some came back from backups, and the roots and a custodian from keepers that had been cut off.
-Two trades had locks open at that moment. After the rebuilds each ended `irregular` for both parties, and both ledgers raised `legs_differ`.
+Eight of nine ledgers were lost at once, both roots among them. Two trades ended `irregular` for both parties, with the alarm `legs_differ`. The buyer had paid, and got no shares.
 
 ## Cause
 
-It is unknown, and no fix has been tried: the seed was found just before the release. It fails in the same way at `a45120b9`.
-The next step is to see which leg was booked, and what evidence each root's `Inference` had of those two attempts.
+Both roots held those trades for their operators. The cash root's operator ruled that they had settled. The depository's, which had looked a moment earlier and seen no sign of that, ruled them refunded.
+The depository refuses such a ruling while it waits for the cash root. But this one came just after the cash root's `Decided`, while the depository was still looking for the seller. It then dropped that decision, and refunded the shares.
+
+## Fix
+
+**Open.** `LooseEnds.decide` should refuse a refund of a trade that is in `Evidence.legless`. With that, the seed's disaster and the tests of rebuilds pass, but the rest had not been run in time.
 
 ## Test
 
-`LostBooksTest.noLegsDifferAfterBothRootsAndMostLedgersAreLost` is expected to fail. It replays that seed's disaster, so a change of the draws can make it pass with no fix.
+`RebuildByNameTest.noOperatorCanRefundATradeThatTheOtherRootHasBooked` is expected to fail. It has the cash root's case.

@@ -18,4 +18,4 @@ It was inferred, and not traced. While a debit is in suspense, the ledger locks 
 
 ## Test
 
-It has none. One attempt to show it on bare ledgers did not reproduce it.
+`RebuildLostTransferTest.evenIfItHadFundedASale` is expected to fail. The case beside it, with no sale, passes.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
@@ -232,6 +233,21 @@ class RebuildByNameTest extends RebuildFixture {
         .allMatch(held -> held.saidSettled() && held.isSought())
         .extracting(held -> held.leg().amount().units())
         .containsExactlyInAnyOrder(cents, 400L);
+    decideThatItSettled();
+    assertPaid(400, orders);
+  }
+
+  @Test
+  @ExpectedToFail(value = "legs-differ-after-both-roots", withExceptions = AssertionError.class)
+  void noOperatorCanRefundATradeThatTheOtherRootHasBooked() {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(390, "");
+    sendAgain("beta", orders);
+    sendAgain("alpha", orders);
+    HashLock hash = net.ledgers.get("C").rebuild().held().getFirst().hash();
+
+    assertThat(net.apply("C", new Clearing.Decide(hash, false)))
+        .isEqualTo(new Result.Refused(Refusal.DECIDED_OTHERWISE, Field.HASH));
+
     decideThatItSettled();
     assertPaid(400, orders);
   }
