@@ -15,8 +15,8 @@ The depository refuses such a ruling while it waits for the cash root. But this 
 
 ## Fix
 
-**Open.** `LooseEnds.decide` should refuse a refund of a trade that is in `Evidence.legless`. With that, the seed's disaster and the tests of rebuilds pass, but the rest had not been run in time.
+Either root refuses a refund of a trade that it knows to have settled, with `already_decided` (`LooseEnds.decide`). Such a trade can only be decided as settled, or wait for its parties to send it again.
 
 ## Test
 
-`RebuildByNameTest.noOperatorCanRefundATradeThatTheOtherRootHasBooked` is expected to fail. It has the cash root's case.
+`RebuildByNameTest.noOperatorCanRefundATradeThatTheOtherRootHasBooked` has the cash root's case. `LostBooksTest.noLegsDifferAfterBothRootsAndMostLedgersAreLost` replays the seed's disaster for the depository's, and would drift with the draws.

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
@@ -238,7 +237,6 @@ class RebuildByNameTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "legs-differ-after-both-roots", withExceptions = AssertionError.class)
   void noOperatorCanRefundATradeThatTheOtherRootHasBooked() {
     Map<String, Command.Instruct> orders = settleAndForgetTheCash(390, "");
     sendAgain("beta", orders);

@@ -452,9 +452,6 @@ final class Inference {
     } else if (word.settled() && !isShown) {
       return Refusal.NOBODY_SAW_IT_SETTLE;
     }
-    if (!word.settled()) {
-      evidence.legless.remove(word.hash());
-    }
     evidence.rulings.put(word.hash(), word.settled());
     return null;
   }

@@ -422,6 +422,10 @@ final class LooseEnds {
   }
 
   private Result decide(Clearing.Decide word) {
+    if (!word.settled() && evidence.legless.containsKey(word.hash())) {
+      // The other leg is booked, though the operator may have looked before that was known here.
+      return new Result.Refused(Refusal.DECIDED_OTHERWISE, Field.HASH);
+    }
     Boolean earlier = evidence.rulings.get(word.hash());
     Inference inference = inference();
     Testimony.Decided legless = word.settled() ? evidence.legless.get(word.hash()) : null;
