@@ -9,6 +9,7 @@ import static org.tidewater.ledger.command.Status.SETTLED;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -200,6 +201,24 @@ class PacingTest {
                 .get("alpha")
                 .wouldPutOff(urgent, net.nowMillis + 1_000, Pacer.Ahead.NOTHING))
         .isEqualTo(new BitSet());
+  }
+
+  @Test
+  void norByHowLongTheTradesThatWaitedOutAnOutageTook() {
+    net.hold(hop -> hop.to().equals("alpha") && hop.message() instanceof Message.Settled);
+    for (int left = 20; left > 0; left--) {
+      net.buy("alpha", net.instruct("beta", sale(60_000)));
+    }
+    net.run();
+    endAnOutageOfAlpha(hop -> hop.to().equals("alpha"));
+    List<Command.Instruct> urgent = List.of(request(new Reference("urgent"), sale(11_000)));
+
+    BitSet foreseen =
+        net.ledgers.get("alpha").wouldPutOff(urgent, net.nowMillis + 1_000, Pacer.Ahead.NOTHING);
+    net.pass(1_000);
+
+    assertThat(net.apply("alpha", urgent.getFirst())).isInstanceOf(Result.Accepted.class);
+    assertThat(foreseen).isEqualTo(new BitSet());
   }
 
   @Test
@@ -636,9 +655,13 @@ class PacingTest {
     net.apply("alpha", new Command.Tick());
   }
 
-  /** Nothing follows its PING, so the last lag that it hears of is the whole outage. */
   private void endAnOutageOfAlpha() {
-    net.hold(hop -> hop.from().equals("alpha") && hop.to().equals("bank1"));
+    endAnOutageOfAlpha(hop -> hop.from().equals("alpha") && hop.to().equals("bank1"));
+  }
+
+  /** Nothing follows its PING, so the last lag that it hears of is the whole outage. */
+  private void endAnOutageOfAlpha(Predicate<TestNetwork.Hop> cutOff) {
+    net.hold(cutOff);
     Link link = net.ledgers.get("alpha").links().get(new LedgerName("bank1"));
     do {
       taken("alpha", 1);

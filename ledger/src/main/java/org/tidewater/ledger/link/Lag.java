@@ -94,6 +94,16 @@ public final class Lag {
     return millis;
   }
 
+  /** The same at a time that the log has not reached. An idle log keeps an old lag fresh. */
+  public long millis(Route route, long nowMillis) {
+    return isFresh(context.nowMillis(), nowMillis) ? millis(route) : 0;
+  }
+
+  /** A queue that is not measured again is taken to have gone. */
+  private boolean isFresh(long measuredMillis, long nowMillis) {
+    return nowMillis - measuredMillis < 2 * marginMillis;
+  }
+
   /** The part of the lag that less work would shorten. */
   public long queueMillis(Route route) {
     return Math.max(0, millis(route) - syncs.lagMillis());
@@ -245,9 +255,8 @@ public final class Lag {
       this.routes = routes;
     }
 
-    /** A queue that is not measured again is taken to have gone. */
     private boolean isFresh() {
-      return context.nowMillis() - heardAtMillis < 2 * marginMillis;
+      return Lag.this.isFresh(heardAtMillis, context.nowMillis());
     }
 
     long millis(Route route) {

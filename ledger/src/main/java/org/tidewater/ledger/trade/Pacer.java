@@ -221,7 +221,7 @@ public final class Pacer {
    * failover's.
    */
   private long millisOfLags(Lane lane, long nowMillis) {
-    long lagMillis = lag.millis(lane.route());
+    long lagMillis = lag.millis(lane.route(), nowMillis);
     return lane.window().isBusy()
         ? 2 * LAGS_BY_NOTES * lagMillis
         : Math.min(
@@ -239,7 +239,8 @@ public final class Pacer {
   private long millisOfOthers(Lane lane, long nowMillis) {
     long mostMillis =
         Math.min(
-            MOST_LAGS_A_TRADE * lag.millis(lane.route()), context.ladder().longestAttemptMillis());
+            MOST_LAGS_A_TRADE * lag.millis(lane.route(), nowMillis),
+            context.ladder().longestAttemptMillis());
     return lane.window().isSlow(nowMillis)
         ? Math.min(3 * lane.settling().millis(nowMillis) / 2, mostMillis)
         : 0;
