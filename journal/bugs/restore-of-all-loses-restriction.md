@@ -16,7 +16,7 @@ A restored ledger is drained unless its marks and its bookmark agree with its bo
 
 None. After such a loss, compare `condition` with your own record of what you had forbidden.
 
-Nothing that is left tells this loss from one in which nothing had been forbidden, so a fix must drain the ledger in both. We tried that: [a restored ledger is drained whenever its parent holds no bookmark of it](../../experiments/controls/drain-without-bookmark.patch).
+Nothing that is left tells this loss from one in which nothing had been forbidden, so a fix must drain the ledger in both. We tried that: a restored ledger is drained whenever its parent holds no bookmark of it (`experiments/controls/drain-without-bookmark.patch`).
 The test below then passes. But 5 of 24 seeds of `LostBooks` fail the simulator's check that no ledger is drained where nothing was ever forbidden.
 A parent that was stopped together with its child may not have logged a bookmark either, so some plain restores would also come back drained.
 
