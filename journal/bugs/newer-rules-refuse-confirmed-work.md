@@ -16,9 +16,12 @@ What is sent again is judged by the newest rulebook.
 
 ## Fix
 
-**Open.** It was found too late for an attempt. After a new calendar, an instruction for a closed day could be let in and put in doubt. A correction could replace a try that is in doubt.
+An instruction for a closed day is taken again if its counterparty repeats their match. Until that one has been heard, the answer is `overloaded`.
+
+**The rest is open.** To let in every instruction for a closed day would let a refused one displace its correction too. So a correction must first be able to replace a try that is in doubt, and that was not built.
 Cancel the mistake, and have both sides instruct the trade anew.
 
 ## Test
 
+`RebuildOpenMatchesTest.aMatchOutlivesTheClosingOfItsDayButNoOtherInstructionIsTakenForIt` shows the fix.
 `LostRefusalsTest.oneThatWasTakenIsTakenAgainThoughItsDayHasBeenClosed` and `aMistakeThatIsNowSoundLeavesItsReferenceToItsCorrection` are expected to fail.

@@ -14,8 +14,8 @@ A fail is left out only if the legs are in this ledger's suspense. They were sti
 
 ## Fix
 
-**Open.** It was found too late for an attempt.
+When an instruction takes its legs, its fails are withdrawn for each day that was not over when it settled.
 
 ## Test
 
-It has none. One attempt to show it on bare ledgers did not reproduce it.
+`RebuildOpenMatchesTest.norIsOneWhoseLegsAreStillInAParentsSuspense`.

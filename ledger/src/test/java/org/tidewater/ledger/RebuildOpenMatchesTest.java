@@ -408,6 +408,58 @@ class RebuildOpenMatchesTest extends RebuildFixture {
         .allMatch(acted -> Fail.of(acted.action()).cause() == FailCause.LOST_WORK);
   }
 
+  @Test
+  void norIsOneWhoseLegsAreStillInAParentsSuspense() {
+    Cards.add(net, "fund1", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
+    Cards.add(net, "beta", Cards.of("fund1", 1, NamedDesks.bicOf("fund1")));
+    net.fund("fund1", SHARE, 40);
+    net.pass(3_000);
+    backUp();
+    SettlementDate today = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS);
+    Command.Instruct sale = send("fund1", onDay("alpha", today));
+    Order.Settle purchase = onDay("beta", today);
+    send("beta", purchase.named(new PartyNames(null, new PartyName("fund1"), purchase.byName())));
+    net.nowMillis = today.nominalDeadline().epochMillis() + 60_000;
+    rebuildTogether(List.of("fund1", "alpha"));
+
+    net.apply("fund1", sale);
+    net.pass(5_000);
+    List.of("alpha", "fund1").forEach(this::goOn);
+
+    assertThat(status("fund1")).isEqualTo(Status.SETTLED);
+    assertThat(
+            Fail.standing(() ->
+                net.ledgers
+                    .get("fund1")
+                    .postings()
+                    .actions(0, Long.MAX_VALUE)
+                    .map(acted -> acted.action())))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void aMatchOutlivesTheClosingOfItsDayButNoOtherInstructionIsTakenForIt(String lost) {
+    int day = (int) (net.nowMillis / SettlementDate.DAY_MILLIS) + 3;
+    Command.Instruct own = send(lost, onDay(lost, SettlementDate.ofDay(day)));
+    send(otherThan(lost), onDay(otherThan(lost), SettlementDate.ofDay(day)));
+    publish(closedOn(day));
+    rebuildTogether(List.of(lost));
+    net.pass(10_000);
+
+    assertThat(net.apply(lost, own)).isInstanceOf(Result.Accepted.class);
+    assertThat(net.submit(lost, own.order()))
+        .isEqualTo(new Result.Refused(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE));
+    goOn(lost);
+    assertThat(net.ledgers.get(lost).lookUp(CLIENT, TRADE).match().isMatched()).isTrue();
+  }
+
+  private static Order.Settle onDay(String ledger, SettlementDate day) {
+    return side(ledger, day.nominalDeadline(), 0, 0)
+        .deferred(day, false)
+        .ending(new Until.CutOff(day));
+  }
+
   private void assertItSettlesOnceReleased(String lost) {
     List.of("alpha", "beta").forEach(one -> net.apply(one, new Control.Hold(CLIENT, TRADE, false)));
     goOn(lost);

@@ -290,6 +290,14 @@ final class Days {
     journal.record(lastFailOf(row).toAction());
   }
 
+  /** It had settled by then in books that were lost, and its legs have been found only now. */
+  void withdrawFailsAfter(PartyRow row, long settledMillis) {
+    while (row.failedDay() != 0
+        && !isOver(row.failedDay(), row.cutOffSecond(calendar()), settledMillis)) {
+      withdrawFailIfExtended(row, row.failedDay());
+    }
+  }
+
   /** For a day that is not over. If any version has failed on it, it has since been extended. */
   private void withdrawFailIfExtended(PartyRow row, int day) {
     EarlierVersions earlier = row.earlier();

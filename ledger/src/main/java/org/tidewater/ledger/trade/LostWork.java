@@ -446,6 +446,8 @@ public final class LostWork {
     if (!isWhole(row) || !rivals.claims(row)) {
       return;
     }
+    long cutoffMillis = suspense.legsUnder(row.hash()).getFirst().attempt().cutoff().epochMillis();
+    parties.days().withdrawFailsAfter(row, cutoffMillis - context.ladder().furthestCutoffMillis());
     for (Direction direction : lackingLegs(row).toList()) {
       SuspenseEntry entry = entryOf(row, direction);
       // A leg that an operator has booked stays where that one put it.

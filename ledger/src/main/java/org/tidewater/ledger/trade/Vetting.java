@@ -128,11 +128,29 @@ final class Vetting {
       return first;
     } else if (parties.days().namesAClosedDay(order)
         && !parties.days().inheritsItsDay(request.client(), request.reference(), order)) {
-      return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
+      first = checkClosedDay(request, order);
+      if (first.isPresent()) {
+        return first;
+      }
     }
     return checkTimes(parties.days().timed(order, nowMillis), nowMillis)
         .or(() ->
             unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE));
+  }
+
+  /** A match in books that were lost shows that it was taken before its day was closed. */
+  private Optional<Refused> checkClosedDay(Command.Instruct request, Order.Settle order) {
+    Counterparty other = order.byName() == null ? null : parties.naming().counterpartyOf(order);
+    Secret own = request.secret();
+    LostMatches.Word word =
+        other == null || own == null || !context.aftermath().newRules().mayHaveRefused(order)
+            ? LostMatches.Word.UNMATCHED
+            : parties.naming().lostMatchOf(other.number(), own);
+    return switch (word) {
+      case MATCHED -> PASSED;
+      case NOT_HEARD -> refuse(Refusal.ATTEMPT_UNDER_WAY, Field.SETTLEMENT_DATE);
+      case UNMATCHED -> refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
+    };
   }
 
   /** Whether a taker would make its ticket's issuer wait for another day, and not know which. */
