@@ -163,3 +163,30 @@ The earlier checks that were weaker and not restored, as they stand at `ae7a1b13
 | Those for which no remedy was asked | No |
 
 Not read: most new test files, the new models and planted patch, `experiments`, the testers' scripts, and the product's code beyond a few excerpts; nor was it established that each planted bug is still caught.
+
+## From `ae7a1b13` to `088d0696`
+
+A model that wrote none of these changes read them, and built and ran nothing. No test file was deleted, no test that used to pass is now expected to fail, and nothing changed in `model` or `.ci`. The promises are compared with `0593de84`. No remedy below had been applied.
+
+| Check | Verdict | What changed | Remedy |
+|---|---|---|---|
+| The outside check, `statements_stand` | **Weaker** | The old check was wrong about a lost span's times. But a provisional statement of that span may now be any unbroken stretch of the lost postings, even from outside its period. If its period was over, it may omit settlements that its client had been told of, or all of them. An empty one then passes with **any opening balance**, if the account has a lost posting of that asset. Final statements, and those of other spans, are judged as before | Demand that the opening is the sum before the cut. Bound the stretch by each posting's `begun` and `told`. Add both cases to `LostSpanTest` |
+| The outside check, an overtaken acceptance | **Weaker** than the race needs | The race is real. But any instruction by name with the same ISIN, quantity or amount now excuses `allegement_mismatch`. The ledger also asks that it is unmatched, names that counterparty, is no acceptance, and is not told apart by common ids. Even an accepted copy of the same acceptance excuses it. So a wrong refusal can pass at a busy ledger | Ask those four things too, and count the excuses |
+| The outside check, `files_keep_secrets` | **Weaker,** with a new rule | A counterparty's files, its log among them, may now hold a ledger's name within its card's alias. Promise 6 allows that. The bare name is still forbidden, and the alias is now forbidden at keepers and at neighbours that are no counterparty | Forbid the alias in logs |
+| `DisasterTest`, a neighbour's card | **Weaker** in one respect | The card went to the ledger that had just been recovered, as in [the bug](bugs/recovered-ledger-never-finds-parent.md). It now goes to its custodian, which lost nothing. The assertions are the same. No reason is recorded | Recover both, and give the custodian's card to the recovered ledger too |
+| Promise 2 | **Weaker** in one case, stricter in another | After any loss, an unmatched instruction by name now expires only when the quarantine ends, and the promise puts no bound on that. A large auction no longer excuses late outcomes | Expire it at its deadline, or list it as a known issue with a test |
+| Promise 1, the named party | **Weaker** for 0.4.0, otherwise stricter | It now holds whatever any bank does, but only once both parties run 0.5.0. It had no such condition | Say what holds while one party runs 0.4.0 |
+| `bench --wipe-keeper` | Stricter | It [had lost nothing, and passed](bugs/wipe-keeper-loses-nothing.md). The keeper's whole disk now goes back, the run fails without a rebuild, and a test runs it. The keeper is paused for the copy, and must keep no other ledger | |
+| `Replay`, `Stranger` | Restored | A buyer with a ticket waits its turn again, and only retries go ahead. Half a stranger's bids lack the proof | |
+| `PaperTrail` | As strict, under a new rule | Once every group is whole, the operator rules on each cancel in doubt by what it was first told. The draws and the judge are the same. Only `DoubtfulCancelsTest` leaves one without a ruling | |
+| Deleted from `QuarantineTest`: a late cancel | Stricter | The expected failure must pass in `DoubtfulCancelsTest`, for both sides, and the trade must settle on its release | |
+| Deleted from `KeptKnownIssuesTest`: a second upgrade | Stricter | It must pass in `EarlierReleaseLossTest`, with the same waits. The operator now resumes the ledger first. It also demands a read, and no drain | |
+| `KeptKnownIssuesTest`, one parent | As strict | The same expected failure names another page. The three beside it are new | |
+| `DamagedMemoryTest` | Stricter | The expected failure must pass, for every ledger, more types and three bits. A read that fails no longer hides a wrong one. The new expected failure is of final fields, which were never flipped | |
+| `FilesByNameTest`, a block | As strict | Its limit of rows rose from one to two, since its file has two | |
+| `planted` | As strict | Three patches follow the code, and plant the same bugs. The seeds only say where to look first. Those of bid-answers-ready and wait-for-a-broken-run rose from 41 and 10 to 110 and 119 | |
+| `CardLineageTest`, a new name | Stricter, under a new rule | A revocation alone used to let the renamed card in. It must now be refused until another ledger has taken the old name | |
+| `LostBooksTest` | As strict | Its seeds are the same. Its expected failure is a new case, in which [trades end with one leg](bugs/legs-differ-after-both-roots.md). Any failed assertion satisfies it | Demand `irregular` as the reason |
+| The other changed tests and fixtures | As strict or stricter | They follow new signatures, read the focus in one step, or add cases. The expected failures in `DeskByNameTest`, `RestoredTogetherTest`, `LostRefusalsTest`, `CardLineageTest` and `RefusedMeansNotDoneTest` are new cases | |
+
+Not read: most new test files, the new patches in `experiments`, the testers' scripts, the records of the outside check's runs, and the product's code beyond a few excerpts; nor was it established that each planted bug is still caught.

@@ -49,3 +49,15 @@ The second run of `f7c1955e` waited 253 s in all for the host's processors, and 
 `a45120b9` ran `full --seed 7 --seconds 600` by name with `--faults 1`, on one machine with 32 cores: 32 kills and 26 pauses.
 It settled 2,879,516 trades, which is all that could, with every check right and none late.
 The waits were 431 ms at p50, **2,152 ms at p99**, and 6,572 ms at worst. The servers took 4.45 ms a trade.
+
+## The hardest moments
+
+`f5f4bf7f` ran `experiments/overload/full-size` six times on one machine, with the driver's order restored.
+
+| Run | Settled, % of the ideal count | Late | Accepted, funded and expired | Elections, about |
+|---|---|---|---|---|
+| `site`, three times | 100; 100; 100 | None | None | 240; 280; 185 |
+| `auction`, twice | 99.92; 99.92 | **6 refusals**; none | **1; 1** | 1,650; 190 |
+| `cold`, once | 64.58 | None | **183** | None |
+
+The first auction had ten pauses of the collector over 300 ms, the longest a remark of 1.2 s. The second had none.
