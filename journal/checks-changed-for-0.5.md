@@ -170,9 +170,9 @@ A model that wrote none of these changes read them, and built and ran nothing. N
 
 | Check | Verdict | What changed | Remedy |
 |---|---|---|---|
-| The outside check, `statements_stand` | **Weaker** | The old check was wrong about a lost span's times. But a provisional statement of that span may now be any unbroken stretch of the lost postings, even from outside its period. If its period was over, it may omit settlements that its client had been told of, or all of them. An empty one then passes with **any opening balance**, if the account has a lost posting of that asset. Final statements, and those of other spans, are judged as before | Demand that the opening is the sum before the cut. Bound the stretch by each posting's `begun` and `told`. Add both cases to `LostSpanTest` |
-| The outside check, an overtaken acceptance | **Weaker** than the race needs | The race is real. But any instruction by name with the same ISIN, quantity or amount now excuses `allegement_mismatch`. The ledger also asks that it is unmatched, names that counterparty, is no acceptance, and is not told apart by common ids. Even an accepted copy of the same acceptance excuses it. So a wrong refusal can pass at a busy ledger | Ask those four things too, and count the excuses |
-| The outside check, `files_keep_secrets` | **Weaker,** with a new rule | A counterparty's files, its log among them, may now hold a ledger's name within its card's alias. Promise 6 allows that. The bare name is still forbidden, and the alias is now forbidden at keepers and at neighbours that are no counterparty | Forbid the alias in logs |
+| The outside check, `statements_stand` | **Weaker** | The old check was wrong about a lost span's times. But a provisional statement of that span may now be any unbroken stretch of the lost postings, even from outside its period. If its period was over, it may omit settlements that its client had been told of, or all of them. An empty one then passes with **any opening balance**, if the account has a lost posting of that asset. Final statements, and those of other spans, are judged as before | Demand that the opening is the sum before the cut. Bound the stretch by each posting's `begun` and `told`. Add both cases to `LostSpanTest`. **Done,** with both. The bounds allow 2 s, and the run's largest clock fault. Only an outcome told at the posting's own ledger bounds it from above, so a posting on a child's account has no such bound. No empty statement may now open with just any balance |
+| The outside check, an overtaken acceptance | **Weaker** than the race needs | The race is real. But any instruction by name with the same ISIN, quantity or amount now excuses `allegement_mismatch`. The ledger also asks that it is unmatched, names that counterparty, is no acceptance, and is not told apart by common ids. Even an accepted copy of the same acceptance excuses it. So a wrong refusal can pass at a busy ledger | Ask those four things too, and count the excuses. **Done,** in `AcceptanceTest`, and the report gives the count. As at the ledger, two common ids do not tell apart two that agree in ISIN, currency and quantity. A matched one still excuses during a rebuild |
+| The outside check, `files_keep_secrets` | **Weaker,** with a new rule | A counterparty's files, its log among them, may now hold a ledger's name within its card's alias. Promise 6 allows that. The bare name is still forbidden, and the alias is now forbidden at keepers and at neighbours that are no counterparty | Forbid the alias in logs. **Done,** in `ScanTest`: in a log it counts as the bare name, which only that ledger and its neighbours may hold |
 | `DisasterTest`, a neighbour's card | **Weaker** in one respect | The card went to the ledger that had just been recovered, as in [the bug](bugs/recovered-ledger-never-finds-parent.md). It now goes to its custodian, which lost nothing. The assertions are the same. No reason is recorded | Recover both, and give the custodian's card to the recovered ledger too |
 | Promise 2 | **Weaker** in one case, stricter in another | After any loss, an unmatched instruction by name now expires only when the quarantine ends, and the promise puts no bound on that. A large auction no longer excuses late outcomes | Expire it at its deadline, or list it as a known issue with a test |
 | Promise 1, the named party | **Weaker** for 0.4.0, otherwise stricter | It now holds whatever any bank does, but only once both parties run 0.5.0. It had no such condition | Say what holds while one party runs 0.4.0 |

@@ -45,9 +45,12 @@ def scan(network: Network, process: Path, pid: int) -> Scan:
             continue
         size += len(content)
         text = _without_trailers(path, content).rstrip(b"\0").decode("latin-1")
-        found.update(map(on_its_card, carded.findall(text)))
-        found.update(pattern.findall(carded.sub(" ", text)))
-        if path.suffix == ".log":  # A log may not hold even its own ledger's markers.
+        is_log = path.suffix == ".log"
+        if not is_log:  # A card must be stored, but need not be logged.
+            found.update(map(on_its_card, carded.findall(text)))
+            text = carded.sub(" ", text)
+        found.update(pattern.findall(text))
+        if is_log:  # A log may not hold even its own ledger's markers.
             found.update(f"{mark} in a log" for mark in MARKER.findall(text))
     return Scan(process.name.rpartition("-")[0], process.stem, size, sorted(found), _in_memory(network, pid))
 

@@ -3,9 +3,11 @@
 import math
 import re
 
+from ..network import card
 from ..record import Call, Json, from_rfc3339
 from ..timeline import REBUILT
 from .evidence import Cases, Evidence
+from .terms import family
 
 _SKEW = 1.0
 _DEADLINE = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+Z")
@@ -121,7 +123,7 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
                 errors -= _due_to_a_rebuild(evidence, call)
             if errors == {"deadline_too_near"} and _may_be_late(evidence, call.ledger, call.body, call.done):
                 errors.clear()
-            if errors == {"allegement_mismatch"} and call.purpose == "accept" and _came_to_resemble(evidence, call):
+            if was_overtaken(evidence, call):
                 errors.clear()
             yield f"{call.purpose} {call}: {call.reply}" if errors else None
 
@@ -139,24 +141,41 @@ def _due_to_a_rebuild(evidence: Evidence, call: Call) -> set[str]:
     return errors
 
 
-def _came_to_resemble(evidence: Evidence, accept: Call) -> bool:
-    """Whether its ledger took a like instruction between listing the allegement and answering its acceptance."""
-    terms = accept.body
+def was_overtaken(evidence: Evidence, accept: Call) -> bool:
+    """Whether it is an acceptance, refused for a like instruction that was taken since the allegement's listing."""
+    if accept.purpose != "accept" or accept.error != "allegement_mismatch":
+        return False
     listings = [
-        call.sent
+        (call.sent, row)
         for call in evidence.answered("allegements")
         if call.ledger == accept.ledger and call.done <= accept.sent
         for row in call.reply["allegements"]
-        if row["id"] == terms["allegement"] and not row.get("resembles_own")
+        if row["id"] == accept.body["allegement"] and not row.get("resembles_own")
     ]
+    if not listings:
+        return False
+    listed, row = max(listings, key=lambda listing: listing[0])
+    # A loss can undo a match.
+    rebuilt = any(listed < step.end and step.start < accept.done for step in evidence.did(REBUILT))
     return any(
         side.ledger == accept.ledger
         and side.by_name
         and side.first_sent < accept.done
-        and max(listings, default=math.inf) < side.acceptance.call.done
-        and any(side.request.get(term) == terms[term] for term in ("isin", "quantity", "amount"))
+        and listed < side.acceptance.call.done
+        and (rebuilt or accept.sent < min(side.matched, side.told))
+        and any(_resembles(evidence, copy.request, accept.body, row) for copy in side.copies)
         for side in evidence.accepted
     )
+
+
+def _resembles(evidence: Evidence, own: Json, terms: Json, row: Json) -> bool:
+    if "allegement" in own or own.get("counterparty") != row["counterparty"]:
+        return False
+    # Two common ids tell two trades apart, unless they are the same or nothing else differs.
+    if row["has_common_id"] and "common_id" in own and family(own) != family(terms):
+        theirs = (side for side in evidence.families.get(family(terms), []) if card(side.ledger) == row["counterparty"])
+        return any(side.request.get("common_id") == own["common_id"] for side in theirs)
+    return any(own.get(term) == terms[term] for term in ("isin", "quantity", "amount") if term in terms)
 
 
 def _may_be_late(evidence: Evidence, ledger: str, body: object, time: float) -> bool:

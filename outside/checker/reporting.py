@@ -5,6 +5,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import accumulate, takewhile
 
 from ..network import units, within
 from ..record import Call, Json, from_rfc3339
@@ -14,6 +15,8 @@ from .evidence import Cases, Evidence
 from .history import Key, outcomes
 
 _ANY = object()
+_CLOCK_MARGIN = 2.0
+"""The second to which a ledger knows its time, and a second of skew."""
 
 
 def streams_have_no_gaps(evidence: Evidence) -> Cases:
@@ -60,7 +63,7 @@ def statements_stand(evidence: Evidence) -> Cases:
     for call in evidence.answered("statement"):
         if call.purpose == "statement" and call.ledger in times:
             faults = [_fault(call, *parts) for parts in _periods(evidence, call, times[call.ledger])]
-            yield faults[0] if all(faults) else None
+            yield next(iter(faults), f"{call} shows what is not of its period") if all(faults) else None
 
 
 def _periods(evidence: Evidence, call: Call, times: list[float]) -> Iterator[tuple[list[Posting], list[Posting]]]:
@@ -73,13 +76,26 @@ def _periods(evidence: Evidence, call: Call, times: list[float]) -> Iterator[tup
     def own(first: int, last: int) -> list[Posting]:
         return [p for p in postings[first:last] if p.cell[1] == call.query["asset"] and within(p.cell[0], group)]
 
-    yield own(0, start), own(start, end)
-    for step in evidence.did(REBUILT):
-        kept = bisect.bisect_left(times, step.start)
-        if step.ledger == call.ledger and call.sent < step.start and kept <= end and _is_provisional(call):
-            lost = [_undated(p, until < call.sent) for p in own(kept, bisect.bisect_left(times, step.end))]
-            for cut in range(len(lost) + 1 if start == kept else 1):
-                yield own(0, start) + lost[:cut], own(start, kept) + lost[cut:]
+    steps = [s for s in evidence.did(REBUILT) if s.ledger == call.ledger and call.sent < s.start]
+    spans = [(bisect.bisect_left(times, s.start), bisect.bisect_left(times, s.end)) for s in steps]
+    spans = [span for span in spans if span[0] <= end and _is_provisional(call)]
+    if not spans:
+        yield own(0, start), own(start, end)
+    margin = _CLOCK_MARGIN + max((abs(step.clock_error) for step in evidence.steps), default=0)
+    for kept, rebuilt in spans:
+        earlier, period, lost = own(0, start), own(start, kept), own(kept, rebuilt)
+        undated = [_undated(p, until < call.sent and until <= _booked_by(p) + margin) for p in lost]
+        shown = max(0, len(call.reply["movements"]) - len(period))
+        for cut in range(len(lost) + 1 if start == kept else 1):
+            if all(p.begun - margin < since for p in lost[:cut]) and all(
+                since <= _booked_by(p) + margin and p.begun - margin < until for p in lost[cut : cut + shown]
+            ):
+                yield earlier + lost[:cut], period + undated[cut:]
+
+
+def _booked_by(posting: Posting) -> float:
+    """Only what its own ledger told bounds a posting's time, since another may hear of a settlement first."""
+    return posting.cause.told if posting.cause and "reference" in posting.movement else math.inf
 
 
 def _undated(posting: Posting, may_follow_the_period: bool) -> Posting:
@@ -100,5 +116,6 @@ def _fault(call: Call, earlier: list[Posting], period: list[Posting]) -> str | N
     )
     complete = all(provisional and posting.told > call.sent for posting in period[len(shown) :])
     opening = sum(units(row["balance"]) for row in call.reply["opening"])
-    opens = opening == sum(p.amount for p in earlier) or (provisional and not shown and earlier[-1].told > call.sent)
+    untold = takewhile(lambda p: provisional and not shown and p.told > call.sent, reversed(earlier))
+    opens = opening in accumulate((-p.amount for p in untold), initial=sum(p.amount for p in earlier))
     return None if same and complete and opens else f"{call}: same {same}, complete {complete}, opening right {opens}"

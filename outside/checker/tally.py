@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from ..network import TREES
 from ..timeline import BRIEF_CUT, BRIEF_PAUSE, SITE_LOST, Step
+from .desk import was_overtaken
 from .evidence import Evidence
 from .failover import rounds_of_failovers
 from .settlement import in_time
@@ -23,6 +24,8 @@ def lines(evidence: Evidence) -> Iterator[str]:
         yield "Failovers in turn, ms: " + " ".join(f"{1000 * (step.end - step.start):.0f}" for step in steps)
     yield from _lost_site(evidence)
     yield from _brief_outages(evidence)
+    if overtaken := sum(was_overtaken(evidence, call) for call in evidence.calls):
+        yield f"Refused acceptances that a like instruction excuses: {overtaken:,}"
     yield f"{'Timeline':24} times  under load  at a root  at the leader"
     for what in sorted({step.what for step in evidence.steps}):
         steps = [step for step in evidence.steps if step.what == what]

@@ -10,13 +10,15 @@ from dataclasses import replace
 from pathlib import Path
 
 from .. import timeline
-from ..checker import lookups
+from ..checker import lookups, tally
+from ..checker.books import Posting
 from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
+from ..checker.history import Instruction
 from ..checker.outages import Outages
 from ..checker.report import CHECKS, LOSS_CHECKS, verdict
 from ..checker.reporting import statements_stand
-from ..network import marker
+from ..network import marker, units
 from ..record import Call, Json, from_rfc3339, to_rfc3339
 from ..rig.power import Supply, build_library
 from ..scan import Scan, on_its_card, scan
@@ -152,17 +154,40 @@ class PeriodTest(unittest.TestCase):
 
 class AcceptanceTest(unittest.TestCase):
     def test_only_a_like_instruction_since_the_listing_excuses_a_refusal(self) -> None:
-        terms = {"by_name": True, "side": "receive", "isin": "A", "quantity": "1", "amount": "2"}
-        rows = {"allegements": [{"id": "7", "resembles_own": False}]}
+        for sent, isin, expected in ((11, "A", "pass"), (8, "A", "FAIL"), (14, "A", "FAIL"), (11, "B", "FAIL")):
+            with self.subTest(sent=sent, isin=isin):
+                self.assertEqual(expected, self._verdict(self._record({"isin": isin}, sent)))
+
+    def test_one_that_cannot_be_the_other_side_excuses_nothing(self) -> None:
+        for name, record in {
+            "it names another party": self._record({"counterparty": "c"}),
+            "it is an acceptance": self._record({"allegement": "7"}),
+            "common ids tell them apart": self._record({"common_id": "x"}),
+            "it had matched": self._record({}, state={"matching": "matched"}),
+            "it had ended": self._record({}, state={"status": "cancelled"}),
+        }.items():
+            with self.subTest(name):
+                self.assertEqual("FAIL", self._verdict(record))
+
+    def test_a_common_id_that_alone_differs_may_be_mistyped(self) -> None:
+        self.assertEqual("pass", self._verdict(self._record({"common_id": "x", "quantity": "1", "amount": "2"})))
+
+    def test_the_excuses_are_counted(self) -> None:
+        self.assertIn("Refused acceptances that a like instruction excuses: 1", tally.lines(self._record({})))
+
+    def _record(self, changes: Json, sent: float = 11, state: Json | None = None) -> Evidence:
+        terms = {"by_name": True, "counterparty": "b", "side": "receive", "isin": "A", "quantity": "1", "amount": "2"}
+        rows = {"allegements": [{"id": "7", "counterparty": "b", "has_common_id": True, "resembles_own": False}]}
         listing = Call("allegements", "a", 0, "", "allegements", {}, None, 10, 11, 200, rows)
         body, refusal = terms | {"reference": "r", "allegement": "7"}, {"error": {"code": "allegement_mismatch"}}
         accept = Call("accept", "a", 0, "", "instructions", {}, body, 12, 13, 422, refusal)
-        for sent, isin, expected in ((11, "A", "pass"), (8, "A", "FAIL"), (14, "A", "FAIL"), (11, "B", "FAIL")):
-            with self.subTest(sent=sent, isin=isin):
-                own = terms | {"reference": "own", "isin": isin, "quantity": "3", "amount": "4"}
-                taken = Call("funded", "a", 0, "", "instructions", {}, own, sent, sent + 1, 201, {"status": "pending"})
-                record = Evidence(SAMPLE.network, [listing, taken, accept], [], [], [])
-                self.assertEqual(expected, verdict(list(sound_requests_are_served(record))))
+        own = terms | {"reference": "own", "quantity": "3", "amount": "4"} | changes
+        receipt = {"status": "pending"} | (state or {})
+        taken = Call("funded", "a", 0, "", "instructions", {}, own, sent, sent + 0.5, 201, receipt)
+        return Evidence(SAMPLE.network, [listing, taken, accept], [], [], [])
+
+    def _verdict(self, record: Evidence) -> str:
+        return verdict(list(sound_requests_are_served(record)))
 
 
 class LostSpanTest(unittest.TestCase):
@@ -178,6 +203,44 @@ class LostSpanTest(unittest.TestCase):
         }.items():
             with self.subTest(name):
                 self.assertEqual("FAIL", self._verdict(doctor))
+
+    def test_an_empty_one_opens_with_the_sum_before_it(self) -> None:
+        self.assertEqual("pass", self._of_three_lost(110, 115, opening=1, shown=[]))
+        self.assertEqual("FAIL", self._of_three_lost(110, 115, opening=999, shown=[]))
+
+    def test_it_shows_just_what_was_booked_in_its_period(self) -> None:
+        self.assertEqual("pass", self._of_three_lost(110, 130, opening=1, shown=[2]))
+        for name, opening, shown in (
+            ("it shows an earlier one", 0, [1, 2]),
+            ("it shows a later one", 1, [2, 4]),
+            ("it omits one", 1, []),
+            ("it omits all", 0, []),
+            ("it opens with one of its own", 3, []),
+        ):
+            with self.subTest(name):
+                self.assertEqual("FAIL", self._of_three_lost(110, 130, opening, shown))
+
+    def test_one_near_an_edge_may_be_on_either_side(self) -> None:
+        self.assertEqual("pass", self._of_three_lost(102, 139, opening=0, shown=[1, 2, 4]))
+        self.assertEqual("pass", self._of_three_lost(99, 142, opening=1, shown=[2]))
+
+    def _of_three_lost(self, since: float, until: float, opening: int, shown: list[int]) -> str:
+        """Amounts of 1, 2 and 4 were booked at 100, 120 and 140, stated at 150 and rebuilt at 170."""
+        query = {"account": "x", "asset": "A", "from": to_rfc3339(since), "to": to_rfc3339(until)}
+        reply = {
+            "heading": {"provisional": True},
+            "opening": [{"balance": str(opening)}],
+            "movements": [{"amount": str(amount)} for amount in shown],
+        }
+        given = Call("statement", "a", 0, "", "statement", query, None, 150, 151, 200, reply)
+        record = Evidence(SAMPLE.network, [given], [], [Step(160, 180, REBUILT, "a", [0, 1, 2])], [])
+        postings = []
+        for amount, begun in (("1", 100), ("2", 120), ("4", 140)):
+            cause = Instruction(("a", "", amount), "issues", sightings=[(begun, begun + 1, "settled")])
+            movement = {"time": to_rfc3339(170), "amount": amount, "reference": amount}
+            postings.append(Posting(movement, ("x", "A"), units(amount), cause, begun, cause.told))
+        vars(record)["postings"] = {"a": postings}
+        return verdict(list(statements_stand(record)))
 
     def _verdict(self, doctor: Callable[[Json], object]) -> str:
         record = pickle.loads(pickle.dumps(SAMPLE))
@@ -238,6 +301,11 @@ class ScanTest(unittest.TestCase):
         with tempfile.TemporaryDirectory() as folder:
             Path(folder, "snapshot").write_text(f"institution:{'0' * 64}:larch-fund\0birch-asset")
             self.assertEqual(["birch-asset", on_its_card("larch-fund")], self._scan(Path(folder)).found)
+
+    def test_in_a_log_a_name_on_its_card_counts_as_bare(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "node.log").write_text(f"added institution:{'0' * 64}:larch-fund")
+            self.assertEqual(["larch-fund"], self._scan(Path(folder)).found)
 
     def test_tells_a_log_from_a_disk(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
