@@ -14,8 +14,8 @@ It came with [the fix for revoked generations](revoked-generation-is-added-again
 
 ## Fix
 
-A card that shows its owner is let in if it and the revoked one both have aliases, and share none. With no alias to go by, the newcomer must still rotate.
+A card that shows its owner is let in if it and the revoked one both have aliases, and share none. **The rest is open:** with no alias to go by, the newcomer must still rotate. A second tester found that it must too if 0.4.0 printed its card. Letting that in would also let the old owner's revoked generations follow it, since neither card shows its owner.
 
 ## Test
 
-`CardLineageTest.norOneThatTakesItOverFromACardOfTheOldRelease`.
+`CardLineageTest.norOneThatTakesItOverFromACardOfTheOldRelease`. `aNewcomerWhoseOwnCardIsOfTheOldReleaseTakesOverTheNameToo` is expected to fail.

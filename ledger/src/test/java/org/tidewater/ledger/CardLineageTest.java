@@ -114,4 +114,15 @@ class CardLineageTest {
 
     assertThat(add(printed("beta", 2, "World Fund"))).isEqualTo(Refusal.CARD_RENAMED);
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "revoked-old-card-blocks-replacement",
+      withExceptions = AssertionError.class)
+  void aNewcomerWhoseOwnCardIsOfTheOldReleaseTakesOverTheNameToo() {
+    add(ofOldRelease("beta", 1, NAME, "BETAGB2L"));
+    revoke(1);
+
+    assertThat(add(ofOldRelease("gamma", 1, NAME, "GAMMGB2L"))).isNull();
+  }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
@@ -300,6 +301,46 @@ class RebuildOpenMatchesTest extends RebuildFixture {
         wasTaken ? new Control.Hold(CLIENT, TRADE, false) : new Command.Cancel(CLIENT, TRADE));
     net.pass(10_000);
     assertThat(status(lost)).isEqualTo(wasTaken ? Status.SETTLED : Status.CANCELLED);
+  }
+
+  @Test
+  void theRulingOnAnAmendmentLeavesAHoldThatIsOlderThanTheBackup() {
+    send("alpha", held(side("alpha", deadline, 0, 0)));
+    backUp();
+    Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));
+    rebuildTogether(List.of("alpha"));
+    net.pass(10_000);
+    net.apply("alpha", amended);
+    goOn("alpha");
+
+    net.apply("alpha", new Control.Hold(CLIENT, TRADE, false));
+    send("beta", side("beta", deadline, 0, 0));
+    assertThat(status("alpha")).isEqualTo(Status.HELD);
+
+    net.apply("alpha", new Control.Hold(CLIENT, TRADE, false));
+    net.pass(10_000);
+    assertThat(status("alpha")).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "newer-rules-refuse-confirmed-work",
+      withExceptions = AssertionError.class)
+  void theHeldFirstVersionOfAMatchedAmendmentOutlivesTheClosingOfItsDay() {
+    int day = (int) (net.nowMillis / SettlementDate.DAY_MILLIS) + 3;
+    SettlementDate date = SettlementDate.ofDay(day);
+    Command.Instruct first = send("alpha", held(onDay("alpha", date)));
+    send(
+        "alpha",
+        side("alpha", date.nominalDeadline(), 1, 0)
+            .deferred(date, false)
+            .ending(new Until.CutOff(date)));
+    send("beta", onDay("beta", date));
+    publish(closedOn(day));
+    rebuildTogether(List.of("alpha"));
+    net.pass(10_000);
+
+    assertThat(net.apply("alpha", first)).isInstanceOf(Result.Accepted.class);
   }
 
   /** A quarantine keeps it waiting, as an overload does. */

@@ -97,7 +97,8 @@ final class PartyViews {
   private static Wait standingBy(PartyRow row, long nowMillis) {
     // A release in the quarantine would lift the desk's hold, so that is shown until it ends.
     boolean showsItsHold =
-        row.hold().warns() || (row.quarantine().stops() && row.hasAHoldBesideItsDoubt());
+        row.hold().warns()
+            || (row.quarantine().stops() && row.hold().isHeld() && !row.hasCancelInDoubt());
     if (row.isInDoubt() && !showsItsHold) {
       return new Wait(
           Status.HELD,

@@ -10,7 +10,6 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
@@ -159,10 +158,8 @@ public final class Quarantines {
             || parties.naming().lostMatchOf(row) == LostMatches.Word.MATCHED;
     if (!hasEvidence) {
       HoldState hold = row.hold();
-      row.setHold(
-          hold.isHeld() && hold.cause() != Standing.Cause.LOST_WORK
-              ? hold.heldBy(Subtree.WHOLE)
-              : hold.doubtedBy(Subtree.WHOLE));
+      // The hold of a loss may stand for a desk's, so one that nobody has released stays too.
+      row.setHold(hold.isHeld() ? hold.heldBy(Subtree.WHOLE) : hold.doubtedBy(Subtree.WHOLE));
       return;
     } else if (row.hasCancelInDoubt()) {
       row.become(PartyRow.Course.CANCELLING);
