@@ -50,6 +50,9 @@ The second run of `f7c1955e` waited 253 s in all for the host's processors, and 
 It settled 2,879,516 trades, which is all that could, with every check right and none late.
 The waits were 431 ms at p50, **2,152 ms at p99**, and 6,572 ms at worst. The servers took 4.45 ms a trade.
 
+`4f6c62cf` ran the same with `--faults 2`: 36 kills and 19 pauses. It **failed a check:** one seller was told 256 ms late. Four sides were refused as `overloaded`, so it settled three trades fewer. Every other check held.
+The waits were 447 ms at p50 and **3,190 ms at p99**, and the servers took 4.51 ms a trade. The cause of the late outcome is unknown, since that run's logs were not kept.
+
 ## The hardest moments
 
 `f5f4bf7f` ran `experiments/overload/full-size` six times on one machine, with the driver's order restored.

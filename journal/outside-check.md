@@ -207,6 +207,8 @@ The first runs on this release's code showed that three checks were wrong.
 |---|---|---|
 | `a45120b9` | Three, with power cuts and wrong clocks, at half the rate on six shared cores, seed 317361242; 50 to 70 | 65 of 79 passed. Two failures were those above. **The other twelve were of time:** 34 outcomes were heard late, 26 of 674 funded trades by name expired, the failovers took 7.9 s, and a new JVM took 45 s to answer. Six look-ups as they stood failed at an uncovered fund. The relays stalled 51 times. No trade had one leg, and no write was lost |
 | `d21fd8e9` | Five, likewise at 30 stories a second and with the quick compiler alone, seed 879116797; 60 to 90 | 66 of 79 passed. One failure was the acceptance above. **The other twelve seem to be of time:** 172 outcomes were late, 32 of 296 funded trades by name expired, pairs were still unmatched at the cut-off, and the failovers took 3.9 s. 26 reads as they stood failed. The relays stalled 86 times. No trade had one leg, and no write was lost |
+| `6d1ad6fa`, with the checks of `ff3a36af` | Three, with power cuts and wrong clocks, on 14 cores, seed 263216464 | **All 79 passed.** The failovers took 2.30 s |
+| The same | Five, likewise and at the same time, on 18 cores, seed 92858112 | **All 79 passed.** The failovers took 2.07 s |
 
 ## Runs of 0.4.0
 
