@@ -17,9 +17,16 @@ public final class Migrations {
    * changed since takes its own step, which is called from here.
    */
   public static StoredSections open(int version, List<byte[]> chunks, LedgerConfig config) {
-    return version < FIRST_WITH_SECTIONS
-        ? cutIntoSections(version, chunks, config)
-        : StoredSections.of(chunks);
+    StoredSections sections =
+        version < FIRST_WITH_SECTIONS
+            ? cutIntoSections(version, chunks, config)
+            : StoredSections.of(chunks);
+
+    // Steps from version 4, which 0.4.0 wrote, to version 5.
+
+    // Steps from version 5, which 0.5.0 wrote, to version 6.
+
+    return sections;
   }
 
   private static StoredSections cutIntoSections(
