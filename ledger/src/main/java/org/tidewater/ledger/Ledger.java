@@ -1,4 +1,6 @@
 package org.tidewater.ledger;
+import org.tidewater.ledger.view.OldInstructions;
+import org.tidewater.ledger.view.Loss;
 
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -210,7 +212,17 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
-  public Rebuild rebuild() {
+ public Loss loss() {
+ return parts.context.loss();
+ }
+
+ @Override
+ public OldInstructions oldInstructions() {
+ return new OldInstructions(0, 0);
+ }
+
+ @Override
+ public Rebuild rebuild() {
     return parts.rebuild;
   }
 

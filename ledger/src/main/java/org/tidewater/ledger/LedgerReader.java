@@ -1,4 +1,6 @@
 package org.tidewater.ledger;
+import org.tidewater.ledger.view.OldInstructions;
+import org.tidewater.ledger.view.Loss;
 
 import java.util.BitSet;
 import java.util.List;
@@ -121,6 +123,10 @@ public interface LedgerReader {
   long syncMillis();
 
   Recovery recovery();
+
+ Loss loss();
+
+ OldInstructions oldInstructions();
 
   Rebuild rebuild();
 

@@ -37,7 +37,7 @@ public sealed interface Access extends Command.Request {
     }
 
     public Signed {
-      if (request instanceof Signed || request instanceof FromFile) {
+      if (request instanceof Signed || request instanceof FromFile || request instanceof Command.InEpoch) {
         throw new IllegalArgumentException("a request is signed once");
       }
     }
@@ -46,10 +46,11 @@ public sealed interface Access extends Command.Request {
   /** A request made with a credential from a server's own file, which that server has checked. */
   record FromFile(ClientId client, Rights rights, Command.Request request) implements Access {}
 
-  /** The request itself, whoever signed it. */
+  /** The request itself, whoever signed it and in whichever epoch. */
   static Command.Request unsigned(Command.Request request) {
     return switch (request) {
-      case Signed signed -> signed.request();
+      case Command.InEpoch sent -> unsigned(sent.request());
+ case Signed signed -> signed.request();
       case FromFile sent -> sent.request();
       default -> request;
     };

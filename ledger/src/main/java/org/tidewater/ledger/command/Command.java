@@ -23,8 +23,7 @@ public sealed interface Command {
           Approving,
           Carding,
           Command.Open,
-          Command.Instruct,
-          Command.InOrder,
+          Command.Instruct, Command.Claim, Command.InEpoch, Command.InOrder,
           Command.Invalid,
           Command.TurnedAway,
           Command.Admit,
@@ -101,6 +100,30 @@ public sealed interface Command {
 
     public Instruct withSecret(Secret other) {
       return new Instruct(client, reference, order, other, entropy, tag, afterRefusal, logged);
+    }
+  }
+
+  /**
+   * Takes the legs that an instruction from before a loss is proved to have settled, and does
+   * nothing else.
+   *
+   * @param request as it was sent then
+   */
+  record Claim(Instruct request) implements Request {}
+
+  /**
+   * A write from a sender who knows the books of this epoch.
+   * One that is not wrapped in this is of epoch 0.
+   */
+  record InEpoch(long epoch, Request request) implements Request {
+    public InEpoch {
+      if (request instanceof InEpoch) {
+        throw new IllegalArgumentException("a request has one epoch");
+      }
+    }
+
+    public static Request of(long epoch, Request request) {
+      return epoch == 0 ? request : new InEpoch(epoch, request);
     }
   }
 

@@ -118,7 +118,7 @@ public enum Refusal {
   NO_SEAL_KEY(
       "these books are empty, or an earlier release wrote them, so they cannot check what their children say; use a later backup"),
   IN_SUSPENSE(
-      "a debit of this asset is in suspense, so some account here shows too much; send its instruction again, or have an operator allocate it"),
+      "a debit of this asset is in suspense, so some account here shows too much; claim its instruction, or have an operator allocate it"),
   CHILD_UNHEARD(
       "this ledger was rebuilt without that child, whose omnibus may lack transfers until it answers"),
   SUSPENSE_ACCOUNT(
@@ -126,7 +126,7 @@ public enum Refusal {
   BOTH_SIDES("this hash has a debit and a credit of one asset; name the side to allocate"),
   NOT_IN_SUSPENSE("nothing with this hash is in suspense or held"),
   SETTLED_OTHERWISE(
-      "an instruction with this reference and other terms settled before the ledger was rebuilt; send that one again, as it was last amended and with the deadline that it had, or have an operator allocate its legs"),
+      "an instruction with this reference and other terms settled before the ledger was rebuilt; claim that one, as it was last amended and with the deadline that it had, or have an operator allocate its legs"),
   DECIDED_ELSEWHERE("only the ledger that decides it can end it: for a trade, the cash root"),
   NOBODY_SAW_IT_SETTLE("no ledger has shown its secret and its payer, so it can only be refunded"),
   UNCLEAR_REFERENCE(
@@ -184,12 +184,22 @@ public enum Refusal {
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
-  HALF_FOUND(
-      "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
+  BOOKS_LOST(
+"nothing changed: this request bears another epoch than the books, which have lost work; claim what had settled, and instruct anew what you still want"),
+NOTHING_TO_CLAIM("nothing proves that this settled, so it has no effect in these books"),
+ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
+/** Worth retrying. */
+STILL_SOUGHT(
+"a neighbour has yet to say whether this settled; claim it again, and do not instruct it anew meanwhile"),
+UNCLAIMED_SETTLEMENT(
+"an instruction with this reference, ticket or common id settled in books that were lost; claim that one first"),
+PREDATES_LOSS(
+"nothing changed: this instruction is from before a loss, and can only end as settled or lost"),
+HALF_FOUND( "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
   MOVE_IN_DOUBT(
       "the ledger has lost work, and cannot tell whether it had booked or refused this; it is booked if an operator approves it within a day; send the same request again to learn whether it was"),
   MAY_LACK_A_SETTLEMENT(
-      "a settlement of this asset is in suspense or held, and may be this account's; send its instruction again, or have an operator allocate or decide it"),
+      "a settlement of this asset is in suspense or held, and may be this account's; claim its instruction, or have an operator allocate or decide it"),
   UNLISTED_FRACTION(
       "this ISIN has no decimals until the depository lists it with some, and nothing is rounded");
 
@@ -213,8 +223,7 @@ public enum Refusal {
           OUT_OF_TURN,
           TOO_MANY_PROPOSALS,
           JUST_LISTED,
-          GROUNDS_CHANGED,
-          ATTEMPT_UNDER_WAY,
+          GROUNDS_CHANGED, STILL_SOUGHT, ATTEMPT_UNDER_WAY,
           DRAINING,
           WITHHELD,
           FROZEN ->

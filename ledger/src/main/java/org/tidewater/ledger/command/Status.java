@@ -1,6 +1,6 @@
 package org.tidewater.ledger.command;
 
-/** Where an instruction stands. The last four are outcomes, and never change. */
+/** Where an instruction stands. The last five are outcomes, and never change. */
 public enum Status {
   /** On hold. Nothing is locked. */
   HELD,
@@ -17,7 +17,9 @@ public enum Status {
   EXPIRED,
   CANCELLED,
   /** One leg was booked and the other refunded. It takes a party that broke the protocol. */
-  IRREGULAR;
+  IRREGULAR,
+  /** It was open in books that went back, and nothing proves that it settled. Nothing moved. */
+  LOST;
 
   public boolean isFinal() {
     return compareTo(SETTLED) >= 0;

@@ -1,4 +1,5 @@
 package org.tidewater.ledger.context;
+import org.tidewater.ledger.view.Loss;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,7 +56,8 @@ public final class Context {
   /** False in books of 0.4.0, which traded as usual while {@link Alarm#RESTORED} stood. */
   private boolean hasNotedALoss;
 
-  private long messagePosition;
+  private Loss loss = Loss.NONE;
+ private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
   private final CheckedNumber awaitingParent = new CheckedNumber();
@@ -232,7 +234,11 @@ public final class Context {
     return isRaised(Alarm.REBUILT) || (hasNotedALoss && isRaised(Alarm.RESTORED));
   }
 
-  public boolean isRaised(Alarm alarm) {
+  public Loss loss() {
+ return loss;
+ }
+
+ public boolean isRaised(Alarm alarm) {
     return alarms.containsKey(alarm);
   }
 
