@@ -51,7 +51,7 @@ def upgrades(scratch: Path) -> list[Part]:
         parts.append(Part(built, f"python3 -B .ci/parts.py --build {commit} {scratch}/{commit}", 4, after=READY))
         if commit == UPGRADES["CRASHING"]:
             parts.append(Part(f"crash loops of {commit}", f"{prefix}.ci/check-crash-loops {release}", 4, built, alone))
-        check = "check-switch" if commit == UPGRADES["SWITCHING"] else "check-upgrade"
+        check = "check-switch" if commit in UPGRADES["SWITCHING"] else "check-upgrade"
         parts.append(Part(f"upgrade from {commit}", f"{prefix}.ci/{check} {release}", 4, built, alone))
     return parts
 

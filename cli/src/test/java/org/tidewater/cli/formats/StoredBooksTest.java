@@ -77,6 +77,12 @@ class StoredBooksTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"csd", "reserve", "alder", "birch"})
+  void aBackupOfTheFifthReleaseRestores(String name) throws IOException {
+    aBackupRestores(Samples.FIFTH_RELEASE + name);
+  }
+
+  @ParameterizedTest
   @FieldSource(LEDGERS)
   void aBackupRestores(String name) throws IOException {
     HostConfig config = Samples.config(Samples.file(name));
