@@ -1,6 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.view.OldInstructions;
-import org.tidewater.ledger.view.Loss;
 
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -62,7 +60,9 @@ import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.OldInstructions;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
@@ -212,17 +212,17 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
- public Loss loss() {
- return parts.context.loss();
- }
+  public Loss loss() {
+    return parts.context.loss();
+  }
 
- @Override
- public OldInstructions oldInstructions() {
- return new OldInstructions(0, 0);
- }
+  @Override
+  public OldInstructions oldInstructions() {
+    return new OldInstructions(0, 0);
+  }
 
- @Override
- public Rebuild rebuild() {
+  @Override
+  public Rebuild rebuild() {
     return parts.rebuild;
   }
 

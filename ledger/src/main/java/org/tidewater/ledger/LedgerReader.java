@@ -1,6 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.view.OldInstructions;
-import org.tidewater.ledger.view.Loss;
 
 import java.util.BitSet;
 import java.util.List;
@@ -49,7 +47,9 @@ import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.OldInstructions;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
@@ -124,9 +124,9 @@ public interface LedgerReader {
 
   Recovery recovery();
 
- Loss loss();
+  Loss loss();
 
- OldInstructions oldInstructions();
+  OldInstructions oldInstructions();
 
   Rebuild rebuild();
 

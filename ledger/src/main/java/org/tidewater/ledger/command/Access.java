@@ -37,7 +37,9 @@ public sealed interface Access extends Command.Request {
     }
 
     public Signed {
-      if (request instanceof Signed || request instanceof FromFile || request instanceof Command.InEpoch) {
+      if (request instanceof Signed
+          || request instanceof FromFile
+          || request instanceof Command.InEpoch) {
         throw new IllegalArgumentException("a request is signed once");
       }
     }
@@ -50,7 +52,7 @@ public sealed interface Access extends Command.Request {
   static Command.Request unsigned(Command.Request request) {
     return switch (request) {
       case Command.InEpoch sent -> unsigned(sent.request());
- case Signed signed -> signed.request();
+      case Signed signed -> signed.request();
       case FromFile sent -> sent.request();
       default -> request;
     };

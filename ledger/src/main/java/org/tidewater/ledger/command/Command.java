@@ -23,7 +23,10 @@ public sealed interface Command {
           Approving,
           Carding,
           Command.Open,
-          Command.Instruct, Command.Claim, Command.InEpoch, Command.InOrder,
+          Command.Instruct,
+          Command.Claim,
+          Command.InEpoch,
+          Command.InOrder,
           Command.Invalid,
           Command.TurnedAway,
           Command.Admit,
@@ -112,8 +115,8 @@ public sealed interface Command {
   record Claim(Instruct request) implements Request {}
 
   /**
-   * A write from a sender who knows the books of this epoch.
-   * One that is not wrapped in this is of epoch 0.
+   * A write from a sender who knows the books of this epoch. One that is not wrapped in this is of
+   * epoch 0.
    */
   record InEpoch(long epoch, Request request) implements Request {
     public InEpoch {

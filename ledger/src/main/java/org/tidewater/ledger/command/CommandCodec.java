@@ -16,8 +16,8 @@ public final class CommandCodec {
   private static final int ACCESS = 50;
 
   private static final int IN_EPOCH = 14;
- private static final int CLAIM = 15;
- private static final int TAGGED = 9;
+  private static final int CLAIM = 15;
+  private static final int TAGGED = 9;
   private static final int AFTER_REFUSAL = 12;
 
   private CommandCodec() {}
@@ -42,8 +42,9 @@ public final class CommandCodec {
         }
       }
       case Command.Claim claim -> write(claim.request(), out.writeByte(CLAIM));
-case Command.InEpoch sent -> write(sent.request(), out.writeByte(IN_EPOCH).writeLong(sent.epoch()));
-case Command.InOrder list -> {
+      case Command.InEpoch sent ->
+          write(sent.request(), out.writeByte(IN_EPOCH).writeLong(sent.epoch()));
+      case Command.InOrder list -> {
         list.client().write(out.writeByte(11).writeInt(list.items()));
         out.writeNullable(list.after(), Reference::write);
       }
@@ -125,25 +126,25 @@ case Command.InOrder list -> {
   /** Throws {@link MalformedException} for anything but a valid command. */
   public static Command read(ByteReader in) {
     return in.read(from -> {
- int tag = from.readByte();
- return tag == IN_EPOCH ? readInEpoch(from) : decode(tag, from);
- });
- }
+      int tag = from.readByte();
+      return tag == IN_EPOCH ? readInEpoch(from) : decode(tag, from);
+    });
+  }
 
- private static Command readInEpoch(ByteReader in) {
- long epoch = in.readLong();
- if (decode(in.readByte(), in) instanceof Command.Request request) {
- return new Command.InEpoch(epoch, request);
- }
- throw new MalformedException("only a request has an epoch");
- }
+  private static Command readInEpoch(ByteReader in) {
+    long epoch = in.readLong();
+    if (decode(in.readByte(), in) instanceof Command.Request request) {
+      return new Command.InEpoch(epoch, request);
+    }
+    throw new MalformedException("only a request has an epoch");
+  }
 
- private static Command readClaim(int form, ByteReader in) {
- return switch (form) {
- case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in));
- default -> throw new MalformedException("only an instruction is claimed");
- };
- }
+  private static Command readClaim(int form, ByteReader in) {
+    return switch (form) {
+      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in));
+      default -> throw new MalformedException("only an instruction is claimed");
+    };
+  }
 
   /** What a signature covers. It cannot be another, so no bytes make the decoder recurse deeply. */
   static Command readUnsigned(ByteReader in) {
@@ -177,7 +178,7 @@ case Command.InOrder list -> {
       case 1 -> new Command.Open(AccountPath.read(in));
       case 2, 8, TAGGED, AFTER_REFUSAL -> readInstruct(tag, in);
       case CLAIM -> readClaim(in.readByte(), in);
- case 11 ->
+      case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
       case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());

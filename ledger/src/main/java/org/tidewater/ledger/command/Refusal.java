@@ -185,17 +185,18 @@ public enum Refusal {
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
   BOOKS_LOST(
-"nothing changed: this request bears another epoch than the books, which have lost work; claim what had settled, and instruct anew what you still want"),
-NOTHING_TO_CLAIM("nothing proves that this settled, so it has no effect in these books"),
-ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
-/** Worth retrying. */
-STILL_SOUGHT(
-"a neighbour has yet to say whether this settled; claim it again, and do not instruct it anew meanwhile"),
-UNCLAIMED_SETTLEMENT(
-"an instruction with this reference, ticket or common id settled in books that were lost; claim that one first"),
-PREDATES_LOSS(
-"nothing changed: this instruction is from before a loss, and can only end as settled or lost"),
-HALF_FOUND( "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
+      "nothing changed: this request bears another epoch than the books, which have lost work; claim what had settled, and instruct anew what you still want"),
+  NOTHING_TO_CLAIM("nothing proves that this settled, so it has no effect in these books"),
+  ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
+  /** Worth retrying. */
+  STILL_SOUGHT(
+      "a neighbour has yet to say whether this settled; claim it again, and do not instruct it anew meanwhile"),
+  UNCLAIMED_SETTLEMENT(
+      "an instruction with this reference, ticket or common id settled in books that were lost; claim that one first"),
+  PREDATES_LOSS(
+      "nothing changed: this instruction is from before a loss, and can only end as settled or lost"),
+  HALF_FOUND(
+      "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
   MOVE_IN_DOUBT(
       "the ledger has lost work, and cannot tell whether it had booked or refused this; it is booked if an operator approves it within a day; send the same request again to learn whether it was"),
   MAY_LACK_A_SETTLEMENT(
@@ -223,7 +224,9 @@ HALF_FOUND( "this settled before the ledger was rebuilt; one leg is in suspense 
           OUT_OF_TURN,
           TOO_MANY_PROPOSALS,
           JUST_LISTED,
-          GROUNDS_CHANGED, STILL_SOUGHT, ATTEMPT_UNDER_WAY,
+          GROUNDS_CHANGED,
+          STILL_SOUGHT,
+          ATTEMPT_UNDER_WAY,
           DRAINING,
           WITHHELD,
           FROZEN ->

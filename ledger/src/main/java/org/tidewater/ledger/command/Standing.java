@@ -85,9 +85,9 @@ public record Standing(
     NETWORK,
     /** It may have settled in books that were lost, and will end once that is known. */
     REBUILD,
- /** A settlement in books that were lost fits it, and may be another's. It waits for a claim. */
- UNCLAIMED,
- /**
+    /** A settlement in books that were lost fits it, and may be another's. It waits for a claim. */
+    UNCLAIMED,
+    /**
      * The ledger holds it, because an operator has booked a lost settlement that may be its own.
      */
     LOOK_ALIKE,

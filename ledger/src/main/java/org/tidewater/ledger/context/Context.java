@@ -1,5 +1,4 @@
 package org.tidewater.ledger.context;
-import org.tidewater.ledger.view.Loss;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Hasher;
 
@@ -57,7 +57,7 @@ public final class Context {
   private boolean hasNotedALoss;
 
   private Loss loss = Loss.NONE;
- private long messagePosition;
+  private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
   private final CheckedNumber awaitingParent = new CheckedNumber();
@@ -235,10 +235,10 @@ public final class Context {
   }
 
   public Loss loss() {
- return loss;
- }
+    return loss;
+  }
 
- public boolean isRaised(Alarm alarm) {
+  public boolean isRaised(Alarm alarm) {
     return alarms.containsKey(alarm);
   }
 

@@ -61,7 +61,12 @@ record Dispatch(
       case Control control -> controls.apply(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
-      case Command.Claim _, Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
+      case Command.Claim _,
+          Command.InEpoch _,
+          Access.Signed _,
+          Access.FromFile _,
+          Approving _,
+          Command.InOrder _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Clearing word -> rebuild.clear(word);

@@ -168,7 +168,8 @@ public final class OpenWorkLister {
       case HELD -> Stage.HELD;
       case SCHEDULED -> Stage.SCHEDULED;
       case PENDING -> Stage.PENDING;
-      case SETTLED, EXPIRED, CANCELLED, IRREGULAR, LOST -> throw new IllegalStateException("not open");
+      case SETTLED, EXPIRED, CANCELLED, IRREGULAR, LOST ->
+          throw new IllegalStateException("not open");
     };
   }
 

@@ -101,8 +101,9 @@ final class WaitingViews {
       case APPROVAL_AND_HOLD -> "a second person to approve it, and then for you to release it";
       case REJECTED -> "the counterparty to cancel it too: it was rejected here, and cannot settle";
       case REBUILD -> "word of whether it settled before this ledger was rebuilt";
-      case UNCLAIMED -> "you to claim it, if it settled before this ledger lost work: a settlement in suspense fits it, and may be another's";
- case HOLD -> "you to release it from hold";
+      case UNCLAIMED ->
+          "you to claim it, if it settled before this ledger lost work: a settlement in suspense fits it, and may be another's";
+      case HOLD -> "you to release it from hold";
       case LOST_WORK ->
           "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent, and any refusal";
       case QUARANTINE ->
@@ -194,7 +195,8 @@ final class WaitingViews {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL, APPROVAL_AND_HOLD, REJECTED -> Waiting.Cause.APPROVAL;
-      case REBUILD, UNCLAIMED, QUARANTINE, RIVAL, CANCEL_IN_DOUBT, REFUSAL_IN_DOUBT -> Waiting.Cause.REBUILD;
+      case REBUILD, UNCLAIMED, QUARANTINE, RIVAL, CANCEL_IN_DOUBT, REFUSAL_IN_DOUBT ->
+          Waiting.Cause.REBUILD;
       case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
