@@ -1,5 +1,7 @@
 package org.tidewater.simulator.seed;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,8 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.simulator.world.Violation;
-import org.tidewater.simulator.world.Violation.Promise;
+import org.tidewater.simulator.world.EndlessRun;
 
 /** Runs a range of seeds on several threads. Each seed stays on one, and shares nothing. */
 public final class Campaign {
@@ -23,8 +24,14 @@ public final class Campaign {
     default void failed(Failure failure) {}
   }
 
-  /** Hundreds of times what a seed takes, so only an endless loop gets this far. */
-  private static final int STUCK_SECONDS = 120;
+  /**
+   * The scheduler limits a seed's events. This limits the processor's time in any one of them,
+   * which is about ten microseconds as a rule, and does not grow on a crowded machine.
+   */
+  private static final Duration LONGEST_EVENT = Duration.ofSeconds(60);
+
+  private static final Duration LOOK_GAP = Duration.ofMillis(100);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final long lastSeed;
   private final int mostFailures;
@@ -55,10 +62,14 @@ public final class Campaign {
 
   /** Returns when every thread has run out of seeds, or is stuck in one. */
   public void run(int threads) throws InterruptedException {
+    run(threads, LONGEST_EVENT);
+  }
+
+  void run(int threads, Duration longestEvent) throws InterruptedException {
     List<Worker> workers = Stream.generate(Worker::new).limit(threads).toList();
     workers.forEach(worker -> worker.thread.start());
     for (Worker worker : workers) {
-      worker.await();
+      worker.await(longestEvent);
     }
   }
 
@@ -106,25 +117,43 @@ public final class Campaign {
       }
     }
 
-    void await() throws InterruptedException {
-      long lastSeen = seed;
-      int seconds = 0;
-      while (!thread.join(Duration.ofSeconds(1))) {
-        seconds = seed == lastSeen ? seconds + 1 : 0;
-        lastSeen = seed;
-        if (seconds == STUCK_SECONDS) {
-          Violation stuck =
-              Promise.PROGRESS.broken("it has run for " + seconds + " s of real time");
+    void await(Duration longestEvent) throws InterruptedException {
+      Position lastSeen = position();
+      long cpuThen = cpuNanos();
+      long waitedNanos = 0;
+      while (!thread.join(LOOK_GAP)) {
+        Position now = position();
+        if (!now.equals(lastSeen)) {
+          lastSeen = now;
+          cpuThen = cpuNanos();
+          waitedNanos = 0;
+        } else if (thread.getState() == Thread.State.WAITING) {
+          // A seed has no other thread that could wake it.
+          waitedNanos += LOOK_GAP.toNanos();
+        }
+        if (cpuNanos() - cpuThen + waitedNanos > longestEvent.toNanos()) {
+          EndlessRun stuck = new EndlessRun("one event has taken " + longestEvent.toSeconds() + " s");
           stuck.setStackTrace(thread.getStackTrace());
-          failed(new Failure(lastSeen, micros(), stuck));
+          failed(new Failure(now.seed(), micros(), stuck));
           return;
         }
       }
     }
 
+    private long cpuNanos() {
+      return THREADS.getThreadCpuTime(thread.threadId());
+    }
+
+    private Position position() {
+      SeedRun current = run;
+      return new Position(seed, current == null ? 0 : current.timeline().steps());
+    }
+
     private long micros() {
       SeedRun current = run;
-      return current == null ? 0 : current.simulation().world().timeline().micros();
+      return current == null ? 0 : current.timeline().micros();
     }
   }
+
+  private record Position(long seed, long steps) {}
 }

@@ -17,6 +17,7 @@ import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.ClockNews;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Scheduler;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Trace;
 import org.tidewater.simulator.world.Violation;
@@ -35,6 +36,7 @@ public final class SeedRun {
   private final List<RandomCheating> cheatings;
   private final Optional<BadPostman> badPostman;
   private int relapsePercent = 4;
+  private volatile Scheduler timeline;
 
   public SeedRun(long seed) {
     dice = new Dice(seed).fork("plan");
@@ -57,6 +59,7 @@ public final class SeedRun {
     Dice keepers = dice.fork("keepers");
     layout = keepers.percent(KEPT_PERCENT) ? layout.kept(keepers.percent(30)) : layout;
     simulation = new Simulation(layout, seed);
+    timeline = simulation.world().timeline();
     badPostman = postman.map(custodian -> new BadPostman(simulation, custodian, mail));
     cheatings =
         cheaters.stream()
@@ -68,6 +71,11 @@ public final class SeedRun {
   /** For adding watchers before the run, and for looking at it afterwards. */
   public Simulation simulation() {
     return simulation;
+  }
+
+  /** Of the network that is running now, or that ran last. Any thread may ask. */
+  Scheduler timeline() {
+    return timeline;
   }
 
   /** Where anything may fail, strikes every ledger's recoveries, and not just a few. */
@@ -151,6 +159,7 @@ public final class SeedRun {
   }
 
   private RunCounts runApart(Simulation other, String purpose, Runnable script) {
+    timeline = other.world().timeline();
     Trace trace = other.world().trace();
     trace.continueFrom(simulation.world().trace());
     trace.note(() -> "another network, for " + purpose);

@@ -7,6 +7,9 @@ import java.util.PriorityQueue;
 public final class Scheduler {
   private static final long EPOCH_MILLIS = Instant.parse("2027-01-04T09:00:00Z").toEpochMilli();
 
+  /** A seed has about 400,000 on its main network. */
+  private static final long MOST_STEPS = 20_000_000;
+
   private record Event(long micros, long order, Runnable action) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -19,10 +22,16 @@ public final class Scheduler {
   private final PriorityQueue<Event> due = new PriorityQueue<>();
   private long micros;
   private long scheduled;
+  private volatile long steps;
 
   /** Since the run began. */
   public long micros() {
     return micros;
+  }
+
+  /** How often {@link #step} has been called. Any thread may ask. */
+  public long steps() {
+    return steps;
   }
 
   /** What a correct wall clock shows. */
@@ -49,6 +58,11 @@ public final class Scheduler {
 
   /** Runs the next event, or moves to the limit and returns false if none is due by then. */
   public boolean step(long limitMicros) {
+    long taken = steps + 1;
+    steps = taken;
+    if (taken > MOST_STEPS) {
+      throw new EndlessRun("it has had " + MOST_STEPS + " events");
+    }
     Event next = due.peek();
     if (next == null || next.micros > limitMicros) {
       micros = Math.max(micros, limitMicros);
