@@ -132,7 +132,8 @@ public final class Campaign {
           waitedNanos += LOOK_GAP.toNanos();
         }
         if (cpuNanos() - cpuThen + waitedNanos > longestEvent.toNanos()) {
-          EndlessRun stuck = new EndlessRun("one event has taken " + longestEvent.toSeconds() + " s");
+          EndlessRun stuck =
+              new EndlessRun("one event has taken " + longestEvent.toSeconds() + " s");
           stuck.setStackTrace(thread.getStackTrace());
           failed(new Failure(now.seed(), micros(), stuck));
           return;
