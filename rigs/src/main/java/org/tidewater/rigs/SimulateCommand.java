@@ -2,10 +2,15 @@ package org.tidewater.rigs;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.seed.Aim;
 import org.tidewater.simulator.seed.Campaign;
 import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
@@ -53,6 +58,15 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
       description = "Crashes every ledger's replicas as they recover from damage, not just a few.")
   boolean relapses;
 
+  @Option(
+      names = "--aim",
+      paramLabel = "WORDS",
+      description =
+          "Runs one stage of each seed, or fixes some of its draws, such as"
+              + " traffic,keepers,no-cheaters.")
+  @Nullable String aimWords;
+
+  private Aim aim = Aim.NONE;
   private long seedCount;
   private long lastProgressNanos = System.nanoTime();
 
@@ -67,9 +81,14 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
     require(threads >= 1 && threads <= MOST_THREADS, "--threads is from 1 to " + MOST_THREADS);
     require(maxFailures >= 1, "--max-failures is at least 1");
     require(!trace || seedCount == 1, "--trace needs one seed, such as --seeds " + first);
+    try {
+      aim = words().isEmpty() ? Aim.NONE : Aim.parse(words());
+    } catch (IllegalArgumentException e) {
+      require(false, "--aim: " + e.getMessage());
+    }
 
     long startNanos = System.nanoTime();
-    Campaign campaign = new Campaign(first, last, maxFailures, this::prepare, this);
+    Campaign campaign = new Campaign(first, last, aim, maxFailures, this::prepare, this);
     campaign.run((int) Math.min(threads, seedCount));
     printTally(campaign.tally());
     return printResult(campaign, (System.nanoTime() - startNanos) / 1e9);
@@ -93,15 +112,18 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
     if (trace) {
       cause.printStackTrace(out());
     } else {
-      String options = failure.seed() + (relapses ? " --relapses" : "") + " --trace";
+      String options = failure.seed() + (words().isEmpty() ? "" : " --aim " + words()) + " --trace";
       out().println("  replay: ./tidewater simulate --seeds " + options);
     }
   }
 
+  private String words() {
+    return Stream.of(aimWords, relapses ? "relapses" : null)
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining(","));
+  }
+
   private void prepare(SeedRun run) {
-    if (relapses) {
-      run.relapseEverywhere();
-    }
     if (trace) {
       run.simulation().world().trace().tell(out()::println);
     }
@@ -130,7 +152,7 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
               "FAILED: seeds " + failed + "; " + tally.seeds() + " of " + seedCount + " passed");
       return ExitCode.SOFTWARE;
     }
-    if (tally.settlements() == 0 || tally.faults().isEmpty()) {
+    if (aim.stage() == null && (tally.settlements() == 0 || tally.faults().isEmpty())) {
       out().println("FAILED: a run with no settlement or no fault shows nothing");
       return ExitCode.SOFTWARE;
     }

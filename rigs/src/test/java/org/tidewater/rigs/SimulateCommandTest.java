@@ -25,6 +25,7 @@ class SimulateCommandTest {
     "--seeds many, --seeds is a range",
     "--seeds 9-3, must not end before it starts",
     "--seeds 1 --threads 0, --threads is from 1",
+    "--seeds 1 --aim luck, is none of the stages",
     "--seeds 1-2 --trace, --trace needs one seed"
   })
   void namesTheOptionThatIsWrong(String options, String message) {

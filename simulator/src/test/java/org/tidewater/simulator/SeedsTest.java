@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.seed.Aim;
 import org.tidewater.simulator.seed.Campaign;
 import org.tidewater.simulator.seed.LostBooks;
 import org.tidewater.simulator.seed.RunCounts;
@@ -23,7 +24,7 @@ class SeedsTest {
 
   @Test
   void aQuickShareOfSeedsKeepsEveryPromiseUnderEveryKindOfFault() throws InterruptedException {
-    Campaign campaign = new Campaign(1, 100, 1, _ -> {}, new Campaign.Progress() {});
+    Campaign campaign = new Campaign(1, 100, Aim.NONE, 1, _ -> {}, new Campaign.Progress() {});
     campaign.run(THREADS);
 
     assertThat(campaign.failures()).isEmpty();
@@ -74,7 +75,7 @@ class SeedsTest {
   @Test
   void everyPromiseHoldsWhileEveryLedgerRelapses() throws InterruptedException {
     Campaign campaign =
-        new Campaign(1, 10, 1, SeedRun::relapseEverywhere, new Campaign.Progress() {});
+        new Campaign(1, 10, Aim.parse("relapses"), 1, _ -> {}, new Campaign.Progress() {});
     campaign.run(THREADS);
 
     assertThat(campaign.failures()).isEmpty();
@@ -107,7 +108,7 @@ class SeedsTest {
                     () -> {
                       throw Promise.PRIVACY.broken("planted");
                     });
-    Campaign campaign = new Campaign(7, 20, 2, sabotage, new Campaign.Progress() {});
+    Campaign campaign = new Campaign(7, 20, Aim.NONE, 2, sabotage, new Campaign.Progress() {});
     campaign.run(1);
 
     assertThat(campaign.failures()).extracting(Campaign.Failure::seed).containsExactly(7L, 8L);

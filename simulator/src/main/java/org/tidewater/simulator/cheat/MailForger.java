@@ -6,6 +6,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 
 /** Drops, repeats, alters and redirects mail, using all that it has carried. */
 final class MailForger {
@@ -16,7 +17,7 @@ final class MailForger {
 
   MailForger(Dice dice) {
     this.dice = dice;
-    this.boldnessPercent = dice.between(2, 25);
+    this.boldnessPercent = dice.unless(Draw.BOLD, 25, dice.between(2, 25));
   }
 
   /** Usually the same. */

@@ -28,6 +28,7 @@ import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.oracle.Sent;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 import org.tidewater.simulator.world.Scheduler;
 
 /** Drives a cheater by chance, using all that it hears and some tickets and secrets that leak. */
@@ -55,8 +56,8 @@ public final class RandomCheating {
     this.dice = dice;
     this.forger = new Forger(timeline, dice);
     this.mail = new MailForger(dice.fork("mail"));
-    this.boldnessPercent = dice.between(2, 25);
-    this.leakPercent = dice.pick(List.of(0, 10, 40));
+    this.boldnessPercent = dice.unless(Draw.BOLD, 25, dice.between(2, 25));
+    this.leakPercent = dice.unless(Draw.BOLD, 40, dice.pick(List.of(0, 10, 40)));
   }
 
   /**

@@ -22,6 +22,11 @@ public final class Campaign {
     default void passed(RunCounts soFar) {}
 
     default void failed(Failure failure) {}
+
+    /** No new seed starts once this is true. */
+    default boolean hasSeenEnough() {
+      return false;
+    }
   }
 
   /**
@@ -34,6 +39,7 @@ public final class Campaign {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final long lastSeed;
+  private final Aim aim;
   private final int mostFailures;
   private final Consumer<SeedRun> preparation;
   private final Progress progress;
@@ -50,11 +56,13 @@ public final class Campaign {
   public Campaign(
       long firstSeed,
       long lastSeed,
+      Aim aim,
       int mostFailures,
       Consumer<SeedRun> preparation,
       Progress progress) {
     this.nextSeed = new AtomicLong(firstSeed);
     this.lastSeed = lastSeed;
+    this.aim = aim;
     this.mostFailures = mostFailures;
     this.preparation = preparation;
     this.progress = progress;
@@ -82,6 +90,10 @@ public final class Campaign {
     return failures.stream().sorted(Comparator.comparingLong(Failure::seed)).toList();
   }
 
+  private synchronized boolean isOver() {
+    return failures.size() >= mostFailures || progress.hasSeenEnough();
+  }
+
   private synchronized void passed(RunCounts one) {
     tally = tally.plus(one);
     progress.passed(tally);
@@ -100,14 +112,14 @@ public final class Campaign {
     private volatile @Nullable SeedRun run;
 
     private void work() {
-      while (failures().size() < mostFailures) {
+      while (!isOver()) {
         run = null;
         seed = nextSeed.getAndIncrement();
         if (seed > lastSeed) {
           return;
         }
         try {
-          SeedRun next = new SeedRun(seed);
+          SeedRun next = new SeedRun(seed, aim);
           run = next;
           preparation.accept(next);
           passed(next.run());

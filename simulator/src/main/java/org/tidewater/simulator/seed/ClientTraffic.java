@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
@@ -18,6 +21,7 @@ import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.client.SimulatedClients;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Draws what clients do in a seeded run, and schedules it. */
@@ -41,6 +45,7 @@ final class ClientTraffic {
   private final Topology topology;
   private final FundedAccounts holders;
   private final Dice dice;
+  private final Dice rivals;
   private final RandomControls randomControls;
   private final RandomTerms randomTerms;
   private final List<LedgerName> institutions;
@@ -55,6 +60,7 @@ final class ClientTraffic {
     this.topology = simulation.cluster().topology();
     this.holders = holders;
     this.dice = dice;
+    this.rivals = dice.fork("rivals");
     this.randomControls = new RandomControls(simulation, dice.fork("meddling"));
     this.randomTerms = new RandomTerms(clients, dice.fork("terms"));
     this.institutions = topology.names(LedgerKind.INSTITUTION);
@@ -139,7 +145,7 @@ final class ClientTraffic {
     boolean funded = dice.percent(fundedPercent);
     int deadlineMillis = deadlineMillis(makerMillis, hurried);
     Deal deal = agreeTrade(seller, buyer, funded, simulation.deadlineIn(deadlineMillis));
-    boolean contested = dice.percent(4);
+    boolean contested = dice.percent(Draw.CONTESTS, 4);
     if (contested) {
       contest(deal, makerMillis);
     }
@@ -157,7 +163,34 @@ final class ClientTraffic {
             requireNonNull(order.cash()).leg(),
             true);
     seller.whenAccepted(() -> simulation.oracle().trust().leak(seller.hash().orElseThrow()));
-    instructAt(Math.max(makerMillis, moment()), clients.rival(deal, stake));
+    int rivalMillis = Math.max(makerMillis, moment());
+    SimulatedParty rival = clients.rival(deal, stake);
+    if (rivals.nextBoolean()) {
+      instructAt(rivalMillis, rival);
+    } else {
+      pounce(rival, seller);
+    }
+  }
+
+  /** Bids as the cash root asks the seller to lock for the first buyer, or else after the rush. */
+  private void pounce(SimulatedParty rival, SimulatedParty seller) {
+    AtomicBoolean waits = new AtomicBoolean(true);
+    Runnable bid =
+        () -> {
+          if (waits.getAndSet(false)) {
+            clients.instruct(rival);
+          }
+        };
+    simulation.after(BUSY_MILLIS, bid);
+    simulation
+        .oracle()
+        .transcript()
+        .listen(sent -> {
+          if (sent.message() instanceof Message.Ready ready
+              && seller.hash().equals(Optional.of(ready.attempt().hash()))) {
+            simulation.after(0, bid);
+          }
+        });
   }
 
   private Deal agreeTrade(LedgerName seller, LedgerName buyer, boolean funded, Deadline deadline) {
@@ -214,7 +247,7 @@ final class ClientTraffic {
     randomTerms
         .agree(deal)
         .ifPresent(mistaken -> simulation.after(makerMillis, () -> clients.instruct(mistaken)));
-    if (dice.percent(10)) {
+    if (dice.percent(Draw.CANCELS, 10)) {
       SimulatedParty regretful = dice.nextBoolean() ? deal.maker() : deal.taker();
       simulation.after(takerMillis + dice.anyScale(1, 2_000) - 20, () -> clients.cancel(regretful));
     } else if (funded && deadlineMillis - freeMillis >= AMPLE_MILLIS + BUSY_MILLIS / 2) {

@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.operate.Protection;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
@@ -19,6 +21,7 @@ import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.KeeperMachine;
 import org.tidewater.simulator.world.SimulatedMachine;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Fails keepers, and wipes or rolls back whole ledgers. A ledger is struck only while it is
@@ -69,12 +72,20 @@ final class Disasters {
       lastTurn.put(replica.name(), protection.tag());
     }
     CoverTag struck = comingBack.get(replica.name());
+    if (struck != null && isBehind(replica.inspect())) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(
+          replica.name() + " was covered, and came back without what a neighbour has seen of it");
+    }
     if (struck != null
         && protection.isGranted()
         && !protection.tag().equals(struck)
         && cluster.group(replica.name()).stream().noneMatch(SimulatedMachine::isDiskSuspect)) {
       comingBack.remove(replica.name());
     }
+  }
+
+  private static boolean isBehind(LedgerReader books) {
+    return books.health(books.nowMillis()).alarms().containsKey(Alarm.BEHIND_NEIGHBOURS);
   }
 
   /** Fails the keeper of one ledger, for up to so long. */

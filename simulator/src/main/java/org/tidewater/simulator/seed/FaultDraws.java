@@ -168,7 +168,7 @@ final class FaultDraws {
   }
 
   /** The operator tells the truth: it is the same disk, though its last batch may have rotted. */
-  private Fault vouchWithLeaderDown(LedgerName ledger) {
+  Fault vouchWithLeaderDown(LedgerName ledger) {
     SimulatedMachine gone = cluster.leader(ledger).orElseGet(() -> member(ledger));
     // The follower that is furthest on may hold the only other copy of an entry.
     SimulatedMachine machine =

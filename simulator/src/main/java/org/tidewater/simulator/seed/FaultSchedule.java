@@ -15,6 +15,7 @@ import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.oracle.Sent;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Draws a seeded run's faults, and when each starts and ends. */
@@ -97,17 +98,17 @@ final class FaultSchedule {
 
   /** Returns how long it goes on. */
   int strikeAnything(int busyMillis, int lastDeadlineMillis, Optional<LedgerName> besieged) {
-    skewClocks(dice.pick(List.of(0, 100, 3_000)));
+    skewClocks(dice.unless(Draw.SKEW, 3_000, dice.pick(List.of(0, 100, 3_000))));
     List<Function<LedgerName, Fault>> repertoire = new ArrayList<>(draws.onOneLedger());
     draws.onOneMachine().forEach(strike -> repertoire.add(ledger -> strike.apply(victim(ledger))));
-    List<Function<LedgerName, Fault>> chosen = someOf(repertoire);
+    List<Function<LedgerName, Fault>> chosen = dice.unless(Draw.VOUCHES, List.of(draws::vouchWithLeaderDown), someOf(repertoire));
     int longestMillis = dice.pick(List.of(1_000, 5_000, 15_000));
-    for (int left = dice.between(3, 40); left > 0; left--) {
+    for (int left = dice.unless(Draw.MANY_FAULTS, 40, dice.between(3, 40)); left > 0; left--) {
       ambush(
           dice.nextInt(dice.percent(80) ? busyMillis : lastDeadlineMillis - 2 * AMBUSH_MILLIS),
           ledger -> healAfter(dice.pick(chosen).apply(ledger), dice.anyScale(5, longestMillis)));
     }
-    if (besieged.isPresent() && dice.nextBoolean()) {
+    if (besieged.isPresent() && dice.unless(Draw.SPLITS, false, dice.nextBoolean())) {
       besiege(besieged.get(), someOf(repertoire), busyMillis);
     } else if (besieged.isPresent()) {
       new ConsensusFaults(simulation, draws, besieged.get(), dice).fightFor(2 * busyMillis);
@@ -118,7 +119,7 @@ final class FaultSchedule {
     if (dice.percent(20)) {
       faults.spoil(cluster.machines(), draws.weather(10));
     }
-    if (dice.percent(40)) {
+    if (dice.percent(Draw.OUTAGE, 40)) {
       // Healed only with everything else, when every deadline has passed.
       ambush(dice.nextInt(busyMillis), draws::outage);
       return lastDeadlineMillis + dice.between(100, 8_000);
@@ -148,10 +149,12 @@ final class FaultSchedule {
   void strikeKeepers(Dice lots, int busyMillis, boolean destroys) {
     Disasters disasters = new Disasters(simulation, draws, lots);
     int longestMillis = lots.pick(List.of(300, 3_000, 10_000));
-    for (int left = lots.pick(List.of(0, 1, 3, 10)); left > 0; left--) {
+    int keeperFaults = lots.unless(Draw.KEEPER_FAULTS, 10, lots.pick(List.of(0, 1, 3, 10)));
+    for (int left = keeperFaults; left > 0; left--) {
       ambush(lots.nextInt(busyMillis), ledger -> disasters.failKeeper(ledger, longestMillis));
     }
-    for (int left = destroys ? lots.between(1, 10) : 0; left > 0; left--) {
+    int strikes = destroys ? lots.unless(Draw.DISASTERS, 10, lots.between(1, 10)) : 0;
+    for (int left = strikes; left > 0; left--) {
       ambush(lots.nextInt(busyMillis), disasters::strike);
     }
   }

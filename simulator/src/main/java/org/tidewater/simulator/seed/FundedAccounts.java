@@ -23,6 +23,7 @@ import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 
 /** Every ledger's own accounts in a seeded run, and their funding. */
 final class FundedAccounts {
@@ -46,7 +47,7 @@ final class FundedAccounts {
   FundedAccounts(Topology topology, Dice dice) {
     this.topology = topology;
     this.dice = dice;
-    hasLargeAmounts = dice.fork("sizes").percent(LARGE_AMOUNTS_PERCENT);
+    hasLargeAmounts = dice.fork("sizes").percent(Draw.LARGE_AMOUNTS, LARGE_AMOUNTS_PERCENT);
     plenty = hasLargeAmounts ? Long.MAX_VALUE / (2 * mostHolders() + 1) : PLENTY;
     assets.addAll(
         dice.pick(List.of(List.of(), List.of(Asset.of("GB0002634946")), List.of(Asset.of("EUR")))));

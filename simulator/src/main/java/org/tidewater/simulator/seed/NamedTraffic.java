@@ -33,6 +33,7 @@ import org.tidewater.simulator.client.SimulatedClients;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.oracle.Trust;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 
 /** Draws a seeded run's trades and transfers by name, with all that two desks can get wrong. */
 final class NamedTraffic {
@@ -79,7 +80,7 @@ final class NamedTraffic {
     this.idle = dice.fork("idle amendments");
     this.cards = new RandomCards(simulation, dice.fork("cards"));
     this.controls = new RandomControls(simulation, dice.fork("meddling"));
-    boolean tradesByName = dice.percent(60) || !simulation.oracle().trust().isMailSafe();
+    boolean tradesByName = dice.percent(Draw.BY_NAME, 60) || !simulation.oracle().trust().isMailSafe();
     this.deals = tradesByName ? dice.between(10, 40) : 0;
     this.scale = holders.hasLargeAmounts() ? dice.anyScale(LEAST_LARGE_SCALE, 1L << 33) : 1;
     this.tolerance = holders.hasLargeAmounts() ? LARGE_TOLERANCE : TOLERANCE;

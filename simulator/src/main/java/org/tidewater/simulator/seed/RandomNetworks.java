@@ -13,6 +13,7 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 
 /** Draws a network: its two trees, the placement of its replicas and the size of its logs. */
 final class RandomNetworks {
@@ -28,7 +29,7 @@ final class RandomNetworks {
 
   private RandomNetworks(Dice dice) {
     this.dice = dice;
-    this.deep = dice.percent(20);
+    this.deep = dice.percent(Draw.DEEP, 20);
   }
 
   static Layout draw(Dice dice) {
@@ -78,26 +79,30 @@ final class RandomNetworks {
   }
 
   private void drawTrees() {
-    for (int left = dice.between(1, deep ? 4 : 3); left > 0; left--) {
+    for (int left = count(1, deep ? 4 : 3); left > 0; left--) {
       String parent = parent(custodians, Ladder.MAX_ROUTE - 2);
       sketch.custodian(add("custodian", custodians, depth(parent)), parent);
     }
-    for (int left = dice.between(1, deep ? 4 : 2); left > 0; left--) {
+    for (int left = count(1, deep ? 4 : 2); left > 0; left--) {
       String parent = parent(banks, Ladder.MAX_ROUTE - 2);
       sketch.bank(add("cashbank", banks, depth(parent)), parent);
     }
-    for (int left = dice.between(2, 3); left > 0; left--) {
+    for (int left = count(2, 3); left > 0; left--) {
       String custodian = parent(custodians, Ladder.MAX_ROUTE - 1);
       String bank = parent(banks, Ladder.MAX_ROUTE - 1);
       int depth = Math.max(depth(custodian), depth(bank));
       sketch.institution(add("investor", institutions, depth), custodian, bank);
     }
-    for (int left = dice.between(0, 3); left > 0; left--) {
+    for (int left = count(0, 3); left > 0; left--) {
       if (institutions.stream().anyMatch(name -> depth(name) < Ladder.MAX_ROUTE)) {
         String parent = parent(institutions, Ladder.MAX_ROUTE - 1);
         sketch.fund(add("subfund", institutions, depth(parent)), parent);
       }
     }
+  }
+
+  private int count(int least, int most) {
+    return dice.unless(Draw.SMALL, least, dice.between(least, most));
   }
 
   private String parent(List<String> candidates, int deepest) {
@@ -118,11 +123,11 @@ final class RandomNetworks {
   }
 
   private Layout place(Layout unpacked) {
-    int fivePercent = dice.pick(List.of(0, 0, 0, 0, 30, 30, 100));
-    List<HostId> pool = dice.percent(30) ? Layout.hostsCalled("rig", dice.between(5, 12)) : null;
+    int fivePercent = dice.unless(Draw.SMALL, 0, dice.pick(List.of(0, 0, 0, 0, 30, 30, 100)));
+    List<HostId> pool = dice.percent(Draw.SHARED_MACHINES, 30) ? Layout.hostsCalled("rig", dice.between(5, 12)) : null;
     Layout layout = unpacked;
     for (LedgerName ledger : unpacked.topology().names()) {
-      int size = dice.percent(fivePercent) ? 5 : 3;
+      int size = dice.percent(Draw.FIVES, fivePercent) ? 5 : 3;
       layout =
           layout.placing(
               ledger.value(),

@@ -17,6 +17,7 @@ import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.ClockNews;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 import org.tidewater.simulator.world.Scheduler;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Trace;
@@ -30,19 +31,26 @@ public final class SeedRun {
   /** The rest are as ledgers whose keepers have never run. */
   private static final int KEPT_PERCENT = 60;
 
+  private static final int RELAPSE_PERCENT = 4;
+
+  private final Aim aim;
   private final Dice dice;
   private final boolean minorityOnly;
   private final Simulation simulation;
   private final List<RandomCheating> cheatings;
   private final Optional<BadPostman> badPostman;
-  private int relapsePercent = 4;
   private volatile Scheduler timeline;
 
   public SeedRun(long seed) {
-    dice = new Dice(seed).fork("plan");
-    minorityOnly = dice.percent(30);
+    this(seed, Aim.NONE);
+  }
+
+  public SeedRun(long seed, Aim aim) {
+    this.aim = aim;
+    dice = new Dice(seed, aim.draws()).fork("plan");
+    minorityOnly = dice.percent(Draw.MINORITY_ONLY, 30);
     Layout layout = RandomNetworks.draw(dice.fork("shape"));
-    if (!minorityOnly && dice.percent(15)) {
+    if (!minorityOnly && dice.percent(Draw.TIGHT_LIMITS, 15)) {
       layout = layout.with(RandomNetworks.tightLimits(dice));
     }
     layout = layout.with(RandomNetworks.withSmallHistory(layout.limits(), dice.fork("history")));
@@ -51,13 +59,13 @@ public final class SeedRun {
     Dice mail = dice.fork("mail");
     Optional<LedgerName> postman =
         Optional.of(mail.pick(layout.topology().names(LedgerKind.CUSTODIAN)))
-            .filter(_ -> minorityOnly && cheaters.isEmpty() && mail.percent(40));
+            .filter(_ -> minorityOnly && cheaters.isEmpty() && mail.percent(Draw.POSTMAN, 40));
     for (LedgerName cheater : postman.map(List::of).orElse(cheaters)) {
       int size = layout.members(cheater).size();
       layout = layout.placing(cheater.value(), Layout.hostsCalled(cheater.value(), size));
     }
     Dice keepers = dice.fork("keepers");
-    layout = keepers.percent(KEPT_PERCENT) ? layout.kept(keepers.percent(30)) : layout;
+    layout = keepers.percent(Draw.KEEPERS, KEPT_PERCENT) ? layout.kept(keepers.percent(30)) : layout;
     simulation = new Simulation(layout, seed);
     timeline = simulation.world().timeline();
     badPostman = postman.map(custodian -> new BadPostman(simulation, custodian, mail));
@@ -78,13 +86,27 @@ public final class SeedRun {
     return timeline;
   }
 
-  /** Where anything may fail, strikes every ledger's recoveries, and not just a few. */
-  public void relapseEverywhere() {
-    relapsePercent = 100;
-  }
-
   /** Throws a {@link Violation} if a promise is broken. */
   public RunCounts run() {
+    Stage only = aim.stage();
+    RunCounts counts = only != null && only.hasOwnNetwork() ? tally(List.of()) : runMainNetwork();
+    Dice losses = dice.fork("lost books");
+    if (aim.plays(Stage.LOST_BOOKS, losses.percent(40))) {
+      LostBooks lost = new LostBooks(losses);
+      counts = counts.plus(runApart(lost.simulation(), "lost books", lost::run));
+    }
+    Dice dates = dice.fork("dated trades");
+    if (aim.plays(Stage.DATED_TRADES, dates.percent(30))) {
+      DatedTrades dated = new DatedTrades(dates);
+      counts = counts.plus(runApart(dated.simulation(), "dated trades", dated::run));
+    }
+    Dice lateness = dice.fork("late copies");
+    return aim.plays(Stage.LATE_COPIES, lateness.percent(40))
+        ? counts.plus(sendLateCopies(lateness))
+        : counts;
+  }
+
+  private RunCounts runMainNetwork() {
     describe();
     simulation.boot();
     admitLatecomers();
@@ -93,9 +115,36 @@ public final class SeedRun {
     holders.fund(simulation);
     NamedTraffic byName = new NamedTraffic(simulation, holders, dice.fork("by name"));
     byName.exchangeCards();
-    int fundingDeals = simulation.history().deals().size();
-
     ClientTraffic traffic = new ClientTraffic(simulation, holders, dice.fork("traffic"));
+    if (minorityOnly) {
+      simulation.oracle().demandDeadlines();
+    }
+    List<Deal> deals =
+        aim.plays(Stage.TRAFFIC, true) ? tradeUnderFaults(traffic, byName) : List.of();
+
+    Dice deafness = dice.fork("deaf leader");
+    if (aim.plays(Stage.DEAF_LEADER, !minorityOnly && deafness.percent(30))) {
+      DeafLeader.stage(simulation, traffic, deafness);
+    }
+    Dice staleness = dice.fork("stale heartbeats");
+    if (aim.plays(Stage.STALE_HEARTBEATS, !minorityOnly && staleness.percent(20))) {
+      StaleHeartbeats.stage(simulation, staleness);
+    }
+    if (aim.plays(Stage.BRIEF_OUTAGE, minorityOnly)) {
+      BriefOutage.stage(simulation, traffic, dice.fork("brief outage"));
+    }
+    Dice releases = dice.fork("releases");
+    if (aim.plays(Stage.RELEASES, !minorityOnly && cheatings.isEmpty() && releases.percent(40))) {
+      new Rolls(simulation, releases).stage(traffic, !simulation.cluster().keepers().isEmpty());
+      simulation.oracle().demandSettled(tradeAgain(traffic));
+    }
+    simulation.finish();
+    return tally(deals);
+  }
+
+  /** Returns the deals that met the faults. */
+  private List<Deal> tradeUnderFaults(ClientTraffic traffic, NamedTraffic byName) {
+    int fundingDeals = simulation.history().deals().size();
     traffic.schedule();
     byName.schedule();
     badPostman.ifPresent(postman -> postman.tamperFor(ClientTraffic.BUSY_MILLIS + 5_000));
@@ -116,41 +165,12 @@ public final class SeedRun {
     List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
     tradeWhileClocksAreNews(traffic, news);
-    if (dice.percent(20)) {
+    if (dice.percent(Draw.BLACKOUT, 20)) {
       simulation.cluster().machines().forEach(SimulatedMachine::cutPower);
       simulation.heal();
     }
     simulation.oracle().demandSettled(tradeAgain(traffic));
-    Dice deafness = dice.fork("deaf leader");
-    if (!minorityOnly && deafness.percent(30)) {
-      DeafLeader.stage(simulation, traffic, deafness);
-    }
-    Dice staleness = dice.fork("stale heartbeats");
-    if (!minorityOnly && staleness.percent(20)) {
-      StaleHeartbeats.stage(simulation, staleness);
-    }
-    if (minorityOnly) {
-      BriefOutage.stage(simulation, traffic, dice.fork("brief outage"));
-    }
-    Dice releases = dice.fork("releases");
-    if (!minorityOnly && cheatings.isEmpty() && releases.percent(40)) {
-      new Rolls(simulation, releases).stage(traffic, !simulation.cluster().keepers().isEmpty());
-      simulation.oracle().demandSettled(tradeAgain(traffic));
-    }
-    simulation.finish();
-    RunCounts counts = tally(deals);
-    Dice losses = dice.fork("lost books");
-    if (losses.percent(40)) {
-      LostBooks lost = new LostBooks(losses);
-      counts = counts.plus(runApart(lost.simulation(), "lost books", lost::run));
-    }
-    Dice dates = dice.fork("dated trades");
-    if (dates.percent(30)) {
-      DatedTrades dated = new DatedTrades(dates);
-      counts = counts.plus(runApart(dated.simulation(), "dated trades", dated::run));
-    }
-    Dice lateness = dice.fork("late copies");
-    return lateness.percent(40) ? counts.plus(sendLateCopies(lateness)) : counts;
+    return deals;
   }
 
   private RunCounts sendLateCopies(Dice lots) {
@@ -183,7 +203,7 @@ public final class SeedRun {
       able.removeAll(topology.route(spared, tree));
     }
     able.removeAll(layout.config(able.getFirst()).neighbours());
-    return able.subList(0, dice.percent(30) ? Math.min(able.size(), dice.between(1, 2)) : 0);
+    return able.subList(0, dice.percent(Draw.CHEATERS, 30) ? Math.min(able.size(), dice.between(1, 2)) : 0);
   }
 
   /** Returns how long they last. */
@@ -196,16 +216,15 @@ public final class SeedRun {
       faultSchedule.strikeKeepers(dice.fork("disasters"), ClientTraffic.BUSY_MILLIS, destroys);
     }
     if (minorityOnly) {
-      simulation.oracle().demandDeadlines();
       return faultSchedule.strikeMinorities(ClientTraffic.LAST_DEADLINE_MILLIS);
     }
     Optional<LedgerName> besieged =
         Optional.of(dice.pick(simulation.cluster().topology().names()))
-            .filter(_ -> dice.percent(50));
+            .filter(_ -> dice.percent(Draw.SIEGE, 50));
     besieged.ifPresent(traffic::keepBusy);
     Dice lots = dice.fork("relapses");
     for (LedgerName ledger : simulation.cluster().topology().names()) {
-      if (lots.percent(relapsePercent)) {
+      if (lots.percent(Draw.RELAPSES, RELAPSE_PERCENT)) {
         traffic.keepBusy(ledger);
         faultSchedule.causeRelapses(ledger, ClientTraffic.BUSY_MILLIS);
       }

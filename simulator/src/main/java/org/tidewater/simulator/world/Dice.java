@@ -4,16 +4,24 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** A seeded source of chance. */
 public final class Dice implements RandomGenerator {
   private final long seed;
+  private final Map<Draw, Boolean> fixed;
   private final SplittableRandom random;
 
   public Dice(long seed) {
+    this(seed, Map.of());
+  }
+
+  /** The fixed draws come out as given, here and in every fork. */
+  public Dice(long seed, Map<Draw, Boolean> fixed) {
     this.seed = seed;
+    this.fixed = fixed;
     this.random = new SplittableRandom(seed);
   }
 
@@ -23,7 +31,7 @@ public final class Dice implements RandomGenerator {
     for (int i = 0; i < purpose.length(); i++) {
       mixed = new SplittableRandom(mixed ^ purpose.charAt(i)).nextLong();
     }
-    return new Dice(mixed);
+    return new Dice(mixed, fixed);
   }
 
   @Override
@@ -33,6 +41,15 @@ public final class Dice implements RandomGenerator {
 
   public boolean percent(int percent) {
     return nextInt(100) < percent;
+  }
+
+  public boolean percent(Draw draw, int percent) {
+    return fixed.getOrDefault(draw, percent(percent));
+  }
+
+  /** What was drawn, or {@code aimed} in a seed that is aimed at this draw. */
+  public <T> T unless(Draw draw, T aimed, T drawn) {
+    return fixed.getOrDefault(draw, false) ? aimed : drawn;
   }
 
   /** Both ends included. */

@@ -76,7 +76,7 @@ class CampaignTest {
 
   private static Throwable failureAfter(Consumer<Scheduler> event) throws InterruptedException {
     Consumer<SeedRun> plan = run -> run.timeline().soon(() -> event.accept(run.timeline()));
-    Campaign campaign = new Campaign(1, 1, 1, plan, new Campaign.Progress() {});
+    Campaign campaign = new Campaign(1, 1, Aim.NONE, 1, plan, new Campaign.Progress() {});
     campaign.run(1, LONGEST_EVENT);
     List<Campaign.Failure> failures = campaign.failures();
     assertThat(failures).hasSize(1);

@@ -1,0 +1,50 @@
+package org.tidewater.simulator.world;
+
+/**
+ * A seed's larger choices, which can be fixed to aim it at a kind of bug. An aimed seed is still
+ * one that chance could have drawn.
+ */
+public enum Draw {
+  /** Only minorities fail, and deadlines are checked. */
+  MINORITY_ONLY,
+  /** The fewest ledgers, in groups of three. */
+  SMALL,
+  /** Each ledger is under the last, so routes are long and share their ledgers. */
+  DEEP,
+  /** Groups of five, even in a small network. */
+  FIVES,
+  SHARED_MACHINES,
+  TIGHT_LIMITS,
+  KEEPERS,
+  KEEPER_FAULTS,
+  DISASTERS,
+  CHEATERS,
+  /** Cheaters forge as often, and learn as many tickets and secrets, as they ever do. */
+  BOLD,
+  /** A custodian forges and repeats notes. */
+  POSTMAN,
+  BY_NAME,
+  LARGE_AMOUNTS,
+  /** A second buyer uses each trade's ticket. */
+  CONTESTS,
+  /** A party holds each deal, and releases it later. */
+  HOLDS,
+  /** A party cancels each deal by ticket, about when it locks. */
+  CANCELS,
+  /** The most faults, sprung by the protocol's messages. */
+  MANY_FAULTS,
+  /** One ledger is kept busy, and takes faults without rest. */
+  SIEGE,
+  /** A siege is timed for its elections. */
+  SPLITS,
+  /** Every ledger's replicas are struck as they recover. */
+  RELAPSES,
+  /** The faults are all of one kind: a leader is down, and an operator vouches for a follower. */
+  VOUCHES,
+  /** Clocks are seconds apart. */
+  SKEW,
+  /** A ledger or link is out until every deadline has passed. */
+  OUTAGE,
+  /** After the healing, every machine loses power. */
+  BLACKOUT
+}
