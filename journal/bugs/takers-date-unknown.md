@@ -8,9 +8,13 @@ A sale with no date was bought for the 12th. The seller's advice gave the day of
 
 A ticket travels one way. Only locks come back, and a dated instruction sends none before its date.
 
-## Fix
+## How it ended
 
-An undated ticket whose deadline is on a later day bears a key of 16 bytes, and its taker [sends the date in a sealed note](../../docs/internals/notes.md#a-takers-date). Within one ledger no note is needed.
+In 0.6.0 the notes below were deleted, and such a taker is always refused. They cost 490 lines and a model, and served only some tickets. See [the decision](../one-ledger-for-good.md).
+
+## The fix in 0.5.0
+
+An undated ticket whose deadline is on a later day bears a key of 16 bytes, and its taker sends the date in a sealed note. Within one ledger no note is needed.
 Until the issuer hears, `SttlmDt` is the standard's `UKWN`, and the trade is pending and not failing. `model/dates.pml` holds, and gives a fault without each of its four rules. The options were argued, and not measured.
 
 | Option | Why not |
@@ -38,4 +42,4 @@ A short or held issuer hears once it could settle. In the other cases below no n
 
 ## Test
 
-`TakersDateTest`, and on real processes `AgreedTermsTest`. The simulator's `DatedTrades` has one such ticket, under any fault.
+`TakersDateTest`, and on real processes `AgreedTermsTest`.

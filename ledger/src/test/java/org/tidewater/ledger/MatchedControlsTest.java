@@ -241,9 +241,10 @@ class MatchedControlsTest extends NamedDesks {
         .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE));
     hold(purchase, false);
     talk();
+    assertAll(Status.HELD, sale);
     sale.cancel();
 
-    assertAll(Status.HELD, sale);
+    assertAll(Status.CANCELLED, sale);
     assertThat(net.balance("beta", SHARE)).isZero();
   }
 

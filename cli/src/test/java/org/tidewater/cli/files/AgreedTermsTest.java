@@ -140,35 +140,12 @@ class AgreedTermsTest {
   }
 
   @Test
-  void anIssuerThatCannotKnowTheDateGivesNoOther() {
-    letOnlyTheBuyerStateADate("unknown --hold");
+  void aLaterDayThatOnlyTheTakerStatesIsRefused() {
+    String ticket = ticketOf("instruct --ledger alder --side sell --deadline 20d" + TERMS);
+    String buy = "instruct --ledger birch --side buy --ticket " + ticket + TERMS;
 
-    assertThat(sellersAdvice("unknown")).contains("<SttlmDt><DtCd><Cd>UKWN<");
-  }
-
-  @Test
-  void anIssuerLearnsADateThatOnlyTheTakerStates() throws InterruptedException {
-    letOnlyTheBuyerStateADate("learnt");
-
-    LiveNetwork.await("the seller hears", () -> !sellersAdvice("learnt").contains("UKWN"));
-    assertThat(sellersAdvice("learnt")).contains("<SttlmDt><Dt><Dt>" + date + "<", "<Cd>FUTU<");
-    assertThat(live.client(ALDER).lookUp("learnt").join().waiting().text())
-        .contains("the other side, whose settlement date is " + date);
-  }
-
-  private static void letOnlyTheBuyerStateADate(String sale) {
-    String ticket =
-        ticketOf("instruct --ledger alder --side sell --deadline 20d --reference " + sale + TERMS);
-    live.succeed(
-        "instruct --ledger birch --side buy --ticket "
-            + ticket
-            + TERMS
-            + " --settlement-date "
-            + date);
-  }
-
-  private static String sellersAdvice(String reference) {
-    return live.client(ALDER).files().advice(reference).join().text();
+    assertThat(live.fail(buy + " --settlement-date " + date))
+        .contains("ticket_mismatch", "ask for a ticket that states it");
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.tidewater.protocol.value.Tree;
  * @param timeline absent where the hash is
  * @param standing absent once it has its outcome
  * @param match absent unless it goes by name
- * @param takersDate as far as a ticket's issuer has heard of one that only its taker states
+ * @param takersDate one that only a ticket's taker stated, and told its issuer under 0.5.0
  */
 public record Instruction(
     Reference reference,

@@ -141,7 +141,7 @@ public enum Refusal {
       "when the other party instructed, a ledger on its route ran a release that cannot carry this kind of instruction; nothing is locked, and both can instruct anew once that ledger is upgraded"),
   OTHER_DAY("the ticket states another settlement day"),
   DATE_UNTOLD(
-      "the ticket has no settlement date, and its issuer cannot be told of this one; ask for a ticket that states it"),
+      "the ticket has no settlement date, so its issuer would not know of this one; ask for a ticket that states it"),
   OTHER_ISSUER(
       "the ticket is from a party of another name; one that gives no party goes by its ledger's name"),
   OTHER_TAKER(

@@ -114,7 +114,8 @@ final class Outgoing {
     Counterparty to = counterparties.get(pair);
     for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());
-      if (!to.send(listing.note(note).toBytes())) {
+      // With no card the note is lost. A next card begins an epoch, which says all again.
+      if (to.isLive() && !to.send(listing.note(note).toBytes())) {
         break;
       }
       drop(listing, note);

@@ -74,7 +74,6 @@ public final class Counterparties {
   private final Post post;
   private final Circuits circuits;
   private final Post trunks;
-  private final Replies replies;
   private final Noise noise = new Noise();
   private final List<Contact> all;
 
@@ -99,17 +98,12 @@ public final class Counterparties {
         new Post(context, new Mailbox(context, links, new Sorter(), new Porter()), lagMillis);
     this.circuits = new Circuits(post, links, () -> oldestGeneration);
     this.trunks = circuits.switchboard.trunks.post;
-    this.replies = new Replies(post);
     this.all = post.contacts;
     this.names = new Names(context.hasher());
   }
 
   public Mailbox mailbox() {
     return post.mailbox;
-  }
-
-  public Replies replies() {
-    return replies;
   }
 
   public void listen(Listener listener) {
@@ -452,10 +446,7 @@ public final class Counterparties {
   private final class Sorter implements Mailbox.Owner {
     @Override
     public void received(int label, Message.Note note) {
-      if (label == Replies.LABEL && replies.owner != null) {
-        replies.owner.received(label, note);
-        return;
-      } else if (label == SpareBoxes.LABEL) {
+      if (label == SpareBoxes.LABEL) {
         context.raise(Alarm.NOTE_UNREADABLE);
         post.spare.lose(note.address(), context.nowMillis());
         return;
@@ -471,9 +462,7 @@ public final class Counterparties {
     @Override
     public void refused(int label, Address address) {
       long untilMillis = context.nowMillis() + AFTER_REFUSAL_MILLIS;
-      if (label == Replies.LABEL && replies.owner != null) {
-        replies.owner.refused(label, address);
-      } else if (label == SpareBoxes.LABEL) {
+      if (label == SpareBoxes.LABEL) {
         post.spare.lose(address, untilMillis);
       } else if (postOf(label).contact(label - postOf(label).labels).keys.loseDoor(address)) {
         postOf(label).doorsMillis = Math.min(postOf(label).doorsMillis, untilMillis);
@@ -482,9 +471,6 @@ public final class Counterparties {
 
     @Override
     public void lostAll() {
-      if (replies.owner != null) {
-        replies.owner.lostAll();
-      }
       post.spare.forgetAll();
       post.loans.doubt();
       post.loseBoxes();

@@ -52,9 +52,6 @@ final class Arrivals {
     PartyRow row = make(lastNumber.add(1), request, hash);
     row.noteInstructed(context.nowMillis());
     row.setShadowed(shadowed);
-    if (!shadowed) {
-      parties.dateNotes().begin((Order.Settle) request.order());
-    }
     return start(row, request.reference(), hold);
   }
 

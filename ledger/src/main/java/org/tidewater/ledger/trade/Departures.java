@@ -15,9 +15,6 @@ record Departures(
       parties.oversight().ended(row.client(), row.reference());
     }
     retire(row, ending.status() == Status.SETTLED);
-    if (!row.holdsSecret() && !row.isShadowed()) {
-      parties.dateNotes().end(row, ending.status());
-    }
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
@@ -52,7 +49,6 @@ record Departures(
     PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);
     if (next != null) {
       next.setShadowed(false);
-      parties.dateNotes().begin(next.order(Abridgement.BRIEF));
       long number = table.enrol(next);
       context.later(() -> advance(number));
     }

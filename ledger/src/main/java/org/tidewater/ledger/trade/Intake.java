@@ -163,7 +163,7 @@ record Intake(
   private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
     switch (request.order()) {
       case Order.Settle settle -> {
-        Order.Settle taken = vetting.asTaken(settle, request.secret());
+        Order.Settle taken = vetting.asTaken(settle);
         return start(request.with(taken), taken, drawn);
       }
       case Order.Move move -> {

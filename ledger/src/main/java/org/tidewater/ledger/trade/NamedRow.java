@@ -152,7 +152,7 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     return isByName() ? SettlementDate.NONE : jointDate();
   }
 
-  /** Only {@link DateDoors} calls it, which stores it too. */
+  /** Only {@link HeardDates} calls it, which stores it too. */
   void setTakersDate(SettlementDate date) {
     setJointDate(date);
   }

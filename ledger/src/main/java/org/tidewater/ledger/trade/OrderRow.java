@@ -55,7 +55,6 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
   private static final Field DEADLINE = LAYOUT.moment();
   private static final Field STEPS_UP = LAYOUT.bits(3);
   private static final Field HOLDS_SECRET = LAYOUT.flag();
-  private static final Field HAS_REPLY_KEY = LAYOUT.flag();
   private static final LegFields GIVES = LegFields.next();
   private static final LegFields GETS = LegFields.next();
   private static final Field WEIGHT = LAYOUT.bits(16);
@@ -84,7 +83,6 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
     set(WEIGHT, order.weight());
 
     set(HOLDS_SECRET, order.holdsSecret());
-    set(HAS_REPLY_KEY, order.names().replyKey() != null);
     if (order.holdsSecret()) {
       set(SECRET, requireNonNull(request.secret()));
     } else if (order.mayBid()) {
@@ -224,10 +222,6 @@ abstract sealed class OrderRow extends Claimant permits DatedRow {
 
   boolean holdsSecret() {
     return is(HOLDS_SECRET);
-  }
-
-  boolean hasReplyKey() {
-    return is(HAS_REPLY_KEY);
   }
 
   Secret secret() {

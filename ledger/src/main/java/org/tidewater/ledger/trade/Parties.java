@@ -48,8 +48,7 @@ public final class Parties {
   private final Naming naming;
   private final Proofs proofs;
   private final Days days;
-  private final DateDoors dateDoors;
-  private final DateNotes dateNotes;
+  private final HeardDates heardDates;
   private final Rescaling rescaling;
   private final Revocations revocations;
 
@@ -79,14 +78,7 @@ public final class Parties {
     this.timers = new PartyTimers(context, table);
     this.days = new Days(context, this, journal);
     this.wakeups = new Wakeups(context, table, timers, days);
-    this.dateDoors = new DateDoors(context, table, counterparties.replies());
-    this.dateNotes =
-        new DateNotes(
-            context,
-            table,
-            counterparties.replies(),
-            dateDoors,
-            () -> parents.relay(Tree.SECURITIES).isParentCongested());
+    this.heardDates = new HeardDates(context, table);
     this.rescaling = new Rescaling(context, this, wakeups.newSweep());
     this.revocations = new Revocations(context, this, wakeups.newSweep());
     this.dues = new Dues(table, book);
@@ -193,10 +185,6 @@ public final class Parties {
     return footprint;
   }
 
-  DateNotes dateNotes() {
-    return dateNotes;
-  }
-
   Revocations revocations() {
     return revocations;
   }
@@ -209,8 +197,8 @@ public final class Parties {
     return rescaling;
   }
 
-  DateDoors dateDoors() {
-    return dateDoors;
+  HeardDates heardDates() {
+    return heardDates;
   }
 
   Dues dues() {
@@ -284,9 +272,7 @@ public final class Parties {
 
   public long heapBytes() {
     return footprint.heapBytes()
-        + naming.matching().heapBytes()
-        + dateDoors.heapBytes()
-        + dateNotes.heapBytes();
+        + naming.matching().heapBytes();
   }
 
   /** The sum of their orders' weights. */
@@ -314,8 +300,6 @@ public final class Parties {
     oldAskers.runTimers();
     gate.runTimers();
     naming.matching().runTimers();
-    dateDoors.runTimers();
-    dateNotes.runTimers();
   }
 
   public void endEntry() {
@@ -327,9 +311,7 @@ public final class Parties {
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
             Math.min(gate.nextTimerMillis(), wakeups.nextTimerMillis())),
-        Math.min(
-            Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()),
-            Math.min(dateDoors.nextTimerMillis(), dateNotes.nextTimerMillis())));
+        Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
   }
 
   public List<Section> sections() {
@@ -344,8 +326,7 @@ public final class Parties {
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.addAll(naming.sections());
     sections.add(naming.guesses().section());
-    sections.addAll(dateDoors.sections());
-    sections.add(dateNotes.section());
+    sections.add(heardDates.section());
     return sections;
   }
 

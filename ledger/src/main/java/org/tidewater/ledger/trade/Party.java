@@ -81,7 +81,6 @@ final class Party implements Holder.Owner {
     row.become(Getting.EXPECTING);
     row.setAnswered(false);
     gate().asks(row);
-    parties.dateDoors().asks(row);
     if (tag.isPresent()) {
       bid(tag);
       return Phase.LOCKED;
@@ -341,7 +340,7 @@ final class Party implements Holder.Owner {
       if (mayHaveBeenExtended() || !parties.lostWork().mayEnd(row)) {
         return;
       }
-      parties.dateDoors().close(row, row.isBooked(IN));
+      parties.heardDates().close(row, row.isBooked(IN));
       Ending ending = row.ending(expiryMillis());
       if (ending.status() == Status.IRREGULAR) {
         context.raise(Alarm.LEGS_DIFFER);
@@ -363,7 +362,10 @@ final class Party implements Holder.Owner {
 
   /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */
   void cancel(Subtree sender) {
-    if (row.quarantine() != Quarantine.RULED_OUT
+    if (parties.naming().isRevoked(row)) {
+      // Its counterparty can no longer be asked.
+      cancelAlone();
+    } else if (row.quarantine() != Quarantine.RULED_OUT
         && parties.naming().lostMatchOf(row) != LostMatches.Word.UNMATCHED) {
       row.askToCancel();
       setHold(row.hold().outlastsAnApproval() ? row.hold() : row.hold().heldBy(sender));

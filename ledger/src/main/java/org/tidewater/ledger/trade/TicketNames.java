@@ -23,6 +23,11 @@ record TicketNames(PartyName ledger, Naming naming) {
             .orElse(order);
   }
 
+  boolean namesRevoked(Order.Settle order) {
+    Counterparty other = naming.counterpartyOf(order);
+    return other != null && !other.isLive();
+  }
+
   boolean isFromCounterparty(Order.Settle order, Ticket ticket) {
     PartyName given = order.names().counterparty();
     if (given == null || mayName(ticket.issuer(), given, ticket)) {

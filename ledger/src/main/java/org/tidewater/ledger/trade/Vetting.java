@@ -66,26 +66,8 @@ final class Vetting {
   }
 
   /** An order that has passed, as the ledger keeps it. */
-  Order.Settle asTaken(Order.Settle order, @Nullable Secret secret) {
-    Order.Settle taken = names.resolve(order.onRoute(context.levels().ofTickets()));
-    return secret != null && mayHearOfADate(order)
-        ? taken.named(taken.names().reachedBy(context.seals().replyKey(secret, context.hasher())))
-        : taken;
-  }
-
-  /** Notes come down from the depository, so only a ledger below it can be told. */
-  private boolean mayHearOfADate(Order.Settle order) {
-    Branch branch = context.config().securities();
-    long deadlineMillis = order.deadline().epochMillis();
-    return deadlineMillis > context.nowMillis() + INTRADAY_MILLIS
-        && calendar().dayAt(deadlineMillis) > calendar().dayAt(context.nowMillis())
-        && order.holdsSecret()
-        && order.byName() == null
-        && order.level() > 0
-        && !order.date().isStated()
-        && !order.scope().isInternal()
-        && branch != null
-        && branch.parent() != null;
+  Order.Settle asTaken(Order.Settle order) {
+    return names.resolve(order.onRoute(context.levels().ofTickets()));
   }
 
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
@@ -159,8 +141,7 @@ final class Vetting {
     return opensMillis > nowMillis + INTRADAY_MILLIS
         && calendar().dayAt(opensMillis) > calendar().dayAt(nowMillis)
         && order.ticket() != null
-        && !order.ticket().date().isStated()
-        && !DateNotes.canReachIssuer(order, context.config());
+        && !order.ticket().date().isStated();
   }
 
   private Optional<Refused> checkSplit(
@@ -265,7 +246,8 @@ final class Vetting {
           .or(() -> unless(!order.scope().isInternal(), Refusal.INTERNAL_BY_NAME, Field.INTERNAL))
           .or(() -> checkCounterparty(request, order));
     }
-    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order);
+    return unless(!names.namesRevoked(order), Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY)
+        .or(() -> order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order));
   }
 
   private Optional<Refused> checkCounterparty(Command.Instruct request, Order.Settle order) {

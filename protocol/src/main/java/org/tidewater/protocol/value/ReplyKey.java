@@ -3,7 +3,7 @@ package org.tidewater.protocol.value;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** Lets whoever holds a ticket write to its issuer. No ledger between them sees it. */
+/** Under 0.5.0 it let a ticket's taker write to its issuer. */
 public record ReplyKey(long word0, long word1) {
   public Secret toSecret() {
     return new Secret(word0, word1, 0, 0);

@@ -17,7 +17,7 @@ import org.tidewater.protocol.wire.MalformedException;
  * @param cash absent in a free-of-payment transfer
  * @param date its issuer's
  * @param issuer the {@link PartyName#digest} of its issuer's name; likewise {@code taker}
- * @param replyKey present if its taker could state a later day than its issuer knows of
+ * @param replyKey in some that 0.5.0 issued. It is kept only so that their text stays the same
  */
 public record Ticket(
     int level,

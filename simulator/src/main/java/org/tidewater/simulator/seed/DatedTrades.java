@@ -62,8 +62,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Dated trades by name in a listed fund, across a cut-off, under any fault. Some are held or wait
- * for a second person until the next day, and the depository changes its calendar meanwhile. One
- * ticket is dated only by its taker. It has a network of its own, because the other judges take an
+ * for a second person until the next day, and the depository changes its calendar meanwhile. It has a network of its own, because the other judges take an
  * instruction's deadline as final.
  */
 final class DatedTrades {
@@ -135,8 +134,6 @@ final class DatedTrades {
       }
     }
     perhapsLater(() -> endTheDayIn(dice.between(-5, 9)));
-    Half issuer = new Half(simulation.ledger(SELLER), trades + 1);
-    later(dice.nextInt(BUSY_MILLIS), () -> issueAnUndatedTicket(issuer));
     FaultSchedule faults = new FaultSchedule(simulation, dice.fork("nemesis"));
     simulation.runFor(faults.strikeAnything(BUSY_MILLIS, BUSY_MILLIS + 10_000, Optional.empty()));
     simulation.faults().healAll();
@@ -150,7 +147,6 @@ final class DatedTrades {
     simulation.runUntil(
         "every trade has ended",
         () -> halves.stream().allMatch(one -> stateOf(one).status().isFinal()));
-    cancelOnceItsIssuerHasHeard(issuer);
     simulation.heal();
     judge(trades);
   }
@@ -227,44 +223,6 @@ final class DatedTrades {
     Secret secret = new Secret(dice.nextLong(), dice.nextLong(), dice.nextLong(), dice.nextLong());
     return new Command.Instruct(
         half.client(), half.reference(), order, secret, dice.nextLong(), new Tag(dice.nextLong()));
-  }
-
-  private SettlementDate takersDate() {
-    return SettlementDate.ofDay(day + 3L);
-  }
-
-  private Half takerFrom(Half issuer) {
-    return new Half(simulation.ledger(BUYER), issuer.number());
-  }
-
-  private void issueAnUndatedTicket(Half issuer) {
-    Deadline deadline = takersDate().nominalDeadline();
-    Half taker = takerFrom(issuer);
-    Order.Settle purchase = orderOf(taker, Side.RECEIVE, 1, deadline).deferred(takersDate(), false);
-    Consumer<Result> take =
-        sale ->
-            send(
-                taker.ledger(),
-                requestOf(
-                    taker, purchase.withTicket(((Result.Accepted) sale).instruction().ticket())));
-    send(issuer.ledger(), requestOf(issuer, orderOf(issuer, Side.DELIVER, 1, deadline)), take);
-  }
-
-  private void cancelOnceItsIssuerHasHeard(Half issuer) {
-    SettlementDate stated = takersDate();
-    simulation.runUntil("an issuer has heard its taker's date", () -> hasHeard(issuer, stated));
-    cancel(takerFrom(issuer));
-    simulation.runUntil("it has heard of the cancel", () -> hasHeard(issuer, SettlementDate.NONE));
-    cancel(issuer);
-  }
-
-  private boolean hasHeard(Half issuer, SettlementDate date) {
-    return stateOf(issuer).takersDate().equals(date);
-  }
-
-  private void cancel(Half half) {
-    send(half.ledger(), new Command.Cancel(half.client(), half.reference()));
-    awaitAnswers();
   }
 
   private static long cashOf(int number) {
@@ -367,10 +325,6 @@ final class DatedTrades {
   }
 
   private void send(LedgerName ledger, Command.Request request) {
-    send(ledger, request, _ -> {});
-  }
-
-  private void send(LedgerName ledger, Command.Request request, Consumer<Result> then) {
     AtomicBoolean answered = new AtomicBoolean();
     pending++;
     simulation
@@ -383,13 +337,11 @@ final class DatedTrades {
                 return;
               }
               pending--;
-              if (!(results.getFirst() instanceof Result.Refused refused)) {
-                then.accept(results.getFirst());
-              } else if (refused.reason().putsOff()
-                  || refused.reason() == Refusal.RELEASE_UNAPPROVED) {
-                later(RETRY_MILLIS, () -> send(ledger, request, then));
-              } else {
-                throw Promise.PROGRESS.broken(request + " got " + refused);
+              if (results.getFirst() instanceof Result.Refused refused) {
+                if (!refused.reason().putsOff() && refused.reason() != Refusal.RELEASE_UNAPPROVED) {
+                  throw Promise.PROGRESS.broken(request + " got " + refused);
+                }
+                later(RETRY_MILLIS, () -> send(ledger, request));
               }
             });
   }
