@@ -1,38 +1,30 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.ReplyKey;
-import org.tidewater.ledger.command.PartyNames;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.Envelope;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.protocol.value.Ticket;
 
 /** A ticket's taker cannot make its issuer wait for a day that the issuer does not know of. */
 class TakersDateTest {
-  private static final Result UNTOLD = new Result.Refused(Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE);
+  private static final Result UNTOLD =
+      new Result.Refused(Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE);
 
   private final TestNetwork net = TestNetwork.standard();
   private final SettlementDate tomorrow =
@@ -67,16 +59,25 @@ class TakersDateTest {
         net.instruct(
             "alpha",
             new Order.Settle(
-                Side.DELIVER, split(SHARE, 1), split(EURO, 1), later.nominalDeadline(), inside, 0, null));
+                Side.DELIVER,
+                split(SHARE, 1),
+                split(EURO, 1),
+                later.nominalDeadline(),
+                inside,
+                0,
+                null));
 
-    assertThat(net.submit("alpha", TestNetwork.answer(sale.ticket(), inside, 0).deferred(later, false)))
+    assertThat(
+            net.submit(
+                "alpha", TestNetwork.answer(sale.ticket(), inside, 0).deferred(later, false)))
         .isEqualTo(UNTOLD);
   }
 
   @Test
   void aNearDateBindsAndNeedsNoMail() {
     Handle sale = net.instruct("alpha", Orders.sale(split(SHARE, 10), later.nominalDeadline(), 0));
-    net.instruct("beta", TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0).deferred(tomorrow, false));
+    net.instruct(
+        "beta", TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0).deferred(tomorrow, false));
     net.pass(100_000);
     assertThat(sale.status().isFinal()).isFalse();
 

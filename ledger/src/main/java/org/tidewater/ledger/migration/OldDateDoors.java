@@ -8,7 +8,9 @@ import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 
-/** Under 0.5.0 a ticket's taker told its issuer a later date, in notes to a door of the issuer's. */
+/**
+ * Under 0.5.0 a ticket's taker told its issuer a later date, in notes to a door of the issuer's.
+ */
 final class OldDateDoors {
   private record Door(long party, @Nullable Address address, SettlementDate heard) {
     static Door read(ByteReader in) {

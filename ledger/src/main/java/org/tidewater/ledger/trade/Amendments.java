@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.protocol.value.PartyName;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.matching.Matching;
+import org.tidewater.protocol.value.PartyName;
 
 /**
  * An amendment is a whole instruction under the reference of an unmatched one. Its number orders it

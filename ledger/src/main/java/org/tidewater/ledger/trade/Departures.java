@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
-import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Direction;

@@ -271,8 +271,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return footprint.heapBytes()
-        + naming.matching().heapBytes();
+    return footprint.heapBytes() + naming.matching().heapBytes();
   }
 
   /** The sum of their orders' weights. */

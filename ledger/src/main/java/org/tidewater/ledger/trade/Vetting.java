@@ -247,7 +247,8 @@ final class Vetting {
           .or(() -> checkCounterparty(request, order));
     }
     return unless(!names.namesRevoked(order), Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY)
-        .or(() -> order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order));
+        .or(() ->
+            order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order));
   }
 
   private Optional<Refused> checkCounterparty(Command.Instruct request, Order.Settle order) {
