@@ -140,6 +140,14 @@ class AgreedTermsTest {
   }
 
   @Test
+  void anUndatedSaleThatMaySettleOnAnyOfSeveralDaysGivesNoDate() {
+    ticketOf("instruct --ledger alder --side sell --deadline 20d --reference unknown" + TERMS);
+
+    assertThat(live.client(ALDER).files().advice("unknown").join().text())
+        .contains("<SttlmDt><DtCd><Cd>UKWN<");
+  }
+
+  @Test
   void aLaterDayThatOnlyTheTakerStatesIsRefused() {
     String ticket = ticketOf("instruct --ledger alder --side sell --deadline 20d" + TERMS);
     String buy = "instruct --ledger birch --side buy --ticket " + ticket + TERMS;

@@ -62,8 +62,8 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Dated trades by name in a listed fund, across a cut-off, under any fault. Some are held or wait
- * for a second person until the next day, and the depository changes its calendar meanwhile. It has
- * a network of its own, because the other judges take an instruction's deadline as final.
+ * for a second person until the next day, and the depository changes its calendar meanwhile. It has a network of its own, because the other judges take an
+ * instruction's deadline as final.
  */
 final class DatedTrades {
   private static final int BUSY_MILLIS = 2 * ClientTraffic.BUSY_MILLIS;
@@ -325,6 +325,10 @@ final class DatedTrades {
   }
 
   private void send(LedgerName ledger, Command.Request request) {
+    send(ledger, request, _ -> {});
+  }
+
+  private void send(LedgerName ledger, Command.Request request, Consumer<Result> then) {
     AtomicBoolean answered = new AtomicBoolean();
     pending++;
     simulation
@@ -337,11 +341,13 @@ final class DatedTrades {
                 return;
               }
               pending--;
-              if (results.getFirst() instanceof Result.Refused refused) {
-                if (!refused.reason().putsOff() && refused.reason() != Refusal.RELEASE_UNAPPROVED) {
-                  throw Promise.PROGRESS.broken(request + " got " + refused);
-                }
-                later(RETRY_MILLIS, () -> send(ledger, request));
+              if (!(results.getFirst() instanceof Result.Refused refused)) {
+                then.accept(results.getFirst());
+              } else if (refused.reason().putsOff()
+                  || refused.reason() == Refusal.RELEASE_UNAPPROVED) {
+                later(RETRY_MILLIS, () -> send(ledger, request, then));
+              } else {
+                throw Promise.PROGRESS.broken(request + " got " + refused);
               }
             });
   }
