@@ -62,8 +62,8 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Dated trades by name in a listed fund, across a cut-off, under any fault. Some are held or wait
- * for a second person until the next day, and the depository changes its calendar meanwhile. It has a network of its own, because the other judges take an
- * instruction's deadline as final.
+ * for a second person until the next day, and the depository changes its calendar meanwhile. It has
+ * a network of its own, because the other judges take an instruction's deadline as final.
  */
 final class DatedTrades {
   private static final int BUSY_MILLIS = 2 * ClientTraffic.BUSY_MILLIS;
