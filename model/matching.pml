@@ -3,6 +3,7 @@
  * tolerance, guesses, cancels, slices and reissues. Notes are FIFO with any delay. A buyer's own
  * offer is only advice. It is left out, but for the id that it brings ahead of a TAKE, unless the
  * buyer's ledger is FULL. With HINTS a purchase may tell its terms while it guesses.
+ * With LOSS that side's ledger is restored once: notes in flight go, and so may its instructions.
  * The ledger has no slices or reissues yet.
  *
  * settlement.pml is taken as given: C settles two open locks with one hash and equal legs, or refunds
@@ -35,6 +36,11 @@
 #define ADVICE_RECALLS    21  /* a returned ticket goes again when an offer that fits it comes */
 #define INVITES           22  /* a buyer that has room again invites what it returned */
 #define HINT_COMPARES     23  /* a hint ends only a guess whose terms differ */
+#define DENIAL_ENDS       24  /* a match that the other side denies ends as cancelled */
+#define REMINDS           25  /* in a channel's new epoch each side repeats its matches, so that a lost one is denied */
+#define LOST_DENIES       26  /* a restored match that ends as lost is denied then */
+#define DENIAL_WAITS      27  /* a denied match ends only with no lock open */
+#define DROPS_THE_OFFER   28  /* a ledger that denies a ticket's match drops that ticket */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -72,6 +78,9 @@
 #ifndef CHEAT
 #define CHEAT 0
 #endif
+#ifndef LOSS
+#define LOSS 0
+#endif
 
 #define SHARES    3
 #define TOLERANCE 1
@@ -90,7 +99,7 @@
                     (!id(i) || !id(j) || id(i) == id(j)))
 #define due(cash, shares) ((cash) * (shares) / SHARES)
 
-mtype = { GUESSING, SILENT, UNMATCHED, TAKING, CONFIRMING, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED,
+mtype = { GUESSING, SILENT, UNMATCHED, TAKING, CONFIRMING, MATCHED, SETTLED, CANCELLED, EXPIRED, LOST, WAITING, TAKEN, LOCKED,
           DECIDED, OFFER, WITHDRAW, TAKE, CONFIRM, AGREE, RETRACT, REISSUE, CANCEL,
           ADVISE, UNADVISE, RETURN, INVITE, HINT };
 
@@ -101,6 +110,8 @@ byte trueShares[4], trueCash[4];     /* decided by C */
 byte partners[4];                    /* a bit for each side that C has settled it with */
 bool myCancel[4], theirCancel[4];
 byte sale[4] = NOBODY;               /* whose ticket a purchase took */
+byte taker[2];                       /* with LOSS, which purchase a sale has confirmed */
+bool denied[4], restored[4], hasRestarted;
 
 /* Side k has locks 2k and 2k + 1. It uses the second only when a rule is removed. */
 mtype lock[8];
@@ -116,18 +127,23 @@ bool offered[4], hinted[4];          /* for each purchase */
 bool advised[4], returned[2];        /* at the seller's ledger, for each purchase and each sale */
 
 chan toBuyer = [10] of { mtype, byte, byte, byte };  /* the sale, a hash and a slice */
-#if FULL || HINTS
+#if FULL || HINTS || LOSS
 #define TO_SELLER 10
 #else
 #define TO_SELLER 4
 #endif
 chan toSeller = [TO_SELLER] of { mtype, byte };      /* the sale or the purchase, and in a TAKE twice the id too */
 
-hidden byte k, n, h, q, note;
+/* Only after a loss can a note be for another taker than the one that has the ticket. */
+#define number(j) (LOSS -> (j) - 2 : 0)
+#define asTaker(j, i) ((i) + 2 * id(j) + 8 * number(j))
+#define isAt(k, side) ((side) == (sells(k) -> SELLER : BUYER))
+
+hidden byte k, n, h, q, t, note;
 
 #define idle(k) (!lock[2 * (k)] && !lock[2 * (k) + 1])
 #define open(k) (phase[k] && !over(k))
-#define over(k) (phase[k] == SETTLED || phase[k] == CANCELLED || phase[k] == EXPIRED)
+#define over(k) (phase[k] == SETTLED || phase[k] == CANCELLED || phase[k] == EXPIRED || phase[k] == LOST)
 #define unmatched(k) (phase[k] == GUESSING || phase[k] == SILENT || phase[k] == UNMATCHED)
 #define hasNamesake(first, name) (name && (unmatched(first) && id(first) == name || \
                                            unmatched(first + 1) && id(first + 1) == name))
@@ -143,7 +159,8 @@ hidden byte k, n, h, q, note;
 #define mustSwitch(j) (!sells(j) && phase[j] == MATCHED && latestSlice[sale[j]] && \
                        latestHash[sale[j]] != hash[j] && (idle(j) || !with(SWITCH_WHEN_IDLE)) && \
                        (shares[j] + latestSlice[sale[j]] <= SHARES || !with(SLICE_FITS)))
-#define mustEnd(k) (open(k) && myCancel[k] && theirCancel[k] && (idle(k) || !with(END_WHEN_IDLE) || \
+#define isEnding(k) (myCancel[k] && theirCancel[k] || denied[k])
+#define mustEnd(k) (open(k) && isEnding(k) && (idle(k) || !with(END_WHEN_IDLE) || denied[k] && !with(DENIAL_WAITS) || \
                     !with(END_AFTER_BOTH) && halfBooked(2 * (k))))
 #define mustAdvise(j) (FULL && !sells(j) && phase[j] == UNMATCHED && !myCancel[j] && !offered[j])
 #define mustInvite (!isFull && owesInvite && with(INVITES))
@@ -163,7 +180,7 @@ inline endLock(l) {
 
 #define me _pid
 #define mayLock ((phase[me] == GUESSING || phase[me] == CONFIRMING || phase[me] == MATCHED) && \
-                 slice[me] && !(myCancel[me] && theirCancel[me]) && \
+                 slice[me] && !isEnding(me) && \
                  lockHash[2 * me] != hash[me] && lockHash[2 * me + 1] != hash[me])
 #define mayReissue(size) (sells(me) && reissues < REISSUES && shares[me] + size <= SHARES && \
                           phase[me] == MATCHED && (idle(me) || !with(REISSUE_WHEN_IDLE)))
@@ -193,7 +210,7 @@ inline take(i) {
   sale[me] = i;
   inbox[i] = (with(TICKET_USED_ONCE) -> TAKEN : WAITING);
   require(id(me) || !hasNamesake(2, id(i)), wrong_party);
-  toSeller ! TAKE, i + 2 * id(me);
+  toSeller ! TAKE, asTaker(me, i);
   endAdvice()
 }
 
@@ -216,6 +233,23 @@ inline cancel() {
   :: phase[me] == CONFIRMING && with(SELLER_WAITS)
   :: else -> theirCancel[me] = true
   fi
+}
+
+inline deny() {
+  if
+  :: sells(me) -> toBuyer ! WITHDRAW, me, 0, 0
+  :: else -> toSeller ! RETRACT, sale[me] + 8 * number(me)
+  fi
+}
+
+inline endAsLost() {
+  printf("> ends as lost\n");
+  if
+  :: phase[me] == UNMATCHED && sells(me) -> deny()
+  :: (phase[me] == CONFIRMING || phase[me] == MATCHED) && with(LOST_DENIES) -> deny()
+  :: else
+  fi;
+  phase[me] = LOST; sale[me] = NOBODY
 }
 
 inline booked(l) {
@@ -262,18 +296,60 @@ active [4] proctype Side() {
        n = (with(SELLERS_AMOUNT) -> sale[me] : me);
        takeTicket(me, latestHash[sale[me]], latestSlice[sale[me]], n) }
   :: d_step { open(me) && !myCancel[me] -> cancel() }
-  :: d_step { mustEnd(me) -> printf("> ends cancelled\n"); phase[me] = CANCELLED }
+  :: d_step { mustEnd(me) -> printf("> ends cancelled\n"); phase[me] = CANCELLED;
+       if :: denied[me] -> deny(); sale[me] = (shares[me] -> sale[me] : NOBODY) :: else fi }
+  :: d_step { restored[me] && open(me) && idle(me) -> endAsLost() }
   :: d_step { EXPIRY && open(me) && idle(me) -> printf("> expires\n"); phase[me] = EXPIRED }
   lockSteps(2 * me)
   lockSteps(2 * me + 1)
   od
 }
 
+inline remindSeller(j) {
+  toSeller ! TAKE, asTaker(j, sale[j]);
+  if :: myCancel[j] && phase[j] == MATCHED -> toSeller ! CANCEL, sale[j] :: else fi
+}
+
+inline remindBuyer(i) {
+  toBuyer ! CONFIRM, i, taker[i], 0;
+  if :: myCancel[i] && phase[i] == MATCHED -> toBuyer ! CANCEL, i, 0, 0 :: else fi
+}
+
+/* What is still open is said again. A ledger forgets an instruction only once its locks are over. */
+inline restart(forgets) {
+  printf("> starts a new epoch after the loss\n");
+  hasRestarted = true;
+  do
+  :: nempty(toBuyer) -> toBuyer ? _, _, _, _
+  :: nempty(toSeller) -> toSeller ? _, _
+  :: empty(toBuyer) && empty(toSeller) -> break
+  od;
+  inbox[0] = 0; inbox[1] = 0;
+  for (k : 0 .. 3) {
+    restored[k] = isAt(k, LOSS) && open(k);
+    if :: restored[k] && forgets && idle(k) -> phase[k] = LOST; sale[k] = NOBODY :: else fi;
+    if
+    :: sells(k) && phase[k] == UNMATCHED -> toBuyer ! OFFER, k, hash[k], SHARES
+    :: phase[k] == CONFIRMING -> remindBuyer(k)
+    :: sells(k) && phase[k] == MATCHED && with(REMINDS) -> toBuyer ! OFFER, k, hash[k], SHARES; remindBuyer(k)
+    :: !sells(k) && (phase[k] == TAKING || phase[k] == MATCHED && with(REMINDS)) -> remindSeller(k)
+    :: else
+    fi
+  }
+  skip
+}
+
+#define holdsTicket(j, i) (sale[j] == (i) && (!LOSS || open(j)))
+#define isConfirmed(j, i, which) (holdsTicket(j, i) && number(j) == (which))
+
 inline tellPurchase() {
   if
   :: sale[k] == n && phase[k] == TAKING && note == WITHDRAW ->
        phase[k] = UNMATCHED; sale[k] = NOBODY
-  :: sale[k] == n && phase[k] == TAKING && note == CONFIRM -> phase[k] = MATCHED
+  :: sale[k] == n && phase[k] == TAKING && note == CONFIRM && h == number(k) -> phase[k] = MATCHED
+  :: sale[k] == n && phase[k] == TAKING && note == CONFIRM && h != number(k) -> phase[k] = UNMATCHED; sale[k] = NOBODY
+  :: sale[k] == n && phase[k] == MATCHED && note == WITHDRAW -> denied[k] = with(DENIAL_ENDS) || myCancel[k]
+  :: sale[k] == n && phase[k] == MATCHED && note == OFFER && LOSS -> remindSeller(k)
   :: sale[k] == n && phase[k] == MATCHED && note == CANCEL -> theirCancel[k] = true
   :: else
   fi
@@ -309,12 +385,14 @@ inline tellSellersLedger() {
 
 active proctype Mail() {
   do
+  :: d_step { LOSS && !hasRestarted -> restart(true) }
+  :: d_step { LOSS && !hasRestarted -> restart(false) }
   :: d_step { isFull -> printf("> has room for allegements again\n"); isFull = false }
   :: d_step { mustInvite -> printf("> sends INVITE\n"); owesInvite = false; toSeller ! INVITE, 0 }
   :: d_step { CHEAT != SELLER && nempty(toSeller) ->
        toSeller ? note, n;
        tellSellersLedger();
-       h = n / 2; n = n % 2;
+       t = n / 8; h = n % 8 / 2; n = n % 2;
        q = !id(n) && hasNamesake(0, h);
        printf("> gives sale %d its %e\n", n, note);
        if
@@ -323,12 +401,17 @@ active proctype Mail() {
             if :: with(OFFERS_AGAIN) -> toBuyer ! OFFER, n, hash[n], SHARES :: else fi
        :: note == TAKE && phase[n] == UNMATCHED && !(q && with(SELLER_ASKED)) ->
             require(!q, wrong_party);
-            phase[n] = (with(BUYER_ANSWERS) -> CONFIRMING : MATCHED); toBuyer ! CONFIRM, n, 0, 0
-       :: note == AGREE && phase[n] == CONFIRMING ->
+            phase[n] = (with(BUYER_ANSWERS) -> CONFIRMING : MATCHED); taker[n] = t; toBuyer ! CONFIRM, n, t, 0
+       :: note == TAKE && LOSS && (phase[n] == CONFIRMING || phase[n] == MATCHED) && t == taker[n] -> remindBuyer(n)
+       :: note == TAKE && LOSS && (phase[n] == CONFIRMING || phase[n] == MATCHED) && t != taker[n] ->
+            toBuyer ! WITHDRAW, n, 0, 0
+       :: note == TAKE && LOSS && (over(n) || phase[n] == SILENT) -> toBuyer ! WITHDRAW, n, 0, 0
+       :: note == AGREE && phase[n] == CONFIRMING && t == taker[n] ->
             phase[n] = MATCHED;
             if :: myCancel[n] -> toBuyer ! CANCEL, n, 0, 0 :: else fi
-       :: note == RETRACT && phase[n] == CONFIRMING && myCancel[n] -> theirCancel[n] = true
-       :: note == RETRACT && phase[n] == CONFIRMING -> phase[n] = SILENT
+       :: note == RETRACT && phase[n] == CONFIRMING && t == taker[n] && myCancel[n] -> theirCancel[n] = true
+       :: note == RETRACT && phase[n] == CONFIRMING && t == taker[n] -> phase[n] = SILENT
+       :: note == RETRACT && phase[n] == MATCHED && t == taker[n] -> denied[n] = with(DENIAL_ENDS) || myCancel[n]
        :: note == CANCEL && phase[n] == MATCHED -> theirCancel[n] = true
        :: else
        fi }
@@ -341,14 +424,18 @@ active proctype Mail() {
        fi;
        if
        :: note == RETURN -> owesInvite = true; toSeller ! RETURN, n
-       :: note == OFFER -> inbox[n] = WAITING; latestHash[n] = h; latestSlice[n] = q
+       :: note == OFFER && !(LOSS && (holdsTicket(2, n) || holdsTicket(3, n))) -> inbox[n] = WAITING; latestHash[n] = h; latestSlice[n] = q
        :: note == REISSUE && inbox[n] -> latestHash[n] = h; latestSlice[n] = q
        :: note == WITHDRAW -> inbox[n] = 0
        :: else
        fi;
        for (k : 2 .. 3) { tellPurchase() }
        if
-       :: note == CONFIRM -> toSeller ! (sale[2] == n || sale[3] == n -> AGREE : RETRACT), n
+       :: note == CONFIRM && (isConfirmed(2, n, h) || isConfirmed(3, n, h)) ->
+            toSeller ! AGREE, n + 8 * h;
+            if :: LOSS && myCancel[2 + h] -> toSeller ! CANCEL, n :: else fi
+       :: note == CONFIRM -> toSeller ! RETRACT, n + 8 * h;
+            if :: LOSS && with(DROPS_THE_OFFER) -> inbox[n] = 0 :: else fi
        :: else
        fi }
   od
@@ -397,6 +484,10 @@ active proctype Cheater() {
   od
 }
 
+/* What alone may lead to a denial. */
+#define hasGone(other, k) (phase[other] == LOST || phase[other] == SETTLED || phase[other] == EXPIRED || \
+                           myCancel[k] && myCancel[other] || denied[other])
+
 inline judgeSide() {
   require(trueShares[k] <= SHARES, paid_twice);
   require(!over(k) || (shares[k] == trueShares[k]) == (cash[k] == trueCash[k]), half_done);
@@ -408,11 +499,13 @@ inline judgeSide() {
   :: !sells(k) && !CHEAT && partners[k] -> require(fits(partners[k] - 1, k), wrong_cash)
   :: else
   fi;
+  require(CHEAT || !denied[k] || (sells(k) -> hasGone(2 + taker[k % 2], k) : sale[k] == NOBODY || hasGone(sale[k], k)),
+          cancelled_alone);
   if
   :: n != k && !CHEAT ->
-       require(phase[n] != CANCELLED || phase[k] != MATCHED || myCancel[k], cancelled_alone);
+       require(phase[n] != CANCELLED || phase[k] != MATCHED || myCancel[k] || denied[n], cancelled_alone);
        require(phase[k] != CANCELLED || phase[n] != MATCHED || myCancel[n], cancelled_alone);
-       require(!(partners[n] & ~(1 << k)), false_match)
+       require(!(partners[n] & ~(1 << k)) || LOSS && phase[k] == TAKING, false_match)
   :: else
   fi
 }
@@ -425,6 +518,7 @@ inline judgeAtRest() {
   n = (sale[2] == k -> 2 : (sale[3] == k -> 3 : NOBODY));
   if
   :: n == NOBODY -> require(phase[k] != MATCHED, views_differ)
+  :: n != NOBODY && phase[k] == LOST -> require(over(n), views_differ)
   :: else ->
        require(phase[n] == phase[k] && shares[n] == shares[k] && cash[n] == cash[k], views_differ);
        require(!open(k) || myCancel[n] == theirCancel[k] && theirCancel[n] == myCancel[k], views_differ);

@@ -110,26 +110,6 @@ class RebuildByNameTest extends RebuildFixture {
   }
 
   @Test
-  void aMatchedSaleWaitsForItsOwnLostPurchaseAndNotForATwin() {
-    Command.Instruct sale = order("alpha", "short", 500, 400, 0);
-    Command.Instruct own = order("beta", "own", 500, 400, 0);
-    net.apply("alpha", sale);
-    net.apply("beta", own);
-    net.pass(3_000);
-    rebuildTogether(List.of("beta"));
-    net.pass(10_000);
-    goOn("beta");
-
-    for (Command.Instruct purchase : List.of(order("beta", "twin", 500, 400, 0), own)) {
-      net.restoreTwin("beta");
-      net.apply("beta", purchase);
-      net.pass(10_000);
-      assertThat(net.ledgers.get("beta").lookUp(CLIENT, purchase.reference()).match().isMatched())
-          .isEqualTo(purchase.equals(own));
-    }
-  }
-
-  @Test
   void aSaleThatIsAllegedAgainToItsRebuiltBuyerIsWithdrawnWhenItEnds() {
     net.hold(hop -> hop.from().equals("bank1") && hop.message() instanceof Message.Settled);
     List.of("alpha", "beta").forEach(one -> net.apply(one, order(one, "first", 40, 400, 0)));
@@ -140,7 +120,7 @@ class RebuildByNameTest extends RebuildFixture {
     net.restoreTwin("alpha");
 
     net.release();
-    net.pass(3_000);
+    goOn("beta");
 
     assertThat(net.ledgers.get("beta").allegements(0, 1)).isEmpty();
   }

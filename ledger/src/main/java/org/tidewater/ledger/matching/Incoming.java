@@ -98,7 +98,8 @@ final class Incoming implements Counterparties.Listener {
     if (known != null && known.state() == State.TAKING) {
       matching.release(known);
     } else if (known != null && known.state() == State.ALLEGED) {
-      if (principals.hasUsed(confirm.settling())) {
+      if (principals.hasUsed(confirm.settling())
+ || !matching.unanswered.mayYetOpen(pair, confirm.taker())) {
         listings.remove(known);
       } else {
         listings.reserve(known, confirm.taker());
@@ -271,14 +272,26 @@ final class Incoming implements Counterparties.Listener {
   private void whileMatched(Listing own, Note note) {
     switch (note) {
       case Note.Cancel _ -> counterpartyCancels(own);
-      case Note.Withdraw _ when own.cancels() -> counterpartyCancels(own);
-      case Note.Answer answer
-          when own.cancels() && !answer.agrees() && answer.taker() == own.taker() ->
-          counterpartyCancels(own);
+      case Note.Withdraw _ when !own.isIssuer() -> onDenied(own);
+      case Note.Answer answer when !answer.agrees() && answer.taker() == own.taker() ->
+          onDenied(own);
       case Note.Offer _ when !own.isIssuer() -> outgoing.repeat(own, Owed.TAKE);
       case Note.Take take when own.isIssuer() -> onTakenAgain(own, take);
       case Note.Confirm _ -> outgoing.repeat(own, Owed.AGREE);
       default -> {}
+    }
+  }
+
+  /**
+   * The other side is gone, so this one ends once it has no lock. Only that lock's outcome tells
+   * whether the other had settled. With no time left it expires, as the other may have.
+   */
+  private void onDenied(Listing own) {
+    if (own.cancels() || matching.fit.leavesTime(own.agreed(), context.nowMillis())) {
+      own.noteDenial();
+      own.noteCounterpartysCancel();
+      principals.counterpartyCancels(own.party());
+      principals.cancelled(own.party());
     }
   }
 

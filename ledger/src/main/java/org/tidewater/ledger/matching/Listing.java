@@ -103,6 +103,7 @@ final class Listing extends Row {
   private static final Field ISSUER = LAYOUT.flag();
   private static final Field CANCELS = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
+  private static final Field DENIES = LAYOUT.flag();
   private static final Field ORPHAN = LAYOUT.flag();
   private static final Field ACCEPTANCE = LAYOUT.flag();
   private static final Field SECOND_LOOK = LAYOUT.moment();
@@ -114,6 +115,7 @@ final class Listing extends Row {
   private static final int ACCEPTANCE_BIT = 18;
   private static final int MET_BIT = 19;
   private static final int AGE_BIT = 20;
+  private static final int DENIES_BIT = 21;
 
   static final int WIDTH = LAYOUT.words();
 
@@ -419,6 +421,15 @@ final class Listing extends Row {
     set(COUNTERPARTY_CANCELS, true);
   }
 
+  /** Whether its match ends with no word of both desks, so that its last note is a denial. */
+  boolean denies() {
+    return is(DENIES);
+  }
+
+  void noteDenial() {
+    set(DENIES, true);
+  }
+
   @Nullable Owed firstOwed() {
     return is(OWED) ? NOTES[Long.numberOfTrailingZeros(get(OWED))] : null;
   }
@@ -458,6 +469,7 @@ final class Listing extends Row {
                 | (get(RETURNED) << RETURNED_BIT)
                 | (get(ORPHAN) << ORPHAN_BIT)
                 | (get(ACCEPTANCE) << ACCEPTANCE_BIT)
+                | (get(DENIES) << DENIES_BIT)
                 | (is(MET) ? 1L << MET_BIT : 0)
                 | (age() != number() ? 1L << AGE_BIT : 0))
         .writeVarint(secondLookMillis());
@@ -484,6 +496,7 @@ final class Listing extends Row {
     set(OWED, owed % (1L << RETURNED_BIT));
     set(RETURNED, isSet(owed, RETURNED_BIT));
     set(ORPHAN, isSet(owed, ORPHAN_BIT));
+    set(DENIES, isSet(owed, DENIES_BIT));
     setAcceptance(isSet(owed, ACCEPTANCE_BIT) || (is(PARTY) && is(ANSWERS)));
     setMet(isSet(owed, MET_BIT) ? metMillis : 0);
     setSecondLook(in.readVarint());

@@ -363,6 +363,26 @@ public final class Matching {
     return own.age();
   }
 
+  /**
+   * Drops a listing in any state, so that the other side of any match ends too.
+   *
+   * @param tells false if the pair is about to begin a new epoch, in which the counterparty asks
+   */
+  public void abandon(long party, boolean tells) {
+    Listing own = listings.ofParty(party);
+    endsUnsettled(party);
+    if (tells) {
+      if (isBound(party)) {
+        own.noteDenial();
+      }
+      close(party);
+    } else {
+      crossings.drop(own);
+      outgoing.dropAll(own);
+      listings.remove(own);
+    }
+  }
+
   public void endsUnsettled(long party) {
     crossings.undo(listings.ofParty(party));
   }
@@ -375,10 +395,10 @@ public final class Matching {
     if (hasLapsed(own.deadline())) {
       outgoing.setOffered(own, false);
     }
-    boolean withdraws =
-        (own.wasRecalled() && own.isIssuer())
-            ? !hasLapsed(own.agreed().deadline())
-            : own.state() == State.OPEN && own.isOffered();
+    if (own.denies()) {
+      outgoing.owe(own, own.isIssuer() ? Owed.WITHDRAW : Owed.RETRACT);
+    }
+    boolean withdraws = own.state() == State.OPEN && own.isOffered();
     boolean hasHeir =
         own.state() == State.OPEN
             && own.taker() != 0

@@ -68,6 +68,13 @@ final class Outgoing {
     set(listing, note, false);
   }
 
+  void dropAll(Listing listing) {
+    setOffered(listing, false);
+    for (Owed note = listing.firstOwed(); note != null; note = listing.firstOwed()) {
+      drop(listing, note);
+    }
+  }
+
   private void set(Listing listing, Owed note, boolean owes) {
     listing.setOwes(note, owes);
     owing.file(listing);
