@@ -47,7 +47,9 @@ import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.OldInstructions;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
@@ -121,6 +123,10 @@ public interface LedgerReader {
   long syncMillis();
 
   Recovery recovery();
+
+  Loss loss();
+
+  OldInstructions oldInstructions();
 
   Rebuild rebuild();
 

@@ -19,6 +19,7 @@ import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Hasher;
 
@@ -55,6 +56,7 @@ public final class Context {
   /** False in books of 0.4.0, which traded as usual while {@link Alarm#RESTORED} stood. */
   private boolean hasNotedALoss;
 
+  private Loss loss = Loss.NONE;
   private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
@@ -230,6 +232,10 @@ public final class Context {
   /** Whether work was lost, and no operator has said since that it has all been sent again. */
   public boolean isInQuarantine() {
     return isRaised(Alarm.REBUILT) || (hasNotedALoss && isRaised(Alarm.RESTORED));
+  }
+
+  public Loss loss() {
+    return loss;
   }
 
   public boolean isRaised(Alarm alarm) {
