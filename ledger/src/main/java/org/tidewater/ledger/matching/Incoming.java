@@ -99,7 +99,7 @@ final class Incoming implements Counterparties.Listener {
       matching.release(known);
     } else if (known != null && known.state() == State.ALLEGED) {
       if (principals.hasUsed(confirm.settling())
- || !matching.unanswered.mayYetOpen(pair, confirm.taker())) {
+          || !matching.unanswered.mayYetOpen(pair, confirm.taker())) {
         listings.remove(known);
       } else {
         listings.reserve(known, confirm.taker());
