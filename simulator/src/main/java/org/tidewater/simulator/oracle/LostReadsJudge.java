@@ -40,6 +40,11 @@ public final class LostReadsJudge {
         .put(new Posting(hash, units < 0), units);
   }
 
+  /** Every ledger that knew of it may lose it. */
+  void forget(HashLock hash) {
+    safe.values().forEach(postings -> postings.keySet().removeIf(one -> one.hash().equals(hash)));
+  }
+
   /** Begins a read of so many in a hundred, each at any replica. */
   public void read(int percent) {
     safe.forEach((pocket, postings) -> {

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
@@ -36,13 +35,17 @@ import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
- * Judges a network in which whole ledgers have gone back in time, once clients have sent everything
- * again. Every deal is whole, none that a surviving ledger had booked is undone, and every account
+ * Judges a network in which whole ledgers have gone back in time, once desks have made their
+ * claims. Every deal is whole, none that a surviving ledger had booked is undone, and every account
  * and omnibus holds exactly what the outcomes add up to.
  */
 public final class RebuildJudge {
   /** An instruction as its client has it. */
   public record Paper(LedgerName ledger, Command.Instruct request) {
+    public Reference reference() {
+      return request.reference();
+    }
+
     /** As its ticket shows it. No leg has that of one by name. */
     public @Nullable HashLock hash(LedgerReader books) {
       if (request.secret() != null) {
@@ -62,7 +65,11 @@ public final class RebuildJudge {
   private final Cluster cluster;
   private final Set<HashLock> witnessed = new HashSet<>();
 
-  private final Map<Paper, Status> told = new LinkedHashMap<>();
+  /** Each has settled where that cannot be lost, under this hash. */
+  private final Map<Paper, HashLock> safe = new LinkedHashMap<>();
+
+  /** Each with the reason. */
+  private final Map<Paper, String> neverSettle = new LinkedHashMap<>();
 
   private final LostReadsJudge reads;
 
@@ -83,7 +90,7 @@ public final class RebuildJudge {
         Runnable note =
             () -> {
               witnessed.add(hash);
-              told.put(paper, Status.SETTLED);
+              safe.put(paper, hash);
               if (order.byName() == null || prices.containsKey(hash)) {
                 post(paper, prices.get(hash), (pocket, units) -> reads.expect(pocket, hash, units));
               }
@@ -93,6 +100,17 @@ public final class RebuildJudge {
         } else if (!victims.contains(paper.ledger())) {
           survived.add(note);
         }
+      }
+    }
+  }
+
+  /** Before {@link #beforeLossOf}, for one that goes back to before an earlier loss. */
+  public void forgetWhatWasDecidedAt(LedgerName ledger) {
+    for (Paper paper : List.copyOf(safe.keySet())) {
+      if (deciderOf(paper.ledger(), (Order.Settle) paper.request().order()).equals(ledger)) {
+        HashLock hash = requireNonNull(safe.remove(paper));
+        witnessed.remove(hash);
+        reads.forget(hash);
       }
     }
   }
@@ -113,7 +131,7 @@ public final class RebuildJudge {
     return scope.isInternal() ? route.subList(0, scope.stepsUp() + 1) : route;
   }
 
-  private @Nullable Instruction lookUp(Paper paper) {
+  public @Nullable Instruction lookUp(Paper paper) {
     return cluster
         .books(paper.ledger())
         .lookUpBriefly(paper.request().client(), paper.request().reference());
@@ -123,7 +141,13 @@ public final class RebuildJudge {
     return requireNonNull(lookUp(settled)).withOrder(settled.request().order());
   }
 
-  private boolean isSettled(Paper paper) {
+  /** One that the books do not know has ended too. */
+  public boolean hasEnded(Paper paper) {
+    Instruction found = lookUp(paper);
+    return found == null || found.status().isFinal();
+  }
+
+  public boolean isSettled(Paper paper) {
     Instruction found = lookUp(paper);
     if (found != null && found.status() == Status.IRREGULAR) {
       throw Promise.NEVER_ONE_LEG.broken(paper.ledger() + " has " + found);
@@ -131,23 +155,36 @@ public final class RebuildJudge {
     return found != null && found.status() == Status.SETTLED;
   }
 
-  /** The books would not do, since they may hold an answer that was never given. */
-  public void wasTold(Paper paper, Status status) {
-    told.put(paper, status);
+  public void mustNeverSettle(Paper paper, String because) {
+    neverSettle.put(paper, because);
   }
 
-  private void judgeWhatWasTold() {
-    told.forEach((paper, status) -> {
-      if (isSettled(paper) != (status == Status.SETTLED)) {
-        throw Promise.NEVER_ONE_LEG.broken(
-            "%s was %s before a loss, and is now %s"
-                .formatted(paper.request().reference(), status, lookUp(paper)));
+  /** Its desk has sent it in a new epoch, which makes it a new instruction. */
+  public void isInstructedAnew(Paper paper) {
+    neverSettle.remove(paper);
+  }
+
+  /** The books would not do, since they may hold an answer that was never given. */
+  public void judgeAnswer(Paper paper, Status told) {
+    if (isSettled(paper) != (told == Status.SETTLED)) {
+      throw Promise.NEVER_ONE_LEG.broken(
+          "%s was told %s, and is now %s".formatted(paper.reference(), told, lookUp(paper)));
+    }
+  }
+
+  /** Nothing that a loss has ended acts again, and nothing that was safe is lost. */
+  public void judgeOldWork() {
+    safe.keySet().forEach(paper -> judgeAnswer(paper, Status.SETTLED));
+    neverSettle.forEach((paper, because) -> {
+      if (isSettled(paper)) {
+        throw Promise.AT_MOST_ONCE.broken(
+            "%s %s, and is now %s".formatted(paper.reference(), because, lookUp(paper)));
       }
     });
   }
 
   public void judge(List<Paper> papers) {
-    judgeWhatWasTold();
+    judgeOldWork();
     Map<HashLock, Integer> sides = new TreeMap<>();
 
     witnessed.forEach(hash -> sides.put(hash, 0));
@@ -200,17 +237,10 @@ public final class RebuildJudge {
 
   /**
    * What the outcomes take from accounts beyond what they bring. An instruction may have paid with
-   * what an internal trade brought in, which was lost for good.
+   * what a move or an internal trade brought in, which was lost for good.
    */
-  public void forEachOverdraft(
-      List<Paper> papers,
-      Predicate<Reference> isConfirmedMove,
-      BiConsumer<LedgerName, Split> action) {
+  public void forEachOverdraft(List<Paper> papers, BiConsumer<LedgerName, Split> action) {
     Map<Pocket, Long> balances = balancesAfter(papers);
-    papers.stream()
-        .filter(paper -> isConfirmedMove.test(paper.request().reference()) && !isSettled(paper))
-        .forEach(
-            move -> post(move, null, (pocket, units) -> balances.merge(pocket, units, Long::sum)));
     balances.forEach((pocket, units) -> {
       if (units < 0
           && !cluster.topology().names(LedgerKind.INSTITUTION).contains(pocket.ledger())) {

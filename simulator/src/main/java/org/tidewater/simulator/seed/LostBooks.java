@@ -13,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.tidewater.ledger.LedgerReader;
-import org.tidewater.ledger.view.Alarm;
+import java.util.function.Predicate;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.world.Violation.Promise;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.backup.Backup;
@@ -36,43 +39,55 @@ import org.tidewater.simulator.world.SimulatedMachine;
 public final class LostBooks {
   private static final int BUSY_MILLIS = 1_500;
   private static final int READ_EVERY_MILLIS = 400;
+  private static final int HELD_TRADES = 6;
   private static final int OUTCOMES_MILLIS = 60_000;
 
   /** What a ledger has left. */
   private enum Remains {
     BACKUP,
     OLD_DISKS,
-    LATE_KEEPER
+    LATE_KEEPER,
+    /** Only for the cash root, which even then comes back on its operator's word alone. */
+    WHOLE_KEEPER
   }
 
   private final Dice dice;
+  private final Dice again;
   private final Simulation simulation;
   private final Cluster cluster;
-  private final PaperTrail clients;
+  private final PaperTrail trail;
+  private final RandomDeals deals;
+  private final HeldTrades heldTrades;
+  private final OldRequests oldRequests;
+  private final Claims claims;
   private final NightShift operators;
   private final RebuildJudge judge;
   private final LostReadsJudge reads;
 
-  /** Otherwise alarms are cleared before anything is sent again, which no lost cancel survives. */
-  private final boolean keepsToTheRunbook;
+  /** Those that earlier losses were restored from. */
+  private final Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
 
-  private final Set<LedgerName> rolledBack = new LinkedHashSet<>();
+  /** What each victim of the latest blow has left. */
+  private final Map<LedgerName, Remains> struck = new HashMap<>();
+
   private boolean isOver;
 
   public LostBooks(Dice dice) {
     this.dice = dice;
-    Layout layout = RandomNetworks.drawUnpacked(dice.fork("shape"));
-    // Without bookmarks, old disks run on as they do when the parent has lost those.
-    layout = dice.fork("bookmarks").nextBoolean() ? layout.bookmarked() : layout;
+    again = dice.fork("again");
+    Layout layout = RandomNetworks.drawUnpacked(dice.fork("shape")).bookmarked();
     simulation = new Simulation(dice.nextBoolean() ? layout.kept(false) : layout, dice.nextLong());
     simulation.clients().stopFollowing();
     simulation.oracle().transcript().stop();
     cluster = simulation.cluster();
-    clients = new PaperTrail(simulation, dice.fork("clients"));
-    operators = new NightShift(simulation, clients, dice.fork("operators").percent(30));
-    keepsToTheRunbook = dice.fork("runbook").percent(60);
     reads = new LostReadsJudge(cluster, dice.fork("reads"));
     judge = new RebuildJudge(cluster, reads);
+    trail = new PaperTrail(simulation, dice.fork("papers"));
+    deals = new RandomDeals(simulation, trail, dice.fork("clients"));
+    heldTrades = new HeldTrades(simulation, trail, deals, judge, dice.fork("held trades"));
+    oldRequests = new OldRequests(simulation, trail, dice.fork("old requests"));
+    claims = new Claims(simulation, trail, judge, dice.fork("claims"));
+    operators = new NightShift(simulation, trail, dice.fork("operators").percent(30));
   }
 
   public Simulation simulation() {
@@ -81,52 +96,85 @@ public final class LostBooks {
 
   public void run() {
     simulation.boot();
-    clients.fund();
-    if (keepsToTheRunbook) {
-      clients.drawControls(dice.fork("controls"));
-    }
+    deals.fund();
+    deals.drawControls(dice.fork("controls"));
     keepReading();
-    for (int rounds = dice.percent(25) ? 2 : 1; rounds > 0; rounds--) {
+    oldRequests.sendLateCopies();
+    for (int rounds = dice.percent(25) || again.percent(15) ? 2 : 1; rounds > 0; rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
-        simulation.after(dice.nextInt(BUSY_MILLIS), clients::dealOnce);
+        simulation.after(dice.nextInt(BUSY_MILLIS), deals::dealOnce);
+      }
+      for (int left = HELD_TRADES; left > 0; left--) {
+        simulation.after(again.nextInt(BUSY_MILLIS / 2), heldTrades::agreeOnOne);
       }
       strike(drawVictims());
       operators.finish();
-      excuseUnnoticedRollbacks();
       judge.afterRebuilds();
       reads.read(100);
       simulation.runFor(READ_EVERY_MILLIS);
-      if (!keepsToTheRunbook) {
-        clients.sendBookedMovesAgain();
-        operators.clearAlarms();
-      }
       simulation.oracle().audit();
-      clients.sendAllAgain(keepsToTheRunbook);
-      operators.clearAlarms();
-      clients.chooseAmongRivals();
-      operators.decideMoves();
+      followTheRunbook();
     }
-    isOver = true;
     operators.demandEmptySuspense(entry -> entry.owner() != null);
-    awaitOutcomes();
-    makeGoodLostInternalTrades();
+    makeGoodLostCredits();
+    heldTrades.seeOut();
+    oldRequests.sendAllAgain();
+    oldRequests.stop();
+    isOver = true;
+    awaitOutcomes(_ -> false);
     operators.demandEmptySuspense(_ -> false);
     simulation.heal();
-    clients.forEachAnswer(judge::wasTold);
-    judge.judge(clients.papers());
-    simulation.oracle().judge(List.of());
+    judgeTheEnd();
   }
 
-  /** See journal/bugs/old-directories-unnoticed.md. */
-  private void excuseUnnoticedRollbacks() {
-    for (LedgerName ledger : rolledBack) {
-      LedgerReader books = cluster.books(ledger);
-      Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
-      if (!alarms.contains(Alarm.REBUILT) && !alarms.contains(Alarm.RESTORED)) {
-        clients.forgetAnswersOf(ledger);
+  private void followTheRunbook() {
+    simulation.runUntil("all that was in flight is answered", trail::isAnswered);
+    simulation.runUntil("every group is whole", cluster::isWhole);
+    List<LedgerName> lost = cluster.topology().names().stream().filter(this::hasANewEpoch).toList();
+    oldRequests.sendAllAgain();
+    // Old requests may still be arriving while desks claim.
+    if (again.nextBoolean()) {
+      simulation.runUntil("all is sent again", trail::isAnswered);
+      operators.clearAlarms();
+    }
+    for (LedgerName ledger : lost) {
+      trail.takeNewProfile(ledger, cluster.books(ledger).loss().epoch());
+      heldTrades.lossAt(ledger);
+      claims.claimAt(ledger);
+    }
+    for (int left = again.nextInt(20); left > 0; left--) {
+      simulation.after(again.nextInt(BUSY_MILLIS / 3), deals::dealOnce);
+    }
+    simulation.runFor(BUSY_MILLIS / 3);
+    operators.attendTo(trail::isAnswered);
+    claims.moveAnew();
+    operators.clearAlarms();
+    judge.judgeOldWork();
+    for (int looks = again.nextInt(5); looks > 0; looks--) {
+      var _ = heldTrades.carryOn();
+    }
+  }
+
+  private boolean hasANewEpoch(LedgerName ledger) {
+    boolean isNew = oldRequests.cameBack(ledger, cluster.books(ledger).loss().epoch());
+    Remains remains = struck.get(ledger);
+    if (isNew ? remains == null : remains == Remains.BACKUP) {
+      throw Promise.AT_MOST_ONCE.broken(
+          ledger + (isNew ? " lost nothing, but has a new epoch" : " is restored, in its old epoch"));
+    }
+    return isNew;
+  }
+
+  private void judgeTheEnd() {
+    for (RebuildJudge.Paper paper : trail.papers()) {
+      Status told = trail.told(paper);
+      if (told != null) {
+        judge.judgeAnswer(paper, told);
       }
     }
-    rolledBack.clear();
+    heldTrades.demandEachSettledOnce();
+    judge.judge(trail.papers());
+    simulation.oracle().judge(List.of());
   }
 
   private void keepReading() {
@@ -136,28 +184,41 @@ public final class LostBooks {
     }
   }
 
-  /** Nothing is paid in but what the outcomes and the confirmed moves prove to be overdrawn. */
-  private void makeGoodLostInternalTrades() {
-    operators.decideMoves();
-    judge.forEachOverdraft(List.copyOf(clients.papers()), clients::wasBooked, clients::topUp);
-    awaitOutcomes();
-    operators.decideMoves();
+  /** Nothing is paid in but what the outcomes prove to be overdrawn. */
+  private void makeGoodLostCredits() {
+    awaitOutcomes(heldTrades::isOne);
+    judge.forEachOverdraft(trail.papers(), deals::topUp);
+    awaitOutcomes(heldTrades::isOne);
   }
 
-  private void awaitOutcomes() {
-    simulation.runUntil("all is instructed", clients::isAnswered);
+  private void awaitOutcomes(Predicate<RebuildJudge.Paper> mayStayOpen) {
+    simulation.runUntil("all is instructed", trail::isAnswered);
+    List<RebuildJudge.Paper> open = new ArrayList<>(trail.papers());
+    open.removeIf(mayStayOpen);
     // Whatever is still open then is named by the judge of leftovers.
     var _ =
         cluster.pollUntil(
-            () ->
-                cluster.isWhole()
-                    && cluster.topology().names().stream()
-                        .allMatch(ledger -> cluster.books(ledger).openWeight() == 0),
+            () -> {
+              if (cluster.isWhole()) {
+                open.removeIf(judge::hasEnded);
+              }
+              return cluster.isWhole() && open.isEmpty();
+            },
             OUTCOMES_MILLIS);
   }
 
   /** Any set, but most often a few neighbours. They are in the order of their backups. */
   private Set<LedgerName> drawVictims() {
+    Set<LedgerName> victims = drawFreshVictims();
+    if (!backups.isEmpty() && again.percent(70)) {
+      victims.add(again.pick(List.copyOf(backups.keySet())));
+    } else if (!cluster.keepers().isEmpty() && again.percent(15)) {
+      return Set.of(cluster.topology().root(Tree.CASH));
+    }
+    return victims;
+  }
+
+  private Set<LedgerName> drawFreshVictims() {
     if (dice.percent(25)) {
       List<LedgerName> all = dice.shuffled(cluster.topology().names());
       return new LinkedHashSet<>(all.subList(0, dice.between(1, all.size())));
@@ -177,6 +238,7 @@ public final class LostBooks {
 
   private void strike(Set<LedgerName> victims) {
     Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
+    struck.clear();
     for (LedgerName victim : victims) {
       simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
       blows.put(victim, prepare(victim, drawRemains(victim, victims)));
@@ -188,8 +250,10 @@ public final class LostBooks {
       var _ = cutALinkOf(victims);
       simulation.runFor(dice.anyScale(5, 200));
     }
-    judge.beforeLossOf(victims, clients.papers());
+    judge.beforeLossOf(victims, trail.papers());
+    claims.beforeLossOf(victims);
     blows.forEach((victim, blow) -> {
+      oldRequests.struck(victim);
       simulation.after(dice.anyScale(1, 3_000), blow.get()::heal);
       simulation.oracle().forgetWhatNeverLeft(victim);
     });
@@ -222,17 +286,20 @@ public final class LostBooks {
   /** Fixes what the ledger will have left, and returns the blow. */
   private Supplier<Fault> prepare(LedgerName ledger, Remains remains) {
     KeeperFaults faults = simulation.faults().ofKeepers();
-
+    struck.put(ledger, remains);
     simulation.world().trace().note(() -> ledger + " will have only its " + remains);
     return switch (remains) {
       case BACKUP -> {
-        byte[] backup = backUp(ledger);
+        if (backups.containsKey(ledger) && again.percent(70)) {
+          simulation.faults().count(FaultKind.SAME_BACKUP_AGAIN);
+          judge.forgetWhatWasDecidedAt(ledger);
+        } else {
+          backups.put(ledger, backUp(ledger));
+        }
+        byte[] backup = requireNonNull(backups.get(ledger));
         yield () -> faults.restore(ledger, backup);
       }
       case OLD_DISKS -> {
-        if (!cluster.layout().alwaysBookmarks()) {
-          rolledBack.add(ledger);
-        }
         Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
         cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
         yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));
@@ -244,6 +311,10 @@ public final class LostBooks {
           return faults.wipe(ledger);
         };
       }
+      case WHOLE_KEEPER -> {
+        simulation.faults().count(FaultKind.CASH_ROOT_RECOVERY);
+        yield () -> faults.wipe(ledger);
+      }
     };
   }
 
@@ -251,7 +322,14 @@ public final class LostBooks {
    * With no keeper, only a parent that has lost nothing can tell a ledger that its disks are old.
    */
   private Remains drawRemains(LedgerName ledger, Set<LedgerName> victims) {
-    if (dice.nextBoolean()) {
+    boolean isRestored = dice.nextBoolean();
+    if (backups.containsKey(ledger)) {
+      return Remains.BACKUP;
+    } else if (!cluster.keepers().isEmpty()
+        && victims.equals(Set.of(cluster.topology().root(Tree.CASH)))
+        && again.percent(70)) {
+      return Remains.WHOLE_KEEPER;
+    } else if (isRestored) {
       return Remains.BACKUP;
     } else if (!cluster.keepers().isEmpty()) {
       return Remains.LATE_KEEPER;

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -24,7 +23,6 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.ladder.Ladder;
@@ -86,8 +84,7 @@ final class NightShift {
             leader.name() + " is drained, though nothing was ever forbidden there");
       }
       leader.submit(
-          List.of(new Command.Restrict(null, false, books.closures().of(null).revision())),
-          _ -> {});
+          List.of(new Command.Restrict(null, false, books.closures().of(null).revision())), _ -> {});
     }
     if (recovery.stage() == Recovery.Stage.BEHIND
         && books.health(books.nowMillis()).alarms().containsKey(Alarm.OMNIBUS_MISMATCH)) {
@@ -144,7 +141,17 @@ final class NightShift {
     }
   }
 
-  /** It lifts every quarantine and suspension. */
+  /** While desks claim. */
+  void attendTo(BooleanSupplier isDone) {
+    for (int waited = 0; !isDone.getAsBoolean(); waited += POLL_MILLIS) {
+      if (waited > LIMIT_MILLIS) {
+        throw Promise.PROGRESS.broken("some claims never get a final answer");
+      }
+      workFor(POLL_MILLIS);
+    }
+  }
+
+  /** It also lifts every suspension. */
   void clearAlarms() {
     simulation.runUntil("every group is whole", cluster::isWhole);
     cluster.topology().names().forEach(this::reopen);
@@ -193,7 +200,7 @@ final class NightShift {
         .forEach(held -> words.merge(held.hash(), held.saidSettled(), Boolean::logicalOr));
     words.forEach((hash, settled) -> {
       simulation.faults().count(FaultKind.HELD_ATTEMPT);
-      clients.call(ledger, new Clearing.Decide(hash, settled), _ -> {});
+      clients.operate(ledger, new Clearing.Decide(hash, settled));
     });
   }
 
@@ -223,39 +230,17 @@ final class NightShift {
               route.get(up) + " could not place " + hash + ", though its child lost nothing");
         }
         simulation.faults().count(FaultKind.LEG_HANDED_DOWN);
-        clients.call(
+        clients.operate(
             route.get(up),
             new Clearing.Allocate(
-                hash, leg.asset(), direction, AccountPath.omnibusOf(route.get(up - 1))),
-            _ -> {});
+                hash, leg.asset(), direction, AccountPath.omnibusOf(route.get(up - 1))));
         return true;
       }
     }
     return false;
   }
 
-  /** Asks the desks what each waiting move was first told. */
-  void decideMoves() {
-    Map<LedgerName, List<Order.Move>> before;
-    Map<LedgerName, List<Order.Move>> waiting = Map.of();
-    do {
-      before = waiting;
-      waiting = new TreeMap<>();
-      simulation.runUntil("every group is whole", cluster::isWhole);
-      for (LedgerName ledger : cluster.topology().names()) {
-        LedgerReader books = cluster.books(ledger);
-        for (Proposal one : books.proposals().waiting("", books.nowMillis()).toList()) {
-          Command.Instruct move = (Command.Instruct) one.request();
-          waiting.computeIfAbsent(ledger, _ -> new ArrayList<>()).add((Order.Move) move.order());
-          clients.call(
-              ledger, new Approving.Decide(one.id(), clients.wasBooked(move.reference())), _ -> {});
-        }
-      }
-      simulation.runUntil("every move is decided", clients::isAnswered);
-    } while (!waiting.equals(before));
-  }
-
-  /** Once clients have sent everything again, only what is {@code excused} may be left. */
+  /** Once desks have made their claims, only what is {@code excused} may be left. */
   void demandEmptySuspense(Predicate<SuspenseEntry> excused) {
     Supplier<List<String>> left =
         () ->
@@ -282,10 +267,10 @@ final class NightShift {
     if (!EXPECTED.containsAll(alarms)) {
       throw Promise.CONSERVATION.broken("after a disaster, " + ledger + " raised " + alarms);
     }
-    clients.call(ledger, new Command.ClearAlarms(books.alarmRevision()), _ -> {});
+    clients.operate(ledger, new Command.ClearAlarms(books.alarmRevision()));
     for (Link link : books.links().all()) {
       if (books.closures().isSuspended(link.neighbour())) {
-        clients.call(ledger, new Command.Restrict(link.neighbour(), false, Revision.ANY), _ -> {});
+        clients.operate(ledger, new Command.Restrict(link.neighbour(), false, Revision.ANY));
       }
     }
   }

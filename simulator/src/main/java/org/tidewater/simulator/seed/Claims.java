@@ -1,0 +1,150 @@
+package org.tidewater.simulator.seed;
+
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.oracle.RebuildJudge.Paper;
+import org.tidewater.simulator.world.Violation.Promise;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.world.Dice;
+
+/**
+ * What desks do after a loss. They claim what they were told had settled, then what has no outcome,
+ * and instruct their lost moves anew.
+ */
+final class Claims {
+  /** Of the outcomes that the lost books had, the share that their desks had yet to hear. */
+  private static final int UNHEARD_PERCENT = 30;
+
+  private final Simulation simulation;
+  private final PaperTrail trail;
+  private final RebuildJudge judge;
+  private final Dice dice;
+
+  /** The outcomes in the books of each ledger that was struck. */
+  private final Map<Paper, Status> outcomesAtTheBlow = new HashMap<>();
+
+  private final Set<Paper> idleAtTheBlow = new HashSet<>();
+  private final List<Paper> lostMoves = new ArrayList<>();
+
+  Claims(Simulation simulation, PaperTrail trail, RebuildJudge judge, Dice dice) {
+    this.simulation = simulation;
+    this.trail = trail;
+    this.judge = judge;
+    this.dice = dice;
+  }
+
+  void beforeLossOf(Set<LedgerName> victims) {
+    outcomesAtTheBlow.clear();
+    idleAtTheBlow.clear();
+    for (Paper paper : trail.papers()) {
+      if (victims.contains(paper.ledger())) {
+        Instruction now = judge.lookUp(paper);
+        if (now != null && now.status().isFinal()) {
+          outcomesAtTheBlow.put(paper, now.status());
+        }
+        if (now == null || hasNeverLocked(now)) {
+          idleAtTheBlow.add(paper);
+        }
+      }
+    }
+  }
+
+  private static boolean hasNeverLocked(Instruction now) {
+    return now.status() != Status.SETTLED
+        && now.timeline() != null
+        && now.timeline().attempts() == 0;
+  }
+
+  /** Only now is it known that the books which a blow struck are gone for good. */
+  void claimAt(LedgerName ledger) {
+    List<Paper> own =
+        dice.shuffled(trail.papers().stream().filter(one -> one.ledger().equals(ledger)).toList());
+    for (Paper paper : own) {
+      Status outcome = outcomesAtTheBlow.get(paper);
+      if (idleAtTheBlow.contains(paper)) {
+        judge.mustNeverSettle(paper, "had never locked when its books were lost");
+      }
+      if (outcome != null && trail.told(paper) == null && !dice.percent(UNHEARD_PERCENT)) {
+        trail.tell(paper, outcome);
+      }
+    }
+    List<Paper> settled = own.stream().filter(one -> trail.told(one) == Status.SETTLED).toList();
+    List<Paper> open = own.stream().filter(one -> trail.told(one) == null).toList();
+    claim(settled, () -> claim(open, () -> {}));
+  }
+
+  private void claim(List<Paper> papers, Runnable then) {
+    int[] left = {papers.size()};
+    if (papers.isEmpty()) {
+      then.run();
+    }
+    for (Paper paper : papers) {
+      claim(
+          paper,
+          () -> {
+            if (--left[0] == 0) {
+              then.run();
+            }
+          });
+    }
+  }
+
+  private void claim(Paper paper, Runnable then) {
+    trail.write(
+        paper.ledger(),
+        new Command.Claim(paper.request()),
+        result -> {
+          Status outcome = outcomeIn(paper, result);
+          if (outcome == null) {
+            trail.later(() -> claim(paper, then));
+            return;
+          }
+          if (outcome == Status.LOST
+              && trail.told(paper) == Status.SETTLED
+              && paper.request().order() instanceof Order.Move) {
+            lostMoves.add(paper);
+          }
+          trail.tell(paper, outcome);
+          then.run();
+        });
+  }
+
+  /** Null if the desk is to ask again. */
+  private @Nullable Status outcomeIn(Paper paper, Result result) {
+    if (result instanceof Result.Accepted(Instruction now, boolean isNew)) {
+      if (isNew) {
+        simulation.faults().count(FaultKind.CLAIM);
+      }
+      return now.status().isFinal() ? now.status() : null;
+    }
+    return switch (((Result.Refused) result).reason()) {
+      case NOTHING_TO_CLAIM, ALREADY_CLAIMED -> Status.LOST;
+      case HALF_FOUND -> null;
+      default -> throw Promise.PROGRESS.broken("the claim of " + paper + " got " + result);
+    };
+  }
+
+  /** In their first order. Each is a new move, which may be refused. */
+  void moveAnew() {
+    List<Paper> moves = trail.papers().stream().filter(lostMoves::contains).toList();
+    lostMoves.clear();
+    for (Paper move : moves) {
+      trail.instruct(move.ledger(), move.request().order(), _ -> {});
+      simulation.runUntil("the move is made anew", trail::isAnswered);
+    }
+  }
+}
