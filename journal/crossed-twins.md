@@ -22,7 +22,7 @@ Only the taker's ledger chooses, and it has seen both earlier matches. So there 
 
 ## What we got wrong
 
-Testers found two faults in the first version. [A cancelled match still counted](bugs/cancelled-cross-matches-different-ids.md), and [a rebuilt buyer lost such a trade](bugs/crossed-trade-is-lost-in-rebuild.md).
+Testers found two faults in the first version. [A cancelled match still counted](bugs/cancelled-cross-matches-different-ids.md), and [a rebuilt buyer lost such a trade](bugs/crossed-trade-is-lost-in-rebuild.md). In 0.5.0, [one crossing let a whole batch of fills match](bugs/one-crossing-matches-many-ids.md).
 
 ## Cost and limits
 

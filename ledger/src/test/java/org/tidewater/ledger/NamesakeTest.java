@@ -239,4 +239,55 @@ class NamesakeTest extends NamedDesks {
     net.pass(15_000);
     assertThat(isMatched(sale)).isNotEqualTo(oneIsCancelled);
   }
+
+  @Test
+  void onePairOfCrossedTwinsLetsOnlyOnePairOfFillsMatch() {
+    List<Handle> sales = crossAndAllegeFillsOfA();
+
+    net.hold(hop -> hop.from().equals("beta"));
+    IntStream.range(0, sales.size()).forEach(_ -> fill(purchase(), "B"));
+    talkLater();
+    net.release();
+    net.pass(12_000);
+
+    assertThat(sales).filteredOn(NamedDesks::isMatched).hasSize(1);
+  }
+
+  @Test
+  void anotherFillHasTheCrossingIfTheFirstIsCancelledBeforeItsAnswer() {
+    List<Handle> sales = crossAndAllegeFillsOfA();
+
+    net.hold(hop -> hop.from().equals("beta"));
+    Handle first = fill(purchase(), "B");
+    talkLater();
+    Handle second = fill(purchase(), "B");
+    net.pass(8_000);
+    first.cancel();
+    net.release();
+    net.pass(8_000);
+
+    assertAll(Status.CANCELLED, first);
+    assertAll(Status.SETTLED, second);
+    assertThat(sales).filteredOn(NamedDesks::isMatched).hasSize(1);
+  }
+
+  /** Purchase A and sale B each settle with an instruction that has no id. */
+  private List<Handle> crossAndAllegeFillsOfA() {
+    Handle purchase = purchase().id("A").send();
+    sale().send();
+    net.pass(12_000);
+    Handle sale = sale().id("B").send();
+    purchase().send();
+    net.pass(12_000);
+    assertAll(Status.SETTLED, purchase, sale);
+    List<Handle> fills = IntStream.range(0, 5).mapToObj(_ -> fill(sale(), "A")).toList();
+    talkLater();
+    return fills;
+  }
+
+  private Handle fill(Draft side, String id) {
+    side.until = net.in(50_000);
+    side.fromMillis = net.nowMillis + 3_000; // So that it does not guess first.
+    return side.id(id).send();
+  }
 }

@@ -62,7 +62,9 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
 
   private boolean areFree(Listing taker, Listing ticket) {
     return !taker.isStrangerTo(ticket)
-        || !(hasKin(listings.alleged(), taker) || hasKinHere(ticket));
+        || !(hasKin(listings.alleged(), taker)
+            || hasKinHere(ticket)
+            || crossings.mustWait(taker, ticket));
   }
 
   /** Whether an unmatched instruction here has a better right to an allegement than a stranger. */

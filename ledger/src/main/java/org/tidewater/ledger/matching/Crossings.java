@@ -54,6 +54,12 @@ final class Crossings {
   /** By the side that is yet to come, the oldest first. */
   private final SequencedMap<Key, Crossing> made = new LinkedHashMap<>();
 
+  /**
+   * How many TAKEs that await their answers would each use up a crossing. The other fills of an id
+   * must wait for those, or one crossing would let them all match.
+   */
+  private final Map<Key, Integer> atStake = new LinkedHashMap<>();
+
   Crossings(Context context, Listings listings, Fit fit) {
     this.context = context;
     this.listings = listings;
@@ -64,11 +70,34 @@ final class Crossings {
   void asks(Listing taker, Listing ticket) {
     if (taker.isStrangerTo(ticket)) {
       asked.put(taker.number(), new Crossing(ticket.pair(), ticket.terms()));
+      stake(taker, 1);
     }
   }
 
+  /** Call it before the taker's state changes. */
   void drop(Listing taker) {
+    if (taker.state() == Listing.State.TAKING) {
+      stake(taker, -1);
+    }
     asked.remove(taker.number());
+  }
+
+  private void stake(Listing taker, int takes) {
+    Crossing ticket = asked.get(taker.number());
+    if (ticket != null) {
+      for (MatchTerms terms : List.of(taker.terms(), ticket.terms)) {
+        atStake.merge(
+            keyOf(taker.pair(), terms), takes, (old, more) -> old + more == 0 ? null : old + more);
+      }
+    }
+  }
+
+  /** Whether these have two ids, and the answer to a TAKE will show if both are still orphans. */
+  boolean mustWait(Listing taker, Listing ticket) {
+    return taker.hasCommonId()
+        && ticket.hasCommonId()
+        && Stream.of(taker, ticket)
+            .anyMatch(one -> atStake.containsKey(keyOf(one.pair(), one.terms())));
   }
 
   /** Returns the listings that have become orphans. */
@@ -77,6 +106,7 @@ final class Crossings {
     if (ticket == null) {
       return List.of();
     }
+    stake(taker, -1);
     Crossing own = new Crossing(taker.pair(), taker.terms());
     note(own);
     note(ticket);
@@ -155,5 +185,6 @@ final class Crossings {
     for (int left = in.readCount(); left > 0; left--) {
       asked.put(in.readVarint(), Crossing.read(in));
     }
+    listings.inState(Listing.State.TAKING).forEach(taker -> stake(taker, 1));
   }
 }

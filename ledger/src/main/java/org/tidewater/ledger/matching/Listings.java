@@ -329,6 +329,11 @@ final class Listings {
         .map(entry -> at(entry.getValue()));
   }
 
+  /** It visits every listing. */
+  Stream<Listing> inState(State state) {
+    return rows.slots().mapToObj(this::at).filter(one -> one.state() == state);
+  }
+
   int countOfAllegements() {
     return allegedByNumber.size();
   }
