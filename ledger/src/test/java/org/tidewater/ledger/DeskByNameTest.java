@@ -51,11 +51,13 @@ class DeskByNameTest extends NamedDesks {
   }
 
   @Test
-  void itsOwnNearMissHasNoIdThatCountsTheOthers() {
+  void itSeesNoDifferencesThoughOnlyTheAmountIsWrong() {
     net.apply("alpha", signed(sale().id("X").cents(20_000)));
     net.pass(8_000);
 
-    assertThat(nearMiss(desk.client(), REFERENCE, desk.subtree()).allegement().id()).isZero();
+    assertThat(nearMiss(desk.client(), REFERENCE, Subtree.WHOLE).differences())
+        .containsExactly(Field.AMOUNT);
+    assertThat(nearMiss(desk.client(), REFERENCE, desk.subtree())).isNull();
   }
 
   @Test
@@ -68,7 +70,6 @@ class DeskByNameTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "desk-reaches-anothers-allegement", withExceptions = AssertionError.class)
   void norDoesTheIdWithTheSideAndTheIsin() {
     net.apply("alpha", signed(sale().id("X").shares(1).cents(1)));
     net.pass(8_000);

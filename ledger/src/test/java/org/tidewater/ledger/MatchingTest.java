@@ -487,9 +487,9 @@ class MatchingTest extends NamedDesks {
     assertThat(sale.now().match().nearest().allegement().terms())
         .isEqualTo(MatchTerms.of(wrong.order()));
     assertThat(unmatched(Subtree.WHOLE)).containsExactly(sale.now());
-    assertThat(unmatched(new Subtree(MAIN)).getFirst().match().nearest() == null)
+    assertThat(unmatched(new Subtree(MAIN)).getFirst().match().nearest())
         .as("hidden from a desk")
-        .isEqualTo(field == Field.COMMON_ID);
+        .isNull();
   }
 
   @ParameterizedTest

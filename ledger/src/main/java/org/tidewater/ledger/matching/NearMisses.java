@@ -19,9 +19,6 @@ public final class NearMisses {
   /** A wrong quantity or currency usually brings a wrong amount. */
   private static final int MOST_DIFFERENCES = 2;
 
-  /** Ids count every desk's instructions. */
-  private static final long HIDDEN_ID = 0;
-
   private final Fit fit;
   private final Supplier<TermsIndex> source;
   private final IntFunction<PartyName> names;
@@ -34,24 +31,23 @@ public final class NearMisses {
   }
 
   /**
-   * A desk is shown only what has its own common id, or it could probe for other desks' trades. Ids
-   * are easily guessed, so it must also have the side and the ISIN, or all else.
+   * Only for a viewer of the whole ledger. An allegement names no desk, so a desk could probe for
+   * the terms of another's trade.
    */
   public Match.@Nullable NearMiss nearest(int pair, MatchTerms own, Subtree viewer) {
+    if (!viewer.isWhole()) {
+      return null;
+    }
     alleged = alleged != null ? alleged : source.get();
     List<Listing> candidates = alleged.namesakes(pair, own);
-    if (candidates.isEmpty() && viewer.isWhole()) {
+    if (candidates.isEmpty()) {
       candidates = alleged.neighbours(pair, own, TermsIndex.NEIGHBOURS, sieveFor(own));
       candidates.removeIf(one -> !isNear(own, one.terms(), fit.differences(own, one.terms())));
     }
     return candidates.stream()
         .sorted(TermsIndex.closestTo(own))
-        .map(one ->
-            new Match.NearMiss(
-                allegementOf(one, viewer.isWhole() ? one.number() : HIDDEN_ID, true),
-                fit.differences(own, one.terms())))
+        .map(one -> new Match.NearMiss(allegementOf(one, true), fit.differences(own, one.terms())))
         .filter(miss -> !miss.differences().isEmpty())
-        .filter(miss -> viewer.isWhole() || !Fit.isAnotherTrade(miss.differences()))
         .min(Comparator.comparingInt(miss -> miss.differences().size()))
         .orElse(null);
   }
@@ -118,11 +114,11 @@ public final class NearMisses {
   }
 
   Allegement allegementOf(Listing listing, boolean resemblesOwn) {
-    return allegementOf(listing, listing.number(), resemblesOwn);
-  }
-
-  private Allegement allegementOf(Listing listing, long id, boolean resemblesOwn) {
     return new Allegement(
-        id, names.apply(listing.pair()), listing.terms(), listing.listedMillis(), resemblesOwn);
+        listing.number(),
+        names.apply(listing.pair()),
+        listing.terms(),
+        listing.listedMillis(),
+        resemblesOwn);
   }
 }
