@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ApprovalRule;
@@ -23,6 +22,7 @@ import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -379,18 +379,23 @@ class MatchedControlsTest extends NamedDesks {
 
   @Test
   void aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo() {
-    assertBothEndAsMatchedIfTheLastAnswerIsLateBy(1_000);
+    assertThat(saleWhoseLastAnswerIsLateBy(1_000).isMatched()).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "expired-trade-matched-on-one-side",
-      withExceptions = AssertionError.class)
-  void soDoesOneWhoseLastAnswerComesAfterItsDeadline() {
-    assertBothEndAsMatchedIfTheLastAnswerIsLateBy(10_000);
+  void oneWhoseLastAnswerComesAfterItsDeadlineEndsAsUnconfirmed() {
+    assertThat(saleWhoseLastAnswerIsLateBy(10_000).isUnconfirmed()).isTrue();
   }
 
-  private void assertBothEndAsMatchedIfTheLastAnswerIsLateBy(long millis) {
+  @Test
+  void oneThatNobodyTookEndsAsPlainlyUnmatched() {
+    Handle sale = sale().send();
+    net.pass(60_000);
+    assertAll(Status.EXPIRED, sale);
+    assertThat(sale.now().match()).matches(match -> !match.isMatched() && !match.isUnconfirmed());
+  }
+
+  private Match saleWhoseLastAnswerIsLateBy(long millis) {
     Handle sale = sale().held().send();
     talk();
     Handle purchase = purchase().send();
@@ -398,6 +403,8 @@ class MatchedControlsTest extends NamedDesks {
     net.pass(sale.now().timeline().expiryMillis() + millis - net.nowMillis);
     net.release();
     assertAll(Status.EXPIRED, sale, purchase);
-    assertThat(List.of(sale, purchase)).allMatch(NamedDesks::isMatched);
+    assertThat(isMatched(purchase)).isTrue();
+    net.restoreTwin("alpha");
+    return sale.now().match();
   }
 }

@@ -106,6 +106,8 @@ public final class Sese024 {
       out.put("MtchgSts/Mtchd", "");
     } else if (state.matching() == Matching.UNMATCHED) {
       unmatched(out, state.nearMiss());
+    } else if (state.matching() == Matching.UNCONFIRMED) {
+      out.proprietary("MtchgSts/Prtry/PrtrySts", "UNCF");
     } else {
       out.proprietary("MtchgSts/Prtry/PrtrySts", instruction.ticket() == null ? "UNKN" : "TCKT");
     }

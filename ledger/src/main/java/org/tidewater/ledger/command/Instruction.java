@@ -84,7 +84,10 @@ public record Instruction(
   public Instruction withNearest(Match.@Nullable NearMiss found) {
     Match own = requireNonNull(match);
     return with(
-        order, standing, new Match(own.agreed(), own.counterpartyCancels(), own.original(), found));
+        order,
+        standing,
+        new Match(
+            own.agreed(), own.isUnconfirmed(), own.counterpartyCancels(), own.original(), found));
   }
 
   /** What it pays. Once a purchase is matched, that is its seller's amount. */

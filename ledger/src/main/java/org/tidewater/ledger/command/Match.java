@@ -12,12 +12,15 @@ import org.tidewater.protocol.wire.ByteWriter;
  * How far an instruction by name has come with its counterparty.
  *
  * @param agreed null while it is unmatched
+ * @param isUnconfirmed it is not matched here, but has agreed to a taker whose last answer has not
+ *     come. That taker may be matched.
  * @param original once it is amended, a checksum of its first order, by which a repeat of that is
  *     known
  * @param nearest only in a read of the whole order of one that is open and unmatched
  */
 public record Match(
     @Nullable Agreed agreed,
+    boolean isUnconfirmed,
     boolean counterpartyCancels,
     int original,
     @Nullable NearMiss nearest) {
@@ -49,19 +52,32 @@ public record Match(
   /** The allegement that is most like an instruction, and the terms that keep the two apart. */
   public record NearMiss(Allegement allegement, List<Field> differences) {}
 
+  /** Outcomes store one by its place here. */
+  private enum Stage {
+    UNMATCHED,
+    MATCHED,
+    UNCONFIRMED
+  }
+
   public boolean isMatched() {
     return agreed != null;
   }
 
   /** Leaves out {@link #nearest}. */
   public void write(long deadlineMillis, ByteWriter out) {
-    out.writeNullable(agreed, (terms, to) -> terms.write(deadlineMillis, to));
+    if (agreed != null) {
+      agreed.write(deadlineMillis, out.writeEnum(Stage.MATCHED));
+    } else {
+      out.writeEnum(isUnconfirmed ? Stage.UNCONFIRMED : Stage.UNMATCHED);
+    }
     out.writeBoolean(counterpartyCancels).writeVarint(Integer.toUnsignedLong(original));
   }
 
   public static Match read(long deadlineMillis, ByteReader in) {
+    Stage stage = in.readEnum(Stage.values());
     return new Match(
-        in.readNullable(from -> Agreed.read(deadlineMillis, from)),
+        stage == Stage.MATCHED ? Agreed.read(deadlineMillis, in) : null,
+        stage == Stage.UNCONFIRMED,
         in.readBoolean(),
         (int) in.readVarint(),
         null);

@@ -34,7 +34,9 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     /** A rebuild has shown that it settled. */
     FOUND,
     /** It has confirmed a taker and may settle, but that taker may have ended first. */
-    PAIRED
+    PAIRED,
+    /** Its taker's time is up, and it still awaits that taker's last answer. */
+    UNANSWERED
   }
 
   private static final Pairing[] PAIRINGS = Pairing.values();
@@ -88,7 +90,9 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
 
   /** Whether it has no hash to try. */
   boolean awaitsMatch() {
-    return is(PAIRING, Pairing.WAITING) || is(PAIRING, Pairing.LISTED);
+    return is(PAIRING, Pairing.WAITING)
+        || is(PAIRING, Pairing.LISTED)
+        || is(PAIRING, Pairing.UNANSWERED);
   }
 
   boolean hasListing() {
@@ -208,9 +212,16 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   abstract boolean isMatched();
 
   @Nullable Match match() {
-    return isByName()
-        ? new Match(isMatched() ? agreed() : null, is(COUNTERPARTY_CANCELS), original(), null)
-        : null;
+    if (!isByName()) {
+      return null;
+    }
+    boolean hasConfirmed = is(PAIRING, Pairing.PAIRED) || is(PAIRING, Pairing.UNANSWERED);
+    return new Match(
+        isMatched() ? agreed() : null,
+        hasConfirmed && !isMatched(),
+        is(COUNTERPARTY_CANCELS),
+        original(),
+        null);
   }
 
   void writeNaming(ByteWriter out) {

@@ -287,7 +287,7 @@ public final class Naming implements Principals {
    */
   void awaitAnswer(PartyRow row) {
     dropAgreedTerms(row);
-    row.become(Pairing.LISTED);
+    row.become(Pairing.UNANSWERED);
   }
 
   private void dropAgreedTerms(PartyRow row) {

@@ -260,10 +260,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
 
   /** Its counterparty may be matched already, so it gives the last answer time to say so. */
   private long expiryMillis() {
-    boolean awaitsAnswer =
-        !row.isFinished()
-            && row.pairing() == NamedRow.Pairing.LISTED
-            && parties.naming().matching().isBound(row.number());
+    boolean awaitsAnswer = row.pairing() == NamedRow.Pairing.UNANSWERED;
     return context.headroom().expiryMillis(row.scope(), row.deadline())
         + (awaitsAnswer ? Patience.millis(context.ladder()) : 0);
   }

@@ -44,7 +44,7 @@ public final class InstructionViews {
         accepted.created(),
         issuedTicket(instruction),
         event(instruction),
-        MatchViews.matching(instruction.match()));
+        MatchViews.matching(instruction.match(), instruction.status()));
   }
 
   public static Outcome outcome(Instruction finished) {
@@ -57,7 +57,7 @@ public final class InstructionViews {
         finished.reference().value(),
         status(finished.status()),
         Instant.ofEpochMilli(finished.finishedMillis()),
-        MatchViews.matching(finished.match()));
+        MatchViews.matching(finished.match(), finished.status()));
   }
 
   /** For an instruction that is open, or for a viewer who may read this client's events. */
@@ -100,7 +100,7 @@ public final class InstructionViews {
             ? supply(reference, account, leg)
             : null,
         consistency,
-        MatchViews.matching(instruction.match()),
+        MatchViews.matching(instruction.match(), instruction.status()),
         MatchViews.matchedAmount(instruction),
         instruction.match() == null ? null : instruction.match().counterpartyCancels(),
         MatchViews.nearMiss(instruction),

@@ -17,6 +17,7 @@ import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.SettlementDate;
@@ -62,8 +63,14 @@ public final class MatchViews {
         theirs.resemblesOwn());
   }
 
-  static @Nullable Matching matching(@Nullable Match match) {
-    return match == null ? null : match.isMatched() ? Matching.MATCHED : Matching.UNMATCHED;
+  /** While it is open, one that awaits the last answer is only not yet matched. */
+  static @Nullable Matching matching(@Nullable Match match, Status status) {
+    if (match == null) {
+      return null;
+    } else if (match.isMatched()) {
+      return Matching.MATCHED;
+    }
+    return match.isUnconfirmed() && status.isFinal() ? Matching.UNCONFIRMED : Matching.UNMATCHED;
   }
 
   static @Nullable String matchedAmount(Instruction instruction) {

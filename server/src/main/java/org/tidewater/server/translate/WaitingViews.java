@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
-import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Shortfall;
@@ -127,11 +127,20 @@ final class WaitingViews {
           order.byName() == null && mayAwaitTheirDate(instruction, order, nowMillis)
               ? "the other side, whose settlement date is "
                   + SettlementDay.format(MatchViews.settlesFrom(instruction))
-              : MatchViews.matching(instruction.match()) == Matching.UNMATCHED
-                  ? "a matching instruction from " + order.names().counterparty()
-                  : "the other side";
+              : awaitedOfCounterparty(instruction.match(), order);
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
+  }
+
+  private static String awaitedOfCounterparty(@Nullable Match match, Order.Settle order) {
+    if (match == null || match.isMatched()) {
+      return "the other side";
+    }
+    return match.isUnconfirmed()
+        ? "the last answer from "
+            + order.names().counterparty()
+            + ", which may already show it as matched"
+        : "a matching instruction from " + order.names().counterparty();
   }
 
   private static boolean mayAwaitTheirDate(

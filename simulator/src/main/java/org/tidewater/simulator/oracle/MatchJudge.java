@@ -110,6 +110,7 @@ final class MatchJudge {
       }
       if (trust.protects(named) && !trust.areEstranged(view.ledger(), named)) {
         judgeCancelled(view, views.values());
+        judgeExpired(view, views.values());
       }
     });
     compareViews();
@@ -135,6 +136,19 @@ final class MatchJudge {
             || all.stream()
                 .anyMatch(other -> areMatched(view, other) && !other.mayBeCancelled()))) {
       throw Promise.MATCHING.broken(view + " was cancelled without a party's asking");
+    }
+  }
+
+  /** A seller that has not heard the last answer must not deny the match. */
+  static void judgeExpired(View view, Collection<View> all) {
+    Match match = requireNonNull(view.instruction().match());
+    if (view.is(Status.EXPIRED)
+        && !match.isMatched()
+        && !match.isUnconfirmed()
+        && all.stream()
+            .anyMatch(
+                other -> other.agreed() != null && other.hasHashOf(view) && other.faces(view))) {
+      throw Promise.MATCHING.broken(view + " expired as unmatched, and its other side was matched");
     }
   }
 

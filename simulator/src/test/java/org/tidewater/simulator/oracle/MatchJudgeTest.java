@@ -35,6 +35,9 @@ class MatchJudgeTest {
   private static final HashLock HASH = new Secret(1, 2, 3, 4).hash();
   private static final long PRICE = 5_000;
 
+  /** In place of an agreed amount. */
+  private static final long UNCONFIRMED = -1;
+
   private static View view(
       String ledger, Side side, String names, long cash, Status status, long agreedCash) {
     AccountPath main = new AccountPath("main");
@@ -50,7 +53,8 @@ class MatchJudgeTest {
             .named(new PartyNames(null, Introductions.nameOf(new LedgerName(names)), ByName.PLAIN));
     Match match =
         new Match(
-            agreedCash == 0 ? null : new Match.Agreed(agreedCash, DEADLINE, SettlementDate.NONE),
+            agreedCash <= 0 ? null : new Match.Agreed(agreedCash, DEADLINE, SettlementDate.NONE),
+            agreedCash == UNCONFIRMED,
             false,
             0,
             null);
@@ -105,6 +109,16 @@ class MatchJudgeTest {
     MatchJudge.judgeCancelled(cancelled, List.of(purchase("bob", PRICE, Status.CANCELLED)));
     assertBroken(() ->
         MatchJudge.judgeCancelled(cancelled, List.of(purchase("bob", PRICE, Status.EXPIRED))));
+  }
+
+  @Test
+  void anExpiredSaleDoesNotDenyItsBuyersMatch() {
+    List<View> buyer = List.of(purchase("bob", PRICE, Status.EXPIRED));
+    MatchJudge.judgeExpired(
+        view("alice", Side.DELIVER, "bob", PRICE, Status.EXPIRED, UNCONFIRMED), buyer);
+    assertBroken(() ->
+        MatchJudge.judgeExpired(
+            view("alice", Side.DELIVER, "bob", PRICE, Status.EXPIRED, 0), buyer));
   }
 
   @Test

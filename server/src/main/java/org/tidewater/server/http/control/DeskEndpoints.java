@@ -74,7 +74,8 @@ public final class DeskEndpoints {
   public static void list(Request request, Reply reply) {
     Caller caller = request.caller();
     AccountPath account = request.parameter("account", AccountPath::new);
-    Matching matching = request.choice("matching", Matching.values());
+    Matching matching =
+        request.choice("matching", new Matching[] {Matching.UNMATCHED, Matching.MATCHED});
     OpenInstructions.Query query =
         new OpenInstructions.Query(
             caller.subtree(),
