@@ -85,6 +85,9 @@ class Network:
         links.append({self.root(tree) for tree in TREES})
         return {other for link in links if ledger in link for other in link} - {ledger}
 
+    def funds(self, ledger: str) -> set[str]:
+        return {child for (child, _), parent in self.parents.items() if parent == ledger}
+
     def counterparties(self, ledger: str) -> list[str]:
         """Those that it trades with by name. Parties under one institution use tickets."""
         others = self.institutions if ledger in self.institutions else []

@@ -46,6 +46,7 @@ class Call:
     asked: str = ""
     """Which of the two headers that ask for heartbeats it had: `both`, `one` or none."""
     heartbeats: int = 0
+    epoch: int = 0
 
     @property
     def ok(self) -> bool:

@@ -129,12 +129,14 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
 
 
 def _due_to_a_rebuild(evidence: Evidence, call: Call) -> set[str]:
-    """The ledger is frozen meanwhile, and may have forgotten a credential that it issued before."""
+    """The ledger is frozen meanwhile, has a new epoch after it, and may have forgotten an earlier credential."""
     errors = set()
     for step in evidence.did(REBUILT):
         if step.ledger == call.ledger and step.start < call.done:
             if call.sent < step.end:
                 errors.add("frozen")
+            if call.body is not None and not call.epoch:
+                errors.add("books_lost")
             issued = {c.body["name"] for c in evidence.answered("credentials") if c.sent < step.start}
             if call.path == "credentials/revoke" and call.body["name"] in issued:
                 errors.add("unknown_credential")

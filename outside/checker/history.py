@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 from ..record import Call, Event, Json, from_rfc3339
 from .terms import Family, agree, family
 
-FINAL = ("settled", "expired", "cancelled", "irregular")
+FINAL = ("settled", "expired", "cancelled", "irregular", "lost")
 Key = tuple[str, str, str]
 """A ledger, a client and a reference."""
-_WRITES = ("instructions", "moves", "issues", "redemptions")
+_WRITES = ("instructions", "claims", "moves", "issues", "redemptions")
 
 
 @dataclass

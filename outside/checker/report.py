@@ -118,7 +118,12 @@ LOSS_CHECKS: list[Check] = [
     loss.both_sides_end_alike,
     loss.nothing_acts_twice,
     loss.suspense_empties,
+    loss.only_a_loss_closes_a_ledger,
+    loss.old_requests_never_act,
+    loss.claims_are_true,
     loss.nothing_goes_on_unasked,
+    loss.a_lost_match_ends,
+    loss.new_instructions_settle,
 ]
 LEFT_OUT = "left-out.txt"
 """Names the groups of checks whose faults were not asked for. It is written before the run begins."""

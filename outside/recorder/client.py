@@ -29,6 +29,9 @@ class Client:
         self.ledger, self.name, self.token = ledger, name, token
         self._connections, self._writer = replicas, writer
         self.replicas = range(len(replicas))
+        self.epoch = 0
+        self.follows_the_epoch = False
+        """As an operator's commands do. A desk's client must never change its epoch by itself."""
         self.outcomes: dict[str, asyncio.Future[str]] = defaultdict(asyncio.Future)
 
     @staticmethod
@@ -39,22 +42,28 @@ class Client:
         return Client(profile["ledger"], "operator", profile["token"], replicas, writer)
 
     def using(self, name: str, token: str) -> "Client":
-        return Client(self.ledger, name, token, self._connections, self._writer)
+        client = Client(self.ledger, name, token, self._connections, self._writer)
+        client.epoch = self.epoch
+        return client
+
+    async def take_the_current_epoch(self) -> None:
+        asked = await self.insist("whoami", "whoami", timeout=5)
+        self.epoch = asked.reply.get("loss", {}).get("epoch", 0) if asked.ok else self.epoch
 
     async def once(
         self, purpose: str, replica: int, path: str, body: Any = None, query: Query | None = None, timeout: float = 5.0
     ) -> Call:
         content = None if body is None else (body if isinstance(body, str) else json.dumps(body)).encode()
         sent, status, reply = now(), 0, None
-        asked, heartbeats = random.choice(list(ASKING)), 0
+        asked, heartbeats, epoch = random.choice(list(ASKING)), 0, self.epoch
         with suppress(*BROKEN):
             async with asyncio.timeout(timeout):
                 status, headers, text, heartbeats = await self._connections[replica].exchange(
-                    self._target(path, query), self.token, content, asked
+                    self._target(path, query), self.token, content, asked, epoch
                 )
             reply = json.loads(text) if "json" in headers["content-type"] else text.decode()
         call = Call(purpose, self.ledger, replica, self.name, path, query or {}, body, sent, now(), status, reply)
-        call.asked, call.heartbeats = asked, heartbeats
+        call.asked, call.heartbeats, call.epoch = asked, heartbeats, epoch
         self._writer.add(call)
         return call
 
@@ -67,8 +76,11 @@ class Client:
             call = await self.once(
                 purpose, (replica + tries) % len(self.replicas), path, body, query, timeout + tries / 2
             )
-            if call.definite or now() > give_up:
+            is_outdated = self.follows_the_epoch and call.error == "books_lost"
+            if (call.definite and not is_outdated) or now() > give_up:
                 return call
+            if is_outdated:
+                await self.take_the_current_epoch()
             await asyncio.sleep(1.0 if call.status == 429 else min(1.0, tries / 10))
             tries += 1
 

@@ -27,9 +27,7 @@ class Side:
         return await self.client.insist("look-up", f"instructions/{self.request['reference']}", None, query, timeout=5)
 
     async def look_as_it_stands(self) -> Call:
-        """As patient as a glance, since it may queue for a connection behind fresh reads that wait for a parent."""
-        path = f"instructions/{self.request['reference']}"
-        return await self.client.insist("look-up", path, None, {"consistency": "as_it_stands"}, timeout=15)
+        return await self.look_up({"consistency": "as_it_stands"})
 
     async def glance(self, query: Query | None = None) -> Call:
         """One look-up at any replica, however sick."""

@@ -83,6 +83,8 @@ async def record(
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     network, writer = Network.read(network_folder / "ledgers.csv"), Writer(out)
     clients = {name: Client.of_profile(network_folder / "clients" / f"{name}.json", writer) for name in network.ledgers}
+    for name, client in clients.items():
+        client.follows_the_epoch = name not in network.institutions
     market = Market(network, clients, seed)
     try:
         await closing.await_quiet(market, 120)

@@ -21,15 +21,17 @@ class Replica:
         self._tls = tls
         self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
         self._places = asyncio.Semaphore(_MOST_CONNECTIONS)
+        self._places_as_it_stands = asyncio.Semaphore(_MOST_CONNECTIONS)
+        """These need no parent, so they must not queue behind fresh reads that wait for one."""
 
     async def exchange(
-        self, target: str, token: str, body: bytes | None, asked: str
+        self, target: str, token: str, body: bytes | None, asked: str, epoch: int
     ) -> tuple[int, dict[str, str], bytes, int]:
         """A POST if there is a body, and otherwise a GET. The last figure counts the heartbeats."""
-        async with self._places:
+        async with self._places_as_it_stands if "as_it_stands" in target else self._places:
             reader, writer = await self._connection()
             try:
-                writer.write(self._request(target, token, body, asked))
+                writer.write(self._request(target, token, body, asked, epoch))
                 heartbeats, (status, headers) = 0, await _head(reader)
                 while status == 102:
                     heartbeats, (status, headers) = heartbeats + 1, await _head(reader)
@@ -68,9 +70,10 @@ class Replica:
         host, _, port = self._address().rpartition(":")
         return await asyncio.open_connection(host, port, ssl=self._tls)
 
-    def _request(self, target: str, token: str, body: bytes | None, asked: str = "") -> bytes:
+    def _request(self, target: str, token: str, body: bytes | None, asked: str = "", epoch: int = 0) -> bytes:
         method, length = ("GET", "") if body is None else ("POST", f"Content-Length: {len(body)}\r\n")
         head = f"{method} {target} HTTP/1.1\r\nHost: tidewater\r\nAuthorization: Bearer {token}\r\n{length}"
+        head += f"Tidewater-Epoch: {epoch}\r\n" if epoch else ""
         return f"{head}{ASKING[asked]}\r\n".encode() + (body or b"")
 
 

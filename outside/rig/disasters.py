@@ -1,18 +1,19 @@
 """What every run must meet beside the strikers' faults: lost keepers, disks, machines and power, and an upgrade."""
 
+import json
 import random
 import shlex
 import shutil
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .. import timeline
 from ..launcher import Launcher, failure
 from ..network import TREES, Network
-from ..record import now
+from ..record import Json, now
 from ..timeline import POWER_LOSS_ALL, REBUILT, UPGRADE, WIPED_ALL, Step
 from .fleet import Fleet
 from .processes import Adopted, Group, Program, kill_together
@@ -20,6 +21,7 @@ from .processes import Adopted, Group, Program, kill_together
 _UNCOVERED = 4
 """How long a ledger trades on without its keeper."""
 _PATIENCE = 90
+_POSTINGS_DAYS = 3653
 
 
 class Disasters:
@@ -31,7 +33,7 @@ class Disasters:
         network, draw, half = self._network, self._random, (now() + until) / 2
         roots = [network.root(tree) for tree in TREES]
         agent = draw.choice([name for name in network.ledgers if name not in (*roots, *network.institutions)])
-        # Neighbours that are lost together must both be rebuilt, and the wipe is to need no command.
+        # This wipe is to need no command. One beside a rebuild may, so it is left to the last stage.
         wiped = draw.choice([name for name in network.institutions if name not in network.neighbours(agent)])
         dark = draw.choice([name for name in network.institutions if name != wiped])
         for ledger in (*roots, wiped):
@@ -42,7 +44,7 @@ class Disasters:
         with ThreadPoolExecutor(1) as pool:
             wipe = pool.submit(self.wipe, wiped)
             self.rebuild(agent)
-            self._launcher.perform("clear-alarms", agent, ["clear-alarms", *self._patiently(agent)])
+            self.reopen(agent)
             wipe.result()
             if power_loss:
                 cut = pool.submit(self.cut_all_power, dark, keeper_too=True)
@@ -83,13 +85,38 @@ class Disasters:
         """No command follows: the replicas load what they lack from the keeper."""
         with self._fleet.hold(ledger) as group:
             if self._await_cover(group, "covered"):
-                with self._noted(WIPED_ALL, ledger, group):
-                    kill_together(group)
-                    for process in group:
-                        process.wipe()
-                        process.start()
+                self._wipe(group)
 
-    def rebuild(self, ledger: str) -> None:
+    def _wipe(self, group: Group) -> None:
+        with self._noted(WIPED_ALL, group[0].ledger, group):
+            kill_together(group)
+            for process in group:
+                process.wipe()
+                process.start()
+
+    def rebuild_beside_a_wipe(self, ledger: str) -> None:
+        """A neighbour loses every disk at the same moment. Its operator rebuilds it too, if `next-step` says so."""
+        neighbour = self._random.choice(sorted(self._network.neighbours(ledger)))
+        with self._fleet.hold(neighbour) as group, ThreadPoolExecutor(1) as pool:
+            self._await_cover(group, "covered")
+            blows = list[Future[None]]()
+            self.rebuild(ledger, lambda: blows.append(pool.submit(self._wipe_and_see_back, group)))
+            blows[0].result()
+
+    def _wipe_and_see_back(self, group: Group) -> None:
+        ledger, start = group[0].ledger, now()
+        self._wipe(group)
+        while now() < start + _PATIENCE:
+            time.sleep(2)
+            advice = self._ask("next-step", ledger)
+            if advice.get("step") == "rebuild":
+                self._launcher.perform("rebuild", ledger, ["rebuild", *self._accepting_the_loss(ledger)])
+                return
+            if advice.get("step") == "none":
+                return
+        timeline.append(self._launcher.out, Step(start, now(), "next-step", ledger, [], f"it stayed at {advice}"))
+
+    def rebuild(self, ledger: str, at_the_blow: Callable[[], None] = lambda: None) -> None:
         """It trades on without its keeper and then loses every machine, so only its neighbours know the end."""
         with self._fleet.hold(ledger) as group:
             keeper = self._fleet.keepers[ledger]
@@ -99,6 +126,7 @@ class Disasters:
             time.sleep(_UNCOVERED)
             with self._noted(REBUILT, ledger, group):
                 kill_together(group)
+                at_the_blow()
                 for process in group:
                     process.wipe()
                     shutil.rmtree(process.folder / "known")
@@ -110,16 +138,31 @@ class Disasters:
         """`recover` starts the new replicas itself, since their addresses are this machine's."""
         ledger, start = group[0].ledger, now()
         self._fleet.recovered.add(ledger)
-        options = ["--accept-local-loss", "--rebuild", "--wait", str(_PATIENCE)]
-        ran = self._launcher.run("recover", *options, *self._launcher.operator(ledger), ledger=ledger)
+        ran = self._launcher.run("recover", "--rebuild", *self._accepting_the_loss(ledger), ledger=ledger)
         for process in group:
             with suppress(FileNotFoundError, ProcessLookupError):  # The checker will miss it.
                 process.running = Adopted(process.folder)
-        rebuilt = ran.returncode == 0 and "is rebuilt" in ran.stdout
-        if rebuilt:
-            ran = self._launcher.run("resume", *self._launcher.operator(ledger), ledger=ledger)
-        result = "ok" if rebuilt and ran.returncode == 0 else failure(ran)
+        result = "ok" if ran.returncode == 0 and "is rebuilt" in ran.stdout else failure(ran)
         timeline.append(self._launcher.out, Step(start, now(), "recover", ledger, [], result))
+
+    def _accepting_the_loss(self, ledger: str) -> list[str | Path]:
+        funds = ["--funds", str(len(self._network.funds(ledger)))] if ledger in self._network.institutions else []
+        return ["--accept-local-loss", *funds, "--wait", str(_PATIENCE), *self._launcher.operator(ledger)]
+
+    def reopen(self, ledger: str) -> None:
+        """Only a ledger that has accepted a loss is resumed, and it must be drained until then."""
+        start, condition = now(), self._ask("condition", ledger)
+        result = "ok" if condition.get("draining") and "loss" in condition else f"after its loss: {condition}"
+        timeline.append(self._launcher.out, Step(start, now(), "closed", ledger, [], result))
+        resume = ["resume", "--postings-days", str(_POSTINGS_DAYS), "--confirm-cards", *self._launcher.operator(ledger)]
+        self._launcher.perform("reopen", ledger, resume, ["clear-alarms", *self._patiently(ledger)])
+
+    def _ask(self, command: str, ledger: str) -> Json:
+        ran = self._launcher.run(command, "--json", *self._launcher.operator(ledger), ledger=ledger)
+        try:
+            return dict(json.loads(ran.stdout))
+        except ValueError:
+            return {"failure": failure(ran)}
 
     def roll(self, release: Path) -> None:
         """Operators upgrade when they like, here three at a time, so neighbours of two releases trade under faults."""

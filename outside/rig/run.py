@@ -99,7 +99,8 @@ class _Run:
         await asyncio.gather(asyncio.to_thread(audit_all, self.launcher, self.network), asyncio.to_thread(self._scan))
         self.recorded()
         ledger = market.random.choice(self.network.institutions)
-        await Loss(market, ledger).record(partial(self._disasters(out).rebuild, ledger))
+        disasters = self._disasters(out)
+        await Loss(market, ledger).record(partial(disasters.rebuild_beside_a_wipe, ledger), disasters.reopen)
 
     def _scan(self) -> None:
         folders, ids = zip(*((program.folder, program.running.pid) for program in self.fleet.programs))
