@@ -86,6 +86,8 @@ final class MatchJudge {
   private final Cluster cluster;
   private final ClientHistory history;
   private final Trust trust;
+  private long compared;
+  private long passedOver;
 
   MatchJudge(Cluster cluster, ClientHistory history, Trust trust) {
     this.cluster = cluster;
@@ -113,7 +115,10 @@ final class MatchJudge {
         judgeExpired(view, views.values());
       }
     });
-    compareViews();
+    List<String> skipped = compareViews();
+    if (!skipped.isEmpty()) {
+      throw Promise.MATCHING.broken("at rest, the views of these cannot be compared: " + skipped);
+    }
   }
 
   static void judgeSettled(View view, Collection<View> all) {
@@ -185,14 +190,24 @@ final class MatchJudge {
     return split == null ? 0 : split.leg().amount().units();
   }
 
-  /** For any moment. It looks only at pairs that have heard all that each has said. */
-  void compareViews() {
+  /**
+   * For any moment. It looks only at pairs that have heard all that each has said, and returns the
+   * others whose channel is open at both ends.
+   */
+  List<String> compareViews() {
+    List<String> skipped = new ArrayList<>();
     List<LedgerName> visible =
         protectedInstitutions().stream().filter(this::isInPlainView).toList();
     Collection<View> views = viewsAt(visible).values();
     for (LedgerName one : visible) {
       for (LedgerName other : visible) {
-        if (!one.equals(other) && isQuiet(one, other) && isQuiet(other, one)) {
+        if (!isOpen(one, other) || !isOpen(other, one)) {
+          continue;
+        }
+        if (!isQuiet(one, other) || !isQuiet(other, one)) {
+          skipped.add(one + " and " + other);
+        } else {
+          compared++;
           List<Allegement> alleged =
               cluster.books(other).allegements(0, Integer.MAX_VALUE).stream()
                   .filter(each -> each.counterparty().equals(Introductions.nameOf(one)))
@@ -206,6 +221,12 @@ final class MatchJudge {
         }
       }
     }
+    passedOver += skipped.size();
+    return skipped;
+  }
+
+  Oracle.Comparisons comparisons() {
+    return new Oracle.Comparisons(compared, passedOver);
   }
 
   /** A note is acknowledged once its institution has it, and may still be on its way to a fund. */
@@ -234,12 +255,14 @@ final class MatchJudge {
   }
 
   private boolean isQuiet(LedgerName ledger, LedgerName other) {
-    return hasHeardItsInstitution(other)
-        && cluster.books(ledger).directory().entries().stream()
-            .anyMatch(entry ->
-                entry.name().equals(Introductions.nameOf(other))
-                    && entry.state() == Directory.State.OPEN
-                    && entry.unacknowledged() == 0);
+    return hasHeardItsInstitution(other) && !hasNotesFor(cluster.books(ledger), other);
+  }
+
+  private boolean isOpen(LedgerName ledger, LedgerName other) {
+    return cluster.books(ledger).directory().entries().stream()
+        .anyMatch(entry ->
+            entry.name().equals(Introductions.nameOf(other))
+                && entry.state() == Directory.State.OPEN);
   }
 
   /**

@@ -17,6 +17,9 @@ import org.tidewater.simulator.world.Violation;
 
 /** Watches a run from its start, and throws a {@link Violation} when a promise is broken. */
 public final class Oracle {
+  /** How often two ledgers' views were compared, and how often a note on its way prevented it. */
+  public record Comparisons(long made, long skipped) {}
+
   /** Longer than a covered ledger goes on applying entries that its keeper lacks. */
   private static final long UNKEPT_MICROS = 300_000;
 
@@ -126,7 +129,11 @@ public final class Oracle {
 
   /** Demands that any two ledgers with no note on its way agree on what is matched and alleged. */
   public void compareViews() {
-    matches.compareViews();
+    var _ = matches.compareViews();
+  }
+
+  public Comparisons comparisons() {
+    return matches.comparisons();
   }
 
   /** For a script that tampers with a replica's books. */
