@@ -11,6 +11,7 @@ import org.tidewater.cli.client.AllegementsCommand;
 import org.tidewater.cli.client.AmendCommand;
 import org.tidewater.cli.client.BalancesCommand;
 import org.tidewater.cli.client.CancelCommand;
+import org.tidewater.cli.client.ClaimCommand;
 import org.tidewater.cli.client.CounterpartyCommand;
 import org.tidewater.cli.client.CredentialCommand;
 import org.tidewater.cli.client.FinishedCommand;
@@ -22,7 +23,9 @@ import org.tidewater.cli.client.InstructionsCommand;
 import org.tidewater.cli.client.IssueCommand;
 import org.tidewater.cli.client.LocksCommand;
 import org.tidewater.cli.client.LookupCommand;
+import org.tidewater.cli.client.LostCommand;
 import org.tidewater.cli.client.MoveCommand;
+import org.tidewater.cli.client.NewProfileCommand;
 import org.tidewater.cli.client.OpenCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
 import org.tidewater.cli.client.RedeemCommand;
@@ -53,6 +56,7 @@ import org.tidewater.cli.operate.DrainCommand;
 import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
+import org.tidewater.cli.operate.NextStepCommand;
 import org.tidewater.cli.operate.PauseCommand;
 import org.tidewater.cli.operate.RebuildCommand;
 import org.tidewater.cli.operate.RequireTotalsCommand;
@@ -151,15 +155,22 @@ final class Commands {
                   DrainCommand.class,
                   ResumeCommand.class,
                   BackupCommand.class,
+                  AuditCommand.class,
+                  ClearAlarmsCommand.class,
+                  RequireTotalsCommand.class)),
+          new Group(
+              "After a disaster",
+              List.of(
+                  NextStepCommand.class,
                   RecoverCommand.class,
                   RestoreCommand.class,
                   RebuildCommand.class,
-                  SuspenseCommand.class,
-                  AuditCommand.class,
-                  ClearAlarmsCommand.class,
-                  RequireTotalsCommand.class,
                   ExcuseCommand.class,
-                  VouchCommand.class)),
+                  VouchCommand.class,
+                  SuspenseCommand.class,
+                  ClaimCommand.class,
+                  LostCommand.class,
+                  NewProfileCommand.class)),
           new Group(
               "Change who is in the network, as an operator",
               List.of(

@@ -1,6 +1,7 @@
 package org.tidewater.api.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,8 +21,11 @@ import tools.jackson.core.JacksonException;
  *
  * @param addresses each replica's {@code host:port}, best in the order of the ledger's members
  * @param caFile the PEM certificate of the authority that signed the replicas' certificates
+ * @param epoch of the books for which it was written, which is 0 until the ledger has lost work.
+ *     Books of another epoch refuse its writes
  */
-public record ClientProfile(String ledger, List<String> addresses, Path caFile, String token) {
+public record ClientProfile(
+    String ledger, List<String> addresses, Path caFile, String token, long epoch) {
   private static final int VERSION = 1;
 
   private record Stored(
@@ -29,7 +33,8 @@ public record ClientProfile(String ledger, List<String> addresses, Path caFile, 
       @Nullable String ledger,
       @Nullable List<String> addresses,
       @Nullable String caFile,
-      @Nullable String token) {}
+      @Nullable String token,
+      @Nullable Long epoch) {}
 
   public ClientProfile {
     var _ = new LedgerName(ledger);
@@ -41,6 +46,23 @@ public record ClientProfile(String ledger, List<String> addresses, Path caFile, 
     if (token.isEmpty() || !token.chars().allMatch(c -> c > ' ' && c <= '~')) {
       throw new IllegalArgumentException("token is printable ASCII with no spaces");
     }
+    if (epoch < 0) {
+      throw new IllegalArgumentException("epoch is not negative");
+    }
+  }
+
+  /** For a ledger that has never lost work. */
+  public ClientProfile(String ledger, List<String> addresses, Path caFile, String token) {
+    this(ledger, addresses, caFile, token, 0);
+  }
+
+  /** Whatever is sent with the result counts as new, so give it only to what will not resend. */
+  public ClientProfile inEpoch(long other) {
+    return new ClientProfile(ledger, addresses, caFile, token, other);
+  }
+
+  public ClientProfile at(List<String> others) {
+    return new ClientProfile(ledger, others, caFile, token, epoch);
   }
 
   /** Reads a profile's JSON file, in which {@code ca_file} is relative to the file's own folder. */
@@ -54,7 +76,8 @@ public record ClientProfile(String ledger, List<String> addresses, Path caFile, 
           present(stored.ledger, "ledger"),
           present(stored.addresses, "addresses"),
           file.toAbsolutePath().resolveSibling(present(stored.caFile, "ca_file")).normalize(),
-          present(stored.token, "token"));
+          present(stored.token, "token"),
+          requireNonNullElse(stored.epoch, 0L));
     } catch (JacksonException e) {
       // The parser's own message may quote the token.
       String place = e.getPath().isEmpty() ? "" : " at " + e.getPath().getFirst().getPropertyName();
@@ -68,7 +91,7 @@ public record ClientProfile(String ledger, List<String> addresses, Path caFile, 
   public void write(Path file) throws IOException {
     Path folder = requireNonNull(file.toAbsolutePath().normalize().getParent());
     String ca = folder.relativize(caFile.toAbsolutePath().normalize()).toString();
-    Stored stored = new Stored(VERSION, ledger, addresses, ca, token);
+    Stored stored = new Stored(VERSION, ledger, addresses, ca, token, epoch == 0 ? null : epoch);
     Files.createDirectories(folder);
     WholeFile.save(
         file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(stored) + "\n");

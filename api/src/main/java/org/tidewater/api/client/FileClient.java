@@ -56,6 +56,11 @@ public final class FileClient {
       return headers.getInt(Wire.REFUSED_HEADER, 0) - doubted;
     }
 
+    /** How many of those were claims for which no neighbour has proved a leg. */
+    public int notFound() {
+      return headers.getInt(Wire.NOT_FOUND_HEADER, 0);
+    }
+
     /** How many may or may not take effect. Sending the file again is safe. */
     public int inDoubt() {
       return headers.getInt(Wire.IN_DOUBT_HEADER, 0) + doubted;
@@ -96,6 +101,16 @@ public final class FileClient {
   /** As {@link #upload}, but gives the answer even if some rows are in doubt. */
   public CompletableFuture<Answer> offer(byte[] file, Map<String, String> options) {
     return Call.newTry(session, Session.Lane.FILES, query("files", options), UPLOAD_ALLOWANCE)
+        .thenCompose(path -> call(path, file, UPLOAD_ALLOWANCE));
+  }
+
+  /**
+   * Has each row of a file from before a loss {@linkplain LedgerClient#claim claim} its legs. The
+   * options and the answer are those of {@link #offer}.
+   */
+  public CompletableFuture<Answer> claim(byte[] file, Map<String, String> options) {
+    return Call.newTry(
+            session, Session.Lane.FILES, query("claims/files", options), UPLOAD_ALLOWANCE)
         .thenCompose(path -> call(path, file, UPLOAD_ALLOWANCE));
   }
 

@@ -115,6 +115,19 @@ public final class LedgerClient implements AutoCloseable {
         .start();
   }
 
+  /**
+   * After a loss, gives an instruction from before it the legs that a neighbour has proved. Send it
+   * unchanged. It fails with {@code not_found} if there are none, and never starts anything.
+   */
+  public CompletableFuture<Receipt> claim(InstructionRequest old) {
+    return post("claims", old, RECEIPT);
+  }
+
+  public CompletableFuture<List<ItemResult<Receipt>>> claim(List<InstructionRequest> old) {
+    return new BatchCall<>(session, "claims/batch", old, BatchBody::ofInstructions, Overload.RESEND)
+        .start();
+  }
+
   public CompletableFuture<Receipt> move(MoveRequest move) {
     return post("moves", move, RECEIPT);
   }

@@ -168,6 +168,9 @@ final class Session {
         .add(HttpHeaderNames.AUTHORIZATION, authorization)
         .add(HttpHeaderNames.CONNECTION, Wire.HEARTBEAT_HEADER)
         .add(Wire.HEARTBEAT_HEADER, "on");
+    if (profile.epoch() != 0) {
+      request.headers().add(Wire.EPOCH_HEADER, profile.epoch());
+    }
     if (body != null) {
       request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     }

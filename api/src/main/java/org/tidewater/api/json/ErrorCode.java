@@ -72,6 +72,8 @@ public enum ErrorCode {
   ALREADY_DECIDED(409),
   IN_SUSPENSE(409),
   REBUILD_CONFLICT(409),
+  /** The ledger has lost work since the sender's profile was written. */
+  BOOKS_LOST(409),
 
   OVERLOADED(429),
   /** No replica with a leader was reached. */
@@ -134,6 +136,7 @@ public enum ErrorCode {
           OWN_TICKET,
           NOT_APPROVED,
           ALREADY_DECIDED,
+          BOOKS_LOST,
           UNKNOWN_COUNTERPARTY,
           COUNTERPARTY_REVOKED,
           NOT_A_BUSINESS_DAY,

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A credential that a ledger has issued.
  *
+ * @param revokedByLoss true if it was the latest loss that revoked it, and otherwise absent
  * @param token only in the reply that issued it, and only if the server drew it
  */
 public record IssuedCredential(
@@ -16,6 +17,7 @@ public record IssuedCredential(
     @Nullable String account,
     Instant issuedAt,
     @Nullable Instant revokedAt,
+    @Nullable Boolean revokedByLoss,
     @Nullable String token) {
   /** All of a ledger's, in order of name. */
   public record Listing(List<IssuedCredential> credentials) {}

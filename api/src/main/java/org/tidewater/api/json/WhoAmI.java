@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRefusal what to send as {@code after_refusal}, to try a refused instruction again
  * @param clients those whose events it may read, its own among them
  * @param lastEvents the number of the newest event of each of those
+ * @param loss absent if the ledger has never lost work
  */
 public record WhoAmI(
     String ledger,
@@ -23,4 +24,10 @@ public record WhoAmI(
     long lastEvent,
     long lastRefusal,
     List<String> clients,
-    Map<String, Long> lastEvents) {}
+    Map<String, Long> lastEvents,
+    @Nullable Loss loss) {
+  /** That of the books, which a new profile needs. */
+  public long epoch() {
+    return loss == null ? 0 : loss.epoch();
+  }
+}

@@ -22,6 +22,9 @@ public final class Wire {
    */
   public static final String HEARTBEAT_HEADER = "tidewater-heartbeat";
 
+  /** In a request: the epoch of the sender's profile. Without it, that is 0. */
+  public static final String EPOCH_HEADER = "tidewater-epoch";
+
   /** In a follower's reply: its own place among the ledger's replicas. */
   public static final String REPLICA_HEADER = "tidewater-replica";
 
@@ -53,6 +56,9 @@ public final class Wire {
 
   /** Likewise, how many of those that it did not take were only put off. */
   public static final String PUT_OFF_HEADER = "tidewater-put-off";
+
+  /** Likewise, how many of those that it did not take were claims that found nothing. */
+  public static final String NOT_FOUND_HEADER = "tidewater-not-found";
 
   /** With new instructions: {@link WhoAmI#lastRefusal}, as read before they were first sent. */
   public static final String AFTER_REFUSAL = "after_refusal";

@@ -118,7 +118,9 @@ public final class CredentialCommand {
       // An earlier try lends its token, but not its addresses, which may be why it failed.
       if (earlier == null || earlier.ledger().equals(own.ledger())) {
         String token = earlier == null ? Tokens.draw() : earlier.token();
-        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), token).write(pending);
+        // Only a new token gets the books' epoch, so no old script can hold this profile.
+        long epoch = client.credentials().whoAmI().join().epoch();
+        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), token, epoch).write(pending);
       }
       try {
         IssuedCredential issued = send(client, pending);

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.InstructionState;
@@ -33,29 +36,29 @@ public final class FinishedCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    try (BufferedReader lines =
-        new BufferedReader(
-            new InputStreamReader(
-                client
-                    .history()
-                    .finished(account, period.from, period.to, freshness.consistency())
-                    .join(),
-                UTF_8))) {
-      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        InstructionState state = Json.MAPPER.readValue(line, InstructionState.class);
-        print(
-            state,
-            "%-24s  %-9s  %s  %s"
-                .formatted(
-                    state.finishedAt(),
-                    Json.name(state.status()),
-                    state.client(),
-                    state.reference()));
-      }
-    }
+    read(
+        client.history().finished(account, period.from, period.to, freshness.consistency()),
+        state ->
+            print(
+                state,
+                "%-24s  %-9s  %s  %s"
+                    .formatted(
+                        state.finishedAt(),
+                        Json.name(state.status()),
+                        state.client(),
+                        state.reference())));
     if (!freshness.caveat().isBlank()) {
       note(freshness.caveat().strip());
     }
     return true;
+  }
+
+  static void read(CompletableFuture<InputStream> listing, Consumer<InstructionState> each)
+      throws IOException {
+    try (BufferedReader lines = new BufferedReader(new InputStreamReader(listing.join(), UTF_8))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        each.accept(Json.MAPPER.readValue(line, InstructionState.class));
+      }
+    }
   }
 }

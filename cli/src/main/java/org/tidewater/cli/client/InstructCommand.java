@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.FileClient;
 import org.tidewater.api.client.FileClient.Answer;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.disk.WholeFile;
@@ -35,7 +38,7 @@ import picocli.CommandLine.Parameters;
       "With --by-name, either side goes first and names the other as its --counterparty. For a FILE, that applies to every trade with no ticket.",
       "Otherwise the seller instructs first, and is given a ticket. The buyer then instructs with its own terms and that ticket."
     })
-public final class InstructCommand extends SettlingCommand {
+public sealed class InstructCommand extends SettlingCommand permits ClaimCommand {
   private static final Set<String> LEDGER_OPTIONS =
       Set.of("--ledger", "--dir", "--profile", "--replica", "--timeout", "--json", "--debug");
 
@@ -139,7 +142,15 @@ public final class InstructCommand extends SettlingCommand {
     } finally {
       note(summary(answer) + (answerFile == null ? "" : "; see " + answerFile));
     }
+    return isSuccess(answer);
+  }
+
+  boolean isSuccess(Answer answer) {
     return answer.refused() + answer.inDoubt() + answer.ended() == 0;
+  }
+
+  CompletableFuture<Answer> offer(FileClient files, byte[] file, Map<String, String> parameters) {
+    return files.offer(file, parameters);
   }
 
   private void show(Answer answer, @Nullable Path answerFile) throws IOException {
@@ -157,7 +168,8 @@ public final class InstructCommand extends SettlingCommand {
     return (answer.accepted() - answer.ended())
         + (options.dryRun ? " would be accepted, " : " accepted, ")
         + (answer.ended() == 0 ? "" : answer.ended() + " sent before and ended unsettled, ")
-        + answer.refused()
+        + (answer.notFound() == 0 ? "" : answer.notFound() + " with nothing to claim, ")
+        + (answer.refused() - answer.notFound())
         + " refused"
         + (answer.inDoubt() == 0
             ? ""
@@ -177,7 +189,7 @@ public final class InstructCommand extends SettlingCommand {
 
   private Answer send(LedgerClient client, Path path, byte[] bytes) {
     try {
-      return client.files().offer(bytes, options.parameters()).join();
+      return offer(client.files(), bytes, options.parameters()).join();
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error != null && error.code() == ErrorCode.MALFORMED_REQUEST) {

@@ -43,6 +43,11 @@ abstract class SettlingCommand extends InstructingCommand {
   /** The fields that the command has no option for, because it spells them in its own way. */
   abstract Set<InstructionField> ownFields();
 
+  /** Whether the instruction is one from before a loss, which may only claim its legs. */
+  boolean claims() {
+    return false;
+  }
+
   @Spec
   final void addTerms(CommandSpec command) {
     Set<InstructionField> fields = EnumSet.complementOf(EnumSet.of(InstructionField.REFERENCE));
@@ -56,8 +61,17 @@ abstract class SettlingCommand extends InstructingCommand {
         InstructionRequest.of(
                 field -> ownFields().contains(field) ? own.apply(field) : terms.value(field))
             .with(InstructionField.REFERENCE, reference());
-    if (request.deadline() == null
-        && (request.ticket() != null || request.settlementDate() != null)) {
+    boolean hasImpliedDeadline =
+        request.deadline() == null
+            && (request.ticket() != null || request.settlementDate() != null);
+    if (claims()) {
+      require(isGiven("--reference"), "a claim needs the --reference that was first sent");
+      require(
+          hasImpliedDeadline
+              || (request.deadline() != null && RelativeDeadline.parse(request.deadline()) == null),
+          "a claim needs --deadline as the date and time that was first sent, and not from now");
+      return follow(client, report(client.claim(request)));
+    } else if (hasImpliedDeadline) {
       return follow(client, report(client.instructAfresh(() -> request)));
     }
     return follow(

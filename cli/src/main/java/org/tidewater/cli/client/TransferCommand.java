@@ -29,6 +29,12 @@ public final class TransferCommand extends SettlingCommand {
   @Option(names = "--from", paramLabel = "ACCOUNT", description = "Pays from this account.")
   private @Nullable String from;
 
+  @Option(
+      names = "--claim",
+      order = AFTER_TERMS,
+      description = "After a loss: only takes the leg that this transfer had settled, if any.")
+  private boolean claims;
+
   @Mixin private Quantity quantity = new Quantity();
 
   @Override
@@ -55,6 +61,11 @@ public final class TransferCommand extends SettlingCommand {
               case CASH_ACCOUNT -> isCash ? account : null;
               default -> null;
             });
+  }
+
+  @Override
+  boolean claims() {
+    return claims;
   }
 
   @Override

@@ -116,8 +116,7 @@ final class Succession {
         ClientProfile profile = folder.readProfile(ledger);
         List<String> addresses = new ArrayList<>(profile.addresses());
         addresses.set(successor.replica(), loop.api().toString());
-        new ClientProfile(profile.ledger(), addresses, profile.caFile(), profile.token())
-            .write(folder.profileFile(ledger));
+        profile.at(addresses).write(folder.profileFile(ledger));
       }
     }
   }
