@@ -60,7 +60,9 @@ import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.OldInstructions;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
@@ -207,6 +209,16 @@ public final class Ledger implements StateMachine {
   @Override
   public Recovery recovery() {
     return parts.recovery;
+  }
+
+  @Override
+  public Loss loss() {
+    return parts.context.loss();
+  }
+
+  @Override
+  public OldInstructions oldInstructions() {
+    return new OldInstructions(0, 0);
   }
 
   @Override
