@@ -63,6 +63,11 @@ public final class LedgerClient implements AutoCloseable {
     return session.profile().ledger();
   }
 
+  /** That of its profile, which it never changes. */
+  public long epoch() {
+    return session.profile().epoch();
+  }
+
   /** The client's event loop. A busy caller that prepares its calls there spares its own thread. */
   public Executor executor() {
     return session.loop();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param totalsRevision rises each time that this is set
  * @param openRecords EXPECTs and locks, its own and its children's
  * @param limits those that an operator can raise, as they are now
+ * @param loss absent if the ledger has never lost work
  */
 public record Condition(
     String ledger,
@@ -37,7 +38,8 @@ public record Condition(
     int openRecords,
     Map<String, Integer> limits,
     List<LinkCondition> links,
-    @Nullable Cover keeper) {
+    @Nullable Cover keeper,
+    @Nullable Loss loss) {
   /** The neighbours that a ledger which is not serving still waits for. */
   public List<String> unheard() {
     return links.stream()

@@ -1,6 +1,6 @@
 package org.tidewater.api.json;
 
-/** Where an instruction stands. The last four are outcomes, and never change. */
+/** Where an instruction stands. The last five are outcomes, and never change. */
 public enum InstructionStatus {
   /** On hold. Nothing is locked. */
   HELD,
@@ -18,9 +18,11 @@ public enum InstructionStatus {
   EXPIRED,
   CANCELLED,
   /** One leg was booked and the other refunded. It takes a party that broke the protocol. */
-  IRREGULAR;
+  IRREGULAR,
+  /** It was open in books that then lost work, and nothing proves that it settled. */
+  LOST;
 
   public boolean isFinal() {
-    return this == SETTLED || this == EXPIRED || this == CANCELLED || this == IRREGULAR;
+    return this == SETTLED || this == EXPIRED || this == CANCELLED || this == IRREGULAR || this == LOST;
   }
 }

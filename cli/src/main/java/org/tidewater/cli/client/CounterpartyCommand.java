@@ -90,7 +90,7 @@ public final class CounterpartyCommand {
   @Command(
       name = "add",
       description = "Adds counterparties' cards, or newer ones. This ledger's own is passed over.")
-  static final class Add extends LedgerCommand {
+  static final class Add extends ProcedureCommand {
     @Parameters(
         arity = "1..*",
         paramLabel = "CARD",
@@ -194,7 +194,7 @@ public final class CounterpartyCommand {
   @Command(
       name = "rotate",
       description = "Gives this ledger a new key. Its old cards work until they are retired.")
-  static final class Rotate extends LedgerCommand {
+  static final class Rotate extends ProcedureCommand {
     @Override
     protected boolean run(LedgerClient client) {
       int old = client.counterparties().card().join().generation();
@@ -210,7 +210,7 @@ public final class CounterpartyCommand {
       name = "retire",
       description =
           "Ends this ledger's old cards. Whoever lacks the newest can no longer trade with it by name.")
-  static final class Retire extends LedgerCommand {
+  static final class Retire extends ProcedureCommand {
     @Override
     protected boolean run(LedgerClient client) {
       int newest = client.counterparties().card().join().generation();
@@ -228,7 +228,7 @@ public final class CounterpartyCommand {
   @Command(
       name = "revoke",
       description = "Stops trusting a counterparty's cards. Its open trades are put on hold.")
-  static final class Revoke extends LedgerCommand {
+  static final class Revoke extends ProcedureCommand {
     @Parameters(paramLabel = "NAME", description = "Its name, or an alias.")
     private String name = "";
 

@@ -59,7 +59,7 @@ public final class CredentialCommand {
   @Command(
       name = "issue",
       description = "Issues a credential, and writes the profile that holds its token.")
-  static final class Issue extends LedgerCommand {
+  static final class Issue extends ProcedureCommand {
     @Parameters(paramLabel = "NAME", description = "What to list and revoke it by.")
     private String name = "";
 
@@ -118,9 +118,8 @@ public final class CredentialCommand {
       // An earlier try lends its token, but not its addresses, which may be why it failed.
       if (earlier == null || earlier.ledger().equals(own.ledger())) {
         String token = earlier == null ? Tokens.draw() : earlier.token();
-        // Only a new token gets the books' epoch, so no old script can hold this profile.
-        long epoch = client.credentials().whoAmI().join().epoch();
-        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), token, epoch).write(pending);
+        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), token, client.epoch())
+            .write(pending);
       }
       try {
         IssuedCredential issued = send(client, pending);
@@ -193,7 +192,7 @@ public final class CredentialCommand {
   @Command(
       name = "revoke",
       description = "Revokes a credential, and ends its event streams. Its instructions go on.")
-  static final class Revoke extends LedgerCommand {
+  static final class Revoke extends ProcedureCommand {
     @Parameters(paramLabel = "NAME", description = "The credential's name.")
     private String name = "";
 

@@ -167,6 +167,7 @@ public final class DocumentText {
   private static String meaning(InstructionStatus status) {
     return switch (status) {
       case HELD, SCHEDULED, SHORT, PENDING, LOCKED, OVERDUE, SETTLED -> "";
+      case LOST -> ": it was open when the ledger lost work, and has moved nothing in these books";
       case IRREGULAR -> ": only one leg was booked, because another party broke the protocol";
       case EXPIRED, CANCELLED -> ": this side has paid nothing";
     };

@@ -91,6 +91,14 @@ public abstract class LedgerCommand extends Subcommand {
   /** Refuses options that do not go together, before the ledger is looked for. */
   protected void checkOptions() {}
 
+  /**
+   * Never true of a command that instructs or controls an instruction, or a script that is run
+   * again after a loss would act again.
+   */
+  protected boolean worksInAnyEpoch() {
+    return false;
+  }
+
   @Override
   public Integer call() throws IOException {
     if (profile != null) {
@@ -105,7 +113,10 @@ public abstract class LedgerCommand extends Subcommand {
         requireWithin("--replica", replica, 0, found.addresses().size() - 1);
         options = options.pinnedTo(replica);
       }
-      boolean done = run(connector.client(found, options));
+      LedgerClient client = connector.client(found, options);
+      long epoch = worksInAnyEpoch() ? client.credentials().whoAmI().join().epoch() : found.epoch();
+      boolean done =
+          run(epoch == found.epoch() ? client : connector.client(found.inEpoch(epoch), options));
       return done ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
     } catch (ApiException | CompletionException e) {
       ApiError error = ApiException.errorOf(e);
@@ -156,6 +167,11 @@ public abstract class LedgerCommand extends Subcommand {
   /** Empty if the ledger was named by a profile. */
   protected final Optional<Path> localFolder() {
     return ledger == null ? Optional.empty() : Optional.of(dir);
+  }
+
+  /** Empty if the ledger was named by its name. */
+  protected final Optional<Path> givenProfile() {
+    return Optional.ofNullable(profile);
   }
 
   private ClientProfile localProfile(LedgerName name) throws IOException {

@@ -48,6 +48,11 @@ abstract class SettlingCommand extends InstructingCommand {
     return false;
   }
 
+  @Override
+  protected final boolean worksInAnyEpoch() {
+    return claims();
+  }
+
   @Spec
   final void addTerms(CommandSpec command) {
     Set<InstructionField> fields = EnumSet.complementOf(EnumSet.of(InstructionField.REFERENCE));

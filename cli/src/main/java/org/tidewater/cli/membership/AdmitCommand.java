@@ -8,7 +8,7 @@ import org.tidewater.api.json.Done;
 import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.PublicFiles;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.protocol.value.LedgerName;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
       "Takes on a new child, and opens its omnibus account.",
       "Needs an operator's credential."
     })
-public final class AdmitCommand extends LedgerCommand {
+public final class AdmitCommand extends ProcedureCommand {
   @Parameters(paramLabel = "FILE", description = "The request that 'tidewater join' wrote for you.")
   private Path file = Path.of("");
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.PauseSettings;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
       "Shows or sets how long a short instruction may pause once it is funded.",
       "The pause hides from outsiders which credit funded it, so a shorter one tells them more. Needs an operator's credential."
     })
-public final class PauseCommand extends LedgerCommand {
+public final class PauseCommand extends ProcedureCommand {
   private static final String WHOLE = "the whole ledger";
 
   private enum Choice {

@@ -1,7 +1,7 @@
 package org.tidewater.cli.operate;
 
 import org.tidewater.api.client.LedgerClient;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
       "Has a ledger refuse any file of instructions that has no control total.",
       "Needs an operator's credential."
     })
-public final class RequireTotalsCommand extends LedgerCommand {
+public final class RequireTotalsCommand extends ProcedureCommand {
   @Option(names = "--off", description = "Takes such files again.")
   private boolean off;
 

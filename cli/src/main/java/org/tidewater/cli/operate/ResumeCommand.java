@@ -4,14 +4,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Condition;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "resume",
     description = {"Ends a drain, or a child's suspension.", "Needs an operator's credential."})
-public final class ResumeCommand extends LedgerCommand {
+public final class ResumeCommand extends ProcedureCommand {
   @Option(names = "--child", paramLabel = "NAME", description = "The child that was suspended.")
   private @Nullable String child;
 

@@ -9,6 +9,7 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Suspense;
 import org.tidewater.cli.client.DocumentText;
 import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -97,7 +98,7 @@ public final class SuspenseCommand {
   }
 
   @Command(name = "allocate", description = "Books legs whose instructions cannot be sent again.")
-  static final class Allocate extends LedgerCommand {
+  static final class Allocate extends ProcedureCommand {
     @Parameters(paramLabel = "HASH", arity = "1..*", description = "As 'suspense list' shows it.")
     private List<String> hashes = List.of();
 
@@ -133,7 +134,7 @@ public final class SuspenseCommand {
   @Command(
       name = "decide",
       description = "Ends attempts that are held because nobody can show their outcome.")
-  static final class Decide extends LedgerCommand {
+  static final class Decide extends ProcedureCommand {
     @Parameters(paramLabel = "HASH", arity = "1..*", description = "As 'suspense list' shows it.")
     private List<String> hashes = List.of();
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.FourEyes;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
       "Shows or sets what needs a second person's approval.",
       "The options give the whole new rule. While one is on, new credentials, new cards and a change to it need a second operator."
     })
-public final class FourEyesCommand extends LedgerCommand {
+public final class FourEyesCommand extends ProcedureCommand {
   @Option(names = "--payments", description = "Transfers out, of cash or of securities.")
   private boolean payments;
 

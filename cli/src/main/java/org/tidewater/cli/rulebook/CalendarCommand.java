@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.BusinessDays;
 import org.tidewater.api.json.Json;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import org.tidewater.server.translate.CalendarViews;
 import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
       "Shows the network's business days and cut-offs.",
       "At the depository, an operator's options change them for every ledger. What is left out stays as it is."
     })
-public final class CalendarCommand extends LedgerCommand {
+public final class CalendarCommand extends ProcedureCommand {
   private static final int LETTERS_OF_A_DAY = 3;
 
   @Option(names = "--zone", paramLabel = "ZONE", description = "Such as Europe/London.")

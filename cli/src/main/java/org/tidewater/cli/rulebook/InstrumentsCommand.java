@@ -9,7 +9,7 @@ import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.ListedInstrument;
 import org.tidewater.cli.client.DocumentText;
 import org.tidewater.cli.client.InstrumentFile;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
       "Shows the securities that the depository has listed. There, an operator lists more.",
       "From the first listing on, every ledger refuses an ISIN that is neither listed nor already in issue."
     })
-public final class InstrumentsCommand extends LedgerCommand {
+public final class InstrumentsCommand extends ProcedureCommand {
   @Parameters(arity = "0..1", paramLabel = "ISIN", description = "Only this one.")
   private @Nullable String isin;
 

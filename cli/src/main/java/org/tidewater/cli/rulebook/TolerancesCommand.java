@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.CashTolerance;
 import org.tidewater.cli.client.DocumentText;
-import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
       "Shows by how much two sides' amounts may differ, and still match.",
       "At the depository, an operator sets that for every ledger."
     })
-public final class TolerancesCommand extends LedgerCommand {
+public final class TolerancesCommand extends ProcedureCommand {
   @Option(
       names = "--set",
       paramLabel = "CURRENCY=SMALL[,LARGE,ABOVE]",

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.FileReport.Line;
 import org.tidewater.api.json.InstructionRequest;
@@ -67,6 +68,12 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
   public int putOff() {
     return count(verdict -> verdict instanceof RowVerdict.Refused row && row.error().retry())
         - inDoubt();
+  }
+
+  /** How many of the refused rows are claims that found nothing. */
+  public int notFound() {
+    return count(verdict ->
+        verdict instanceof RowVerdict.Refused row && row.error().code() == ErrorCode.NOT_FOUND);
   }
 
   public int inDoubt() {

@@ -81,6 +81,8 @@ public final class Sese024 {
       status(out, "PrcgSts/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
       status(out, "PrcgSts/Canc", "CANS", "it did not settle by its deadline");
+    } else if (state.status() == InstructionStatus.LOST) {
+      status(out, "PrcgSts/Canc", "CANS", "lost: it was open when the ledger lost work");
     } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
       status(
           out,

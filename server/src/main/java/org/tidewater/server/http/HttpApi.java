@@ -50,7 +50,6 @@ import org.tidewater.server.http.read.LookUps;
 import org.tidewater.server.http.read.Overviews;
 import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.http.read.ReadSteps;
-import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.route.Router;
 import org.tidewater.server.http.upload.Upload;
@@ -135,15 +134,18 @@ public final class HttpApi {
   /** Where a request's body goes as it arrives. */
   Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
-    return request.endpoint() == Endpoint.UPLOAD
-        ? new Upload(request, reply, writes.instructions.commands(request))
-        : new ShortBody(caller.quota(), body -> read(request, body, reply));
+    return switch (request.endpoint()) {
+      case UPLOAD -> new Upload(request, reply, writes.instructions.commands(request));
+      case CLAIM_FILE -> new Upload(request, reply, writes.claims.commands(request));
+      default -> new ShortBody(caller.quota(), body -> read(request, body, reply));
+    };
   }
 
   private CompletableFuture<Runnable> read(Request request, ByteBuf body, Reply reply) {
     return switch (request.endpoint()) {
       case OPEN_BATCH -> writes.opens.batch(request, body, reply);
       case INSTRUCT_BATCH -> writes.instructions.batch(request, body, reply);
+      case CLAIM_BATCH -> writes.claims.batch(request, body, reply);
       case DECIDE_BATCH -> writes.decisions.batch(request, body, reply);
       case MOVE_BATCH -> writes.moves.batch(request, body, reply);
       case ISSUE_BATCH -> writes.issues.batch(request, body, reply);
@@ -161,6 +163,7 @@ public final class HttpApi {
     switch (request.endpoint()) {
       case OPEN -> writes.opens.one(request, body, reply);
       case INSTRUCT -> writes.instructions.one(request, body, reply);
+      case CLAIM -> writes.claims.one(request, body, reply);
       case MOVE -> writes.moves.one(request, body, reply);
       case ISSUE -> writes.issues.one(request, body, reply);
       case REDEEM -> writes.redemptions.one(request, body, reply);
@@ -203,6 +206,8 @@ public final class HttpApi {
       case WAIVE_TOTALS -> ProcedureEndpoints.requireTotals(request, false, reply);
       case CLEAR_ALARMS -> ProcedureEndpoints.clearAlarms(request, reply);
       case UPLOAD,
+          CLAIM_FILE,
+          CLAIM_BATCH,
           DECIDE_BATCH,
           OPEN_BATCH,
           INSTRUCT_BATCH,

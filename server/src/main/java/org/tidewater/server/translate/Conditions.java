@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Loss;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limit;
@@ -46,7 +47,19 @@ public final class Conditions {
         health.expects() + health.locks(),
         limits(ledger.limits()),
         ledger.links().all().stream().map(link -> link(replica, link, fresh)).toList(),
-        LedgerViews.cover(replica.keeper()));
+        LedgerViews.cover(replica.keeper()),
+        loss(ledger));
+  }
+
+  /** Null if the ledger has never lost work. */
+  public static @Nullable Loss loss(LedgerReader ledger) {
+    var loss = ledger.loss();
+    return loss.epoch() == 0
+        ? null
+        : new Loss(
+            loss.epoch(),
+            Instant.ofEpochMilli(loss.fromMillis()),
+            Instant.ofEpochMilli(loss.untilMillis()));
   }
 
   private static Condition.Stage stage(Replica replica) {

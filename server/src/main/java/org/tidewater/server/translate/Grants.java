@@ -46,7 +46,7 @@ public final class Grants {
         name(request.name()), requireNonNullElse(issuedMillis, Access.Revoke.WHICHEVER));
   }
 
-  public static IssuedCredential view(Credentials.Issued issued, @Nullable String token) {
+  public static IssuedCredential view(Credentials.Issued issued, Credentials known, @Nullable String token) {
     Grant grant = issued.grant();
     return new IssuedCredential(
         grant.name().value(),
@@ -55,6 +55,7 @@ public final class Grants {
         account(grant.subtree()),
         Instant.ofEpochMilli(issued.issuedMillis()),
         issued.isRevoked() ? Instant.ofEpochMilli(issued.revokedMillis()) : null,
+        issued.isRevoked() && issued.revokedMillis() == known.restoredMillis() ? true : null,
         token);
   }
 

@@ -182,7 +182,7 @@ public final class InstructionViews {
       case EXPIRED -> InstructionStatus.EXPIRED;
       case CANCELLED -> InstructionStatus.CANCELLED;
       case IRREGULAR -> InstructionStatus.IRREGULAR;
-      case LOST -> InstructionStatus.CANCELLED;
+      case LOST -> InstructionStatus.LOST;
     };
   }
 

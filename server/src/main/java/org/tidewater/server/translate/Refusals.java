@@ -1,8 +1,10 @@
 package org.tidewater.server.translate;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Loss;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -29,6 +31,18 @@ public final class Refusals {
     }
     String remedy = refused.repeated() ? STANDS + newTry(first.code()) : "";
     return ApiError.of(first.code(), field, first.message() + remedy);
+  }
+
+  /** For a write that bears another epoch than the books, whose latest loss this is. */
+  public static ApiError ofOtherEpoch(@Nullable Loss loss) {
+    return ApiError.of(
+        ErrorCode.BOOKS_LOST,
+        null,
+        loss == null
+            ? "nothing changed: this request bears an epoch, but these books have never lost work"
+            : ("nothing changed: the ledger lost its changes from %s to %s, and this request's profile is not for the books since."
+                    + " Claim what had settled, and instruct anew with a new profile")
+                .formatted(loss.from(), loss.until()));
   }
 
   /** Unlike a look-up that finds nothing, a control leaves its mark. */
@@ -141,8 +155,10 @@ public final class Refusals {
       case TOO_MANY_PROPOSALS -> ErrorCode.OVERLOADED;
       case ALREADY_MATCHED -> ErrorCode.ALREADY_MATCHED;
       case ATTEMPT_UNDER_WAY, JUST_LISTED, GROUNDS_CHANGED -> ErrorCode.OVERLOADED;
-      case BOOKS_LOST, NOTHING_TO_CLAIM, ALREADY_CLAIMED, UNCLAIMED_SETTLEMENT, PREDATES_LOSS ->
-          ErrorCode.REBUILD_CONFLICT;
+      case BOOKS_LOST -> ErrorCode.BOOKS_LOST;
+      case NOTHING_TO_CLAIM -> ErrorCode.NOT_FOUND;
+      case UNCLAIMED_SETTLEMENT -> ErrorCode.IN_SUSPENSE;
+      case ALREADY_CLAIMED, PREDATES_LOSS -> ErrorCode.REBUILD_CONFLICT;
       case STILL_SOUGHT -> ErrorCode.OVERLOADED;
       case TICKET_UNEXPECTED, TICKET_BY_NAME -> ErrorCode.TICKET_UNEXPECTED;
       case TICKET_MISMATCH, OTHER_DAY, DATE_UNTOLD, OTHER_ISSUER, OTHER_TAKER ->

@@ -37,6 +37,8 @@ export const instructionPath = (reference) => `instructions/${encodeURIComponent
 export class Ledger {
   #base;
   #token;
+  /** Of the books for which the user signed in. It is set once, so that nothing is sent again across a loss. */
+  epoch = 0;
 
   constructor(name, token) {
     if (!/^[!-~]+$/.test(token)) {
@@ -79,7 +81,7 @@ export class Ledger {
     try {
       response = await fetch(this.#base + path + (given.length ? `?${new URLSearchParams(given)}` : ''), {
         ...request,
-        headers: { Authorization: `Bearer ${this.#token}` },
+        headers: { Authorization: `Bearer ${this.#token}`, 'Tidewater-Epoch': this.epoch },
         signal: AbortSignal.timeout(patienceMillis),
       });
     } catch {

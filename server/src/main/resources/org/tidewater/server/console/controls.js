@@ -164,7 +164,7 @@ function remainingRisk(control, { matching, counterparty_cancel_requested: isAgr
 }
 
 function lateness(control, cameTooLate, { status }) {
-  if (control === CANCEL && status === 'expired') return 'no longer matters';
+  if (control === CANCEL && ['expired', 'lost'].includes(status)) return 'no longer matters';
   // A new priority may be the very thing that let it settle, and the answer does not show.
   if (control === CANCEL || (cameTooLate && control.kind === 'hold')) return 'had no effect';
   return control === HOLD && !UNSETTLED.includes(status) ? 'did not stop it' : 'no longer matters';

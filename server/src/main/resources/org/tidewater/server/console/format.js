@@ -6,7 +6,7 @@ import { el } from './dom.js';
 export const grouped = (decimal) => String(decimal).replace(/^\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ','));
 
 /** The outcomes other than settling. */
-export const UNSETTLED = ['cancelled', 'expired', 'irregular'];
+export const UNSETTLED = ['cancelled', 'expired', 'irregular', 'lost'];
 
 export const isZero = (decimal) => !/[1-9]/.test(decimal ?? '');
 

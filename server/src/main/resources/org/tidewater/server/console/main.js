@@ -20,6 +20,7 @@ const MAX_PROFILE_BYTES = 64 * 1024;
 const form = byId('sign-in');
 const problem = form.querySelector('.problem');
 const address = new URLSearchParams(location.search);
+let profile = {};
 
 ignoreRepeats();
 form.elements.ledger.value = address.get('ledger') ?? '';
@@ -28,9 +29,10 @@ if (address.has('ended')) say(problem, 'The token is no longer valid. Sign in wi
 
 byId('profile').addEventListener('change', async ({ target }) => {
   try {
-    const { ledger, token } = JSON.parse(await target.files[0].slice(0, MAX_PROFILE_BYTES).text());
+    const { ledger, token, epoch } = JSON.parse(await target.files[0].slice(0, MAX_PROFILE_BYTES).text());
     form.elements.ledger.value = ledger.trim();
     form.elements.token.value = token.trim();
+    profile = { token: token.trim(), epoch };
     say(problem, null);
   } catch {
     say(problem, 'That is not a profile, which is a JSON file with "ledger" and "token".');
@@ -44,6 +46,9 @@ onSubmit(form, async (typed) => {
     if (error.code !== 'unavailable') throw error;
     return ledger.get('whoami');
   });
+  // A loss revokes every issued token, so one that works came after it. A token of the server's own outlives it.
+  ledger.epoch = (me.credential ? me.loss?.epoch : profile.token === typed.token.trim() && profile.epoch) || 0;
+  profile = {};
   form.reset();
   openDesk(ledger, me);
 });
@@ -84,6 +89,8 @@ function openDesk(ledger, me) {
   document.title = `${me.ledger} · Tidewater`;
   byId('ledger-name').textContent = me.ledger;
   byId('identity').textContent = `${me.credential && me.credential !== me.client ? `${me.credential}, as ` : ''}${me.client} · ${me.role} · ${me.account ?? 'whole ledger'}`;
+  say(byId('old-profile'), ledger.epoch !== (me.loss?.epoch ?? 0)
+    && 'This ledger has lost work, and takes no change from this profile. Write another with “tidewater new-profile”, and sign in from that file.');
   for (const control of document.querySelectorAll('.for-traders')) control.hidden = !session.mayTrade;
   for (const button of document.querySelectorAll('dialog .close')) {
     button.addEventListener('click', () => button.closest('dialog').close());

@@ -30,7 +30,7 @@ export function watchSuspense(session) {
 }
 
 const span = ({ lost_from: from, lost_until: until, unheard }) => [
-  from && `Changes from ${from} to ${until} that no neighbour saw are lost. An instruction that is sent again claims its own legs.`,
+  from && `Changes from ${from} to ${until} that no neighbour saw are lost. A desk takes its own legs with “tidewater claim”.`,
   unheard.length > 0 && `Not heard yet: ${unheard.join(', ')}.`,
 ].filter(Boolean).join(' ');
 

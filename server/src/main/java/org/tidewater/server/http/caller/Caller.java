@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
@@ -29,15 +30,26 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.Refusals;
 
 /**
  * Who sent a request, and to which ledger.
  *
  * @param issued the credential, unless it is from the server's own file
+ * @param epoch that its request bears
  */
 public record Caller(
-    ServedLedger ledger, ClientId client, Rights rights, @Nullable Grant issued, Quota quota) {
+    ServedLedger ledger, ClientId client, Rights rights, @Nullable Grant issued, Quota quota, long epoch) {
+  Caller(ServedLedger ledger, ClientId client, Rights rights, @Nullable Grant issued, Quota quota) {
+    this(ledger, client, rights, issued, quota, 0);
+  }
+
+  public Caller inEpoch(long other) {
+    return new Caller(ledger, client, rights, issued, quota, other);
+  }
+
   public Replica replica() {
     return ledger.replica();
   }
@@ -47,7 +59,7 @@ public record Caller(
   }
 
   /**
-   * Every write goes this way, so that the ledger checks the credential at its place in the log.
+   * Every write goes this way, so that the ledger checks the credential and the epoch at its place in the log.
    */
   public void submit(
       List<? extends Command.Request> requests,
@@ -57,7 +69,7 @@ public record Caller(
   }
 
   public List<? extends Command.Request> signed(List<? extends Command.Request> requests) {
-    return requests.stream().map(this::signed).toList();
+    return requests.stream().map(request -> Command.InEpoch.of(epoch, signed(request))).toList();
   }
 
   /** An instruction names its client, which is all the name that a credential in the file has. */
@@ -68,6 +80,13 @@ public record Caller(
     return request instanceof Command.Instruct
         ? request
         : new Access.FromFile(client, rights, request);
+  }
+
+  /** Any thread may ask. */
+  public ApiError explain(Result.Refused refused) {
+    return refused.reason() == Refusal.BOOKS_LOST
+        ? Refusals.ofOtherEpoch(Conditions.loss(replica().inspect()))
+        : Refusals.of(refused);
   }
 
   /** The books as they stand. A damaged page fails this read alone: another replica has it. */

@@ -211,10 +211,10 @@ public final class CounterpartyEndpoints {
   }
 
   /** Keys are worked out anew for each copy, so stale ones are no answer to the request. */
-  private static ApiError errorOf(Result.Refused refused) {
+  private ApiError errorOf(Result.Refused refused) {
     return refused.reason() == Refusal.CARDS_CHANGED
         ? Refusals.of(Refusal.GROUNDS_CHANGED, Field.NONE)
-        : Refusals.of(refused);
+        : caller.explain(refused);
   }
 
   private List<ItemResult<Done>> submit(List<Carding> changes) {

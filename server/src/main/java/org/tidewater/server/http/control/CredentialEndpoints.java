@@ -29,6 +29,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
+import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Grants;
@@ -102,7 +103,7 @@ public final class CredentialEndpoints {
     change(caller, issue, grant.name(), token, reply);
   }
 
-  private static ApiError explain(Access command, Result.Refused refused, Credentials known) {
+  private static ApiError explain(Caller caller, Access command, Result.Refused refused, Credentials known) {
     Grant asked = command instanceof Access.Issue issue ? issue.grant() : null;
     Grant replaced = asked == null ? null : known.awaitingReplacement(asked);
     if (refused.reason() == Refusal.AWAITS_REPLACEMENT && asked != null && replaced != null) {
@@ -114,7 +115,7 @@ public final class CredentialEndpoints {
               .formatted(
                   replaced.name().value(), replaced.client().value(), asked.client().value()));
     }
-    return Refusals.of(refused);
+    return caller.explain(refused);
   }
 
   public static void revoke(Caller caller, ByteBuf body, Reply reply) {
@@ -132,21 +133,21 @@ public final class CredentialEndpoints {
           // A replica answers a write only once it has applied it.
           Credentials known = caller.replica().inspect().credentials();
           if (results.getFirst() instanceof Result.Refused refused) {
-            throw new ApiException(explain(command, refused, known));
+            throw new ApiException(explain(caller, command, refused, known));
           }
-          reply.ok(Grants.view(requireNonNull(known.find(name)), token));
+          reply.ok(Grants.view(requireNonNull(known.find(name)), known, token));
         }));
   }
 
   public static void list(Caller caller, Reply reply) {
     ReadEndpoints.fresh(
         caller,
-        ledger -> ledger.credentials().all(),
+        ledger ->
+            ledger.credentials().all().stream()
+                .map(issued -> Grants.view(issued, ledger.credentials(), null))
+                .toList(),
         reply,
-        all ->
-            reply.ok(
-                new IssuedCredential.Listing(
-                    all.stream().map(issued -> Grants.view(issued, null)).toList())));
+        all -> reply.ok(new IssuedCredential.Listing(all)));
   }
 
   public static void whoAmI(Caller caller, Reply reply) {
@@ -170,6 +171,7 @@ public final class CredentialEndpoints {
         ledger.events(caller.client(), 0, 0).last(),
         ledger.lastRefusal(caller.client()),
         List.copyOf(lastEvents.keySet()),
-        lastEvents);
+        lastEvents,
+        Conditions.loss(ledger));
   }
 }

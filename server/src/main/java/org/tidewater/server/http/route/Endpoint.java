@@ -12,6 +12,9 @@ public enum Endpoint {
   OPEN_BATCH("POST", "accounts/batch"),
   INSTRUCT("POST", "instructions"),
   INSTRUCT_BATCH("POST", "instructions/batch"),
+  CLAIM("POST", "claims"),
+  CLAIM_BATCH("POST", "claims/batch"),
+  CLAIM_FILE("POST", "claims/files"),
   LOOK_UP("GET", "instructions/{reference}"),
   SENDERS("GET", "instructions/{reference}/senders"),
   CANCEL("POST", "instructions/{reference}/cancel"),
@@ -181,8 +184,8 @@ public enum Endpoint {
    */
   public RequestOrder.Kind kind() {
     return switch (this) {
-      case OPEN, INSTRUCT, MOVE, ISSUE, REDEEM -> RequestOrder.Kind.WRITE;
-      case OPEN_BATCH, INSTRUCT_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
+      case OPEN, INSTRUCT, CLAIM, MOVE, ISSUE, REDEEM -> RequestOrder.Kind.WRITE;
+      case OPEN_BATCH, INSTRUCT_BATCH, CLAIM_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
           RequestOrder.Kind.WRITE;
       case CANCEL, HOLD, RELEASE, PRIORITISE -> RequestOrder.Kind.WRITE;
       case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS, SET_PAUSE ->
@@ -225,7 +228,7 @@ public enum Endpoint {
 
   public List<String> parameters() {
     return switch (this) {
-      case INSTRUCT, INSTRUCT_BATCH -> List.of(Wire.AFTER_REFUSAL);
+      case INSTRUCT, INSTRUCT_BATCH, CLAIM, CLAIM_BATCH -> List.of(Wire.AFTER_REFUSAL);
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
           List.of(Wire.AFTER_REFUSAL);
       case MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH -> List.of(Wire.AFTER);
@@ -267,7 +270,7 @@ public enum Endpoint {
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");
-      case UPLOAD ->
+      case UPLOAD, CLAIM_FILE ->
           List.of(
               "dry_run",
               "format",

@@ -24,6 +24,7 @@ import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.ReadTurns;
 import org.tidewater.server.http.caller.ServedLedger;
 import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.translate.Fields;
 
 /** Decides, from its head alone, who sent a request and what it asks for. */
 public final class Router {
@@ -63,7 +64,7 @@ public final class Router {
     if (caller.rights() != Rights.MONITOR || !endpoint.isForMonitors()) {
       caller.require(endpoint.rights(), null);
     }
-    Request request = new Request(caller, endpoint, rest, query(uri), head.headers());
+    Request request = new Request(inEpoch(caller, head.headers()), endpoint, rest, query(uri), head.headers());
     if (request.consistency() == Consistency.AS_IT_STANDS) {
       reply.headers().set(Wire.CONSISTENCY_HEADER, Json.name(Consistency.AS_IT_STANDS));
     }
@@ -91,6 +92,17 @@ public final class Router {
       ledger.authenticator().turnAway(tokenSha256, reply::fail);
     }
     return caller;
+  }
+
+  private static Caller inEpoch(Caller caller, HttpHeaders headers) {
+    if (!headers.contains(Wire.EPOCH_HEADER)) {
+      return caller;
+    }
+    // Joined as a proxy would join them, so that a header that is given twice is refused.
+    String text = String.join(",", headers.getAll(Wire.EPOCH_HEADER));
+    return caller.inEpoch(
+        Fields.required(
+            "Tidewater-Epoch", text, number -> Request.parseNumber(number, 0, Long.MAX_VALUE)));
   }
 
   boolean isReady() {

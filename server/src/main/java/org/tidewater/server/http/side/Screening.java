@@ -18,7 +18,6 @@ import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.route.Request;
-import org.tidewater.server.translate.Refusals;
 
 /**
  * For a request that a replica judges before the log does. The ledger remembers such a refusal too,
@@ -70,7 +69,7 @@ public record Screening(Caller caller, SideJob job, long afterRefusal, int groun
     Answer<List<Result>> answer =
         job.<List<Result>>visit(done -> caller.submit(note, job::isAwaited, done)).join();
     if (valueOf(answer).getFirst() instanceof Result.Refused refused) {
-      throw new ApiException(Refusals.of(refused));
+      throw new ApiException(caller.explain(refused));
     }
   }
 

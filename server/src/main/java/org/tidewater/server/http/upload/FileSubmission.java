@@ -208,7 +208,7 @@ final class FileSubmission {
         verdicts.set(
             place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
-      case Result.Refused refused -> refuse(place, row.explain(Refusals.of(refused)));
+      case Result.Refused refused -> refuse(place, row.explain(caller.explain(refused)));
       case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
     }
   }

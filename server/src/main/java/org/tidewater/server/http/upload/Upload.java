@@ -257,6 +257,7 @@ public final class Upload implements Body {
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())
         .setInt(Wire.REFUSED_HEADER, answers.refused())
         .setInt(Wire.PUT_OFF_HEADER, answers.putOff())
+        .setInt(Wire.NOT_FOUND_HEADER, answers.notFound())
         .setInt(Wire.ENDED_HEADER, answers.ended())
         .setInt(Wire.IN_DOUBT_HEADER, answers.inDoubt());
   }

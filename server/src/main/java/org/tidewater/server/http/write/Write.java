@@ -244,7 +244,7 @@ public final class Write<T> {
           ItemResult.failed(
               Refusals.ofUnknownControl(
                   caller.issued() == null || control.client().equals(caller.client())));
-      case Result.Refused refused -> ItemResult.failed(Refusals.of(refused));
+      case Result.Refused refused -> ItemResult.failed(caller.explain(refused));
       case Result.Accepted accepted ->
           ItemResult.of(
               command instanceof Control control

@@ -46,6 +46,12 @@ public final class Writes {
           InstructionRequest.class,
           InstructionRequest::reference,
           (terms, caller) -> Orders.settle(terms, caller.replica().name(), caller.rulebook()));
+  public final Write<InstructionRequest> claims =
+      new Write<>(
+          InstructionRequest.class,
+          longBatches,
+          request ->
+              instructions.commands(request).andThen(old -> new Command.Claim((Command.Instruct) old)));
   public final Write<MoveRequest> moves =
       instructing(
           MoveRequest.class,
