@@ -68,6 +68,13 @@ final class Outgoing {
     set(listing, note, false);
   }
 
+  void dropAll(Listing listing) {
+    setOffered(listing, false);
+    for (Owed note = listing.firstOwed(); note != null; note = listing.firstOwed()) {
+      drop(listing, note);
+    }
+  }
+
   private void set(Listing listing, Owed note, boolean owes) {
     listing.setOwes(note, owes);
     owing.file(listing);
@@ -114,7 +121,8 @@ final class Outgoing {
     Counterparty to = counterparties.get(pair);
     for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());
-      if (!to.send(listing.note(note).toBytes())) {
+      // With no card the note is lost. A next card begins an epoch, which says all again.
+      if (to.isLive() && !to.send(listing.note(note).toBytes())) {
         break;
       }
       drop(listing, note);
