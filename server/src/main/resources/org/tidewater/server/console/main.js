@@ -89,8 +89,8 @@ function openDesk(ledger, me) {
   document.title = `${me.ledger} · Tidewater`;
   byId('ledger-name').textContent = me.ledger;
   byId('identity').textContent = `${me.credential && me.credential !== me.client ? `${me.credential}, as ` : ''}${me.client} · ${me.role} · ${me.account ?? 'whole ledger'}`;
-  say(byId('old-profile'), ledger.epoch !== (me.loss?.epoch ?? 0)
-    && 'This ledger has lost work, and takes no change from this profile. Write another with “tidewater new-profile”, and sign in from that file.');
+  say(byId('old-profile'), ledger.epoch === (me.loss?.epoch ?? 0) ? null
+    : 'This ledger has lost work, and takes no change from this profile. Write another with “tidewater new-profile”, and sign in from that file.');
   for (const control of document.querySelectorAll('.for-traders')) control.hidden = !session.mayTrade;
   for (const button of document.querySelectorAll('dialog .close')) {
     button.addEventListener('click', () => button.closest('dialog').close());
