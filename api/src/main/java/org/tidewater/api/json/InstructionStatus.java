@@ -23,6 +23,10 @@ public enum InstructionStatus {
   LOST;
 
   public boolean isFinal() {
-    return this == SETTLED || this == EXPIRED || this == CANCELLED || this == IRREGULAR || this == LOST;
+    return this == SETTLED
+        || this == EXPIRED
+        || this == CANCELLED
+        || this == IRREGULAR
+        || this == LOST;
   }
 }

@@ -10,7 +10,8 @@ import picocli.CommandLine.Command;
     name = "claim",
     sortOptions = false,
     abbreviateSynopsis = true,
-    description = "After a loss, gives old instructions the legs that had settled. It starts nothing.",
+    description =
+        "After a loss, gives old instructions the legs that had settled. It starts nothing.",
     footer = {
       "",
       "Give it the FILE or the terms that 'instruct' was given, unchanged. For a transfer, see also 'transfer --claim'.",

@@ -84,7 +84,8 @@ abstract class ReferenceCommand extends LedgerCommand {
     return failure(
         switch (state.status()) {
           case SETTLED -> "It had settled already, so " + vain + ".";
-          case EXPIRED, CANCELLED, IRREGULAR, LOST -> "It had its outcome already, so " + vain + ".";
+          case EXPIRED, CANCELLED, IRREGULAR, LOST ->
+              "It had its outcome already, so " + vain + ".";
           case LOCKED, OVERDUE ->
               state.isDecided()
                   ? "The trade is decided, and will settle, so " + vain + "."

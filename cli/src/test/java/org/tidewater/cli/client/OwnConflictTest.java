@@ -40,7 +40,8 @@ import org.tidewater.server.pki.Identity;
 /** What {@code instruct} says when the ledger gives some answers, and then stops answering. */
 class OwnConflictTest {
   private static final WhoAmI CALLER =
-      new WhoAmI("alder", "desk", null, CredentialRole.TRADER, null, 0, 0, List.of(), Map.of(), null);
+      new WhoAmI(
+          "alder", "desk", null, CredentialRole.TRADER, null, 0, 0, List.of(), Map.of(), null);
 
   /** Each is an error's code, or a receipt. */
   private final Queue<Object> answers = new ArrayDeque<>();

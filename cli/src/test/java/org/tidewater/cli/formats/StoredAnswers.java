@@ -52,7 +52,10 @@ final class StoredAnswers {
             .finish();
     var events = ledger.events(new ClientId("operator"), 0, PAGE);
     var outcomes = events.outcomes().stream().map(InstructionViews::outcome).toList();
-    var issued = ledger.credentials().all().stream().map(one -> Grants.view(one, ledger.credentials(), null)).toList();
+    var issued =
+        ledger.credentials().all().stream()
+            .map(one -> Grants.view(one, ledger.credentials(), null))
+            .toList();
 
     assertStillSays(name, "balances", balances(ledger));
     assertStillSays(name, "locks", Listings.locks(locks, Consistency.AS_IT_STANDS));

@@ -46,7 +46,8 @@ public final class Grants {
         name(request.name()), requireNonNullElse(issuedMillis, Access.Revoke.WHICHEVER));
   }
 
-  public static IssuedCredential view(Credentials.Issued issued, Credentials known, @Nullable String token) {
+  public static IssuedCredential view(
+      Credentials.Issued issued, Credentials known, @Nullable String token) {
     Grant grant = issued.grant();
     return new IssuedCredential(
         grant.name().value(),

@@ -41,7 +41,12 @@ import org.tidewater.server.translate.Refusals;
  * @param epoch that its request bears
  */
 public record Caller(
-    ServedLedger ledger, ClientId client, Rights rights, @Nullable Grant issued, Quota quota, long epoch) {
+    ServedLedger ledger,
+    ClientId client,
+    Rights rights,
+    @Nullable Grant issued,
+    Quota quota,
+    long epoch) {
   Caller(ServedLedger ledger, ClientId client, Rights rights, @Nullable Grant issued, Quota quota) {
     this(ledger, client, rights, issued, quota, 0);
   }
@@ -59,7 +64,8 @@ public record Caller(
   }
 
   /**
-   * Every write goes this way, so that the ledger checks the credential and the epoch at its place in the log.
+   * Every write goes this way, so that the ledger checks the credential and the epoch at its place
+   * in the log.
    */
   public void submit(
       List<? extends Command.Request> requests,

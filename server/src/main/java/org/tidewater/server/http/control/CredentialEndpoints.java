@@ -103,7 +103,8 @@ public final class CredentialEndpoints {
     change(caller, issue, grant.name(), token, reply);
   }
 
-  private static ApiError explain(Caller caller, Access command, Result.Refused refused, Credentials known) {
+  private static ApiError explain(
+      Caller caller, Access command, Result.Refused refused, Credentials known) {
     Grant asked = command instanceof Access.Issue issue ? issue.grant() : null;
     Grant replaced = asked == null ? null : known.awaitingReplacement(asked);
     if (refused.reason() == Refusal.AWAITS_REPLACEMENT && asked != null && replaced != null) {

@@ -64,7 +64,8 @@ public final class Router {
     if (caller.rights() != Rights.MONITOR || !endpoint.isForMonitors()) {
       caller.require(endpoint.rights(), null);
     }
-    Request request = new Request(inEpoch(caller, head.headers()), endpoint, rest, query(uri), head.headers());
+    Request request =
+        new Request(inEpoch(caller, head.headers()), endpoint, rest, query(uri), head.headers());
     if (request.consistency() == Consistency.AS_IT_STANDS) {
       reply.headers().set(Wire.CONSISTENCY_HEADER, Json.name(Consistency.AS_IT_STANDS));
     }

@@ -51,7 +51,9 @@ public final class Writes {
           InstructionRequest.class,
           longBatches,
           request ->
-              instructions.commands(request).andThen(old -> new Command.Claim((Command.Instruct) old)));
+              instructions
+                  .commands(request)
+                  .andThen(old -> new Command.Claim((Command.Instruct) old)));
   public final Write<MoveRequest> moves =
       instructing(
           MoveRequest.class,
