@@ -218,7 +218,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public OldInstructions oldInstructions() {
-    return new OldInstructions(0, 0);
+    return parts.reception.lostWork().count();
   }
 
   @Override
@@ -419,7 +419,7 @@ public final class Ledger implements StateMachine {
   public List<Result> rehearse(List<? extends Command.Request> instructions, long wallMillis) {
     long nowMillis = Math.max(wallMillis, nowMillis());
     return instructions.stream()
-        .map(request -> parts.reception.rehearse(request, nowMillis))
+        .map(request -> parts.reception.rehearseAsSent(request, nowMillis))
         .toList();
   }
 

@@ -71,7 +71,7 @@ final class Parts {
             context, book, archive, journal, trees::relay, lag, counterparties, this::hasDesks);
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     gazette = new Gazette(context, links, child -> roster.hasChild(Tree.SECURITIES, child));
-    recovery = new Recovery(context, links, trees, roster, this::confirmed);
+    recovery = new Recovery(context, links, trees, roster);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     suspense = new Suspense(context, book);
     rebuild = new Rebuild(context, links, book, recovery, suspense, new PartsInRebuild(this));
@@ -87,7 +87,7 @@ final class Parts {
             journal,
             new Publisher(context, book, gazette),
             rebuild);
-    precautions = new Precautions(parties, reception, archive);
+    precautions = new Precautions(context, parties, reception, archive);
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
   }
@@ -119,7 +119,7 @@ final class Parts {
 
   /** The first timer of any trade, transfer or note, or now if a neighbour is owed a SPEAKS. */
   long nextWorkMillis() {
-    if (succession.hasNews()) {
+    if (succession.hasNews() || reception.lostWork().owesWork()) {
       return context.nowMillis();
     }
     return Math.min(
@@ -152,9 +152,7 @@ final class Parts {
             List.of(
                 context.seals().ticketMarks(),
                 suspense.section(),
-                reception.mutualMoves(),
-                context.aftermath().newRules().section(),
-                reception.lostWork().quarantines().section()),
+                reception.lostWork().section()),
             rebuild.sections())
         .flatMap(List::stream)
         .toList();
@@ -168,9 +166,7 @@ final class Parts {
     return reception.credentials().hasDesks();
   }
 
-  private void confirmed() {
-    precautions.take();
-  }
+
 
   private void changed(Account account, Asset asset) {
     suspense.changed(account, asset);

@@ -57,8 +57,7 @@ record PartsInRebuild(Parts parts) implements Workings {
   @Override
   public void startAfresh(long lostFromMillis, long timeMillis) {
     parts.journal.noteLoss(lostFromMillis, timeMillis);
-    parts.precautions.take();
-    parts.precautions.resume(lostFromMillis, timeMillis);
+    parts.precautions.take(parts.context.loss().next(lostFromMillis, timeMillis, parts.recovery.restoredMillis(), true));
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
     parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
@@ -76,10 +75,7 @@ record PartsInRebuild(Parts parts) implements Workings {
     return parts.reception.lostWork().awaitedLegs();
   }
 
-  @Override
-  public void holdLookAlikes(HashLock hash) {
-    parts.reception.lostWork().quarantines().holdLookAlikes(hash);
-  }
+
 
   @Override
   public void offerToAll() {

@@ -1,32 +1,19 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.ledger.TestNetwork.CLIENT;
-import static org.tidewater.ledger.TestNetwork.EURO;
-import static org.tidewater.ledger.TestNetwork.MAIN;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Rebuilding;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.posting.StatementQuery;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Leg;
 
 /** Much time passes between the moment to which books go back and the moment when they serve. */
 class OldBooksTest extends RebuildFixture {
   private static final LedgerName BANK = new LedgerName("bank2");
-  private static final long DAY_MILLIS = 24 * 3_600_000L;
+  
 
   @Test
   void aRebuildsLostSpanBeginsBeforeTheWaitForAParent() {
@@ -60,32 +47,7 @@ class OldBooksTest extends RebuildFixture {
     assertThat(isInDoubtUntil(wentBackToMillis + 1_000)).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aMoveThatWaitsInADayOldBackupCanStillBeApproved(boolean isRebuilt) {
-    AccountPath other = new AccountPath("other");
-    Order order = new Order.Move(MAIN, other, new Leg(EURO, new Amount(10)));
-    Command.Instruct move = new Command.Instruct(CLIENT, new Reference("move"), order, null);
-    Result inDoubt = new Result.Refused(Refusal.MOVE_IN_DOUBT, Field.NONE);
-    rebuild("beta");
-    assertThat(net.apply("beta", move)).isEqualTo(inDoubt);
-    net.apply("beta", new Command.Open(other));
-    goOn("beta");
-    backUp();
-    assertThat(decideMove("beta", move.reference(), true)).isEqualTo(Result.DONE);
-    net.nowMillis += DAY_MILLIS + 1;
 
-    if (isRebuilt) {
-      rebuild("beta");
-    } else {
-      net.goBack("beta", backups.get("beta"));
-      restore();
-    }
-
-    assertThat(net.apply("beta", move)).isEqualTo(inDoubt);
-    assertThat(decideMove("beta", move.reference(), true)).isEqualTo(Result.DONE);
-    assertThat(net.holding("beta", other, EURO).balance().units()).isEqualTo(10);
-  }
 
   /** Returns the time of those books. */
   private long goBackAndWaitForTheBank() {

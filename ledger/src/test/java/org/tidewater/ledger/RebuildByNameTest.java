@@ -13,13 +13,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
@@ -29,8 +27,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Standing;
-import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.protocol.message.Message;
@@ -75,15 +71,8 @@ class RebuildByNameTest extends RebuildFixture {
     }
     net.restoreTwin(lost);
 
-    assertThat(net.apply(lost, twin))
-        .extracting("instruction.standing.cause")
-        .isEqualTo(
-            allocated && lost.equals("beta")
-                ? Standing.Cause.LOOK_ALIKE
-                : Standing.Cause.LOST_WORK);
-    net.apply(lost, new Command.Cancel(CLIENT, twin.reference()));
-    goOn(lost);
-    assertSettled(net.apply(lost, first));
+    assertThat(claim(lost, twin)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+assertSettled(claim(lost, first));
     assertSettled(net.apply(lost, new Command.Cancel(CLIENT, first.reference())));
     assertItSettledOnce(lost);
   }
@@ -102,9 +91,9 @@ class RebuildByNameTest extends RebuildFixture {
     rebuild(lost);
     goOn(lost);
 
-    assertThat(net.apply(lost, first)).isEqualTo(OTHERWISE);
-    assertSettled(net.apply(lost, amended));
-    assertSettled(net.apply(lost, first));
+    assertThat(claim(lost, first)).isEqualTo(OTHERWISE);
+    assertSettled(claim(lost, amended));
+    assertSettled(claim(lost, first));
     net.apply(otherThan(lost), order(otherThan(lost), "like-the-first", 30, 900, 0));
     assertItSettledOnce(lost);
   }
@@ -133,7 +122,7 @@ class RebuildByNameTest extends RebuildFixture {
     rebuild("beta");
     net.apply("beta", new Command.Cancel(CLIENT, purchase.reference()));
 
-    assertSettled(net.apply("beta", purchase));
+    assertSettled(claim("beta", purchase));
   }
 
   @Test
@@ -147,25 +136,21 @@ class RebuildByNameTest extends RebuildFixture {
     publish(closedOn(today));
     rebuild("beta");
     goOn("beta");
-    assertSettled(net.apply("beta", purchase));
+    assertSettled(claim("beta", purchase));
     assertItSettledOnce("beta");
   }
 
   @Test
-  void withOneLegItCanBeNeitherReleasedNorCancelled() {
-    Command.Instruct purchase = order("beta", "one", 40, 390, 0);
+  void withOneLegItCanBeNeitherClaimedNorInstructedAnew() {
+Command.Instruct purchase = order("beta", "one", 40, 390, 0);
     trade("beta", purchase);
     lies.put("cust2", _ -> List.of());
     rebuild("beta");
     goOn("beta");
 
-    assertThat(net.apply("beta", purchase)).extracting("instruction.status").isEqualTo(Status.HELD);
-    assertThat(
-            List.of(
-                net.apply("beta", new Command.Cancel(CLIENT, purchase.reference())),
-                net.apply("beta", new Control.Hold(CLIENT, purchase.reference(), false))))
-        .containsOnly(new Result.Refused(Refusal.HALF_FOUND, Field.REFERENCE));
-  }
+    assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.HALF_FOUND));
+ assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+}
 
   @ParameterizedTest
   @CsvSource({
@@ -180,10 +165,10 @@ class RebuildByNameTest extends RebuildFixture {
     Command.Instruct purchase = order("beta", "one", 40, cents, 0);
     trade("beta", purchase);
     rebuildTogether(List.of(lost.split(" ", -1)));
-    net.apply("beta", purchase);
+    claim("beta", purchase);
     net.pass(1_000);
 
-    assertSettled(net.apply("beta", purchase));
+    assertSettled(claim("beta", purchase));
     assertThat(net.balance("beta", EURO)).isEqualTo(600);
     assertThat(net.ledgers.get("bank2").rebuild().suspense().size()).isZero();
   }
@@ -192,8 +177,8 @@ class RebuildByNameTest extends RebuildFixture {
   @CsvSource({"beta, ''", "alpha, ''", "beta, cust2", "alpha, cust2"})
   void equalAmountsNeedNobodyToRememberTheCash(String first, String alsoLost) {
     Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, alsoLost);
-    sendAgain(first, orders);
-    sendAgain(otherThan(first), orders);
+    claimAt(first, orders);
+    claimAt(otherThan(first), orders);
 
     assertPaid(400, orders);
   }
@@ -203,8 +188,8 @@ class RebuildByNameTest extends RebuildFixture {
   void amountsThatDifferAreHeldUntilTheOperatorTakesTheSellers(
       String first, long cents, String alsoLost) {
     Map<String, Command.Instruct> orders = settleAndForgetTheCash(cents, alsoLost);
-    sendAgain(first, orders);
-    sendAgain(otherThan(first), orders);
+    claimAt(first, orders);
+    claimAt(otherThan(first), orders);
     net.pass(130_000);
 
     assertThat(omnibus("C", "bank2", EURO)).isEqualTo(1_000);
@@ -219,8 +204,8 @@ class RebuildByNameTest extends RebuildFixture {
   @Test
   void noOperatorCanRefundATradeThatTheOtherRootHasBooked() {
     Map<String, Command.Instruct> orders = settleAndForgetTheCash(390, "");
-    sendAgain("beta", orders);
-    sendAgain("alpha", orders);
+    claimAt("beta", orders);
+    claimAt("alpha", orders);
     HashLock hash = net.ledgers.get("C").rebuild().held().getFirst().hash();
 
     assertThat(net.apply("C", new Clearing.Decide(hash, false)))
@@ -240,7 +225,7 @@ class RebuildByNameTest extends RebuildFixture {
     net.pass(10_000);
     rebuild("beta");
 
-    assertThat(purchases.reversed().stream().map(one -> net.apply("beta", one)))
+    assertThat(purchases.reversed().stream().map(one -> claim("beta", one)))
         .extracting("instruction.match.agreed.cashUnits")
         .containsExactly(461L, 400L);
     assertThat(net.balance("beta", EURO)).isEqualTo(139);
@@ -252,25 +237,25 @@ class RebuildByNameTest extends RebuildFixture {
     trade("beta", purchase);
     List<String> lost = List.of("beta", "bank2", "cust2", "C", "M", "bank1", "cust1");
     rebuildAsFarAsPossible(lost);
-    net.apply("beta", purchase);
+    claim("beta", purchase);
     net.pass(1_000);
 
     decideThatItSettled();
     askAgain(lost);
 
-    assertSettled(net.apply("beta", purchase));
+    assertSettled(claim("beta", purchase));
   }
 
   @Test
   void ifTheSellerNeverComesOnlyTheOperatorCanTakeTheBuyersAmount() {
     Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, "");
-    sendAgain("beta", orders);
+    claimAt("beta", orders);
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
 
     decideThatItSettled();
 
-    assertSettled(net.apply("beta", orders.get("beta")));
-    sendAgain("alpha", orders);
+    assertSettled(claim("beta", orders.get("beta")));
+    claimAt("alpha", orders);
     assertPaid(400, orders);
   }
 
@@ -292,10 +277,10 @@ class RebuildByNameTest extends RebuildFixture {
     decideThatItSettled();
     askAgain(lost);
 
-    sendAgain("beta", orders);
+    claimAt("beta", orders);
 
     assertThat(omnibus("C", "bank2", EURO)).isEqualTo(1_000);
-    sendAgain("alpha", orders);
+    claimAt("alpha", orders);
     decideThatItSettled();
     assertPaid(400, orders);
   }
@@ -310,8 +295,8 @@ class RebuildByNameTest extends RebuildFixture {
     return Map.of("alpha", sale, "beta", purchase);
   }
 
-  private void sendAgain(String ledger, Map<String, Command.Instruct> orders) {
-    net.apply(ledger, orders.get(ledger));
+  private void claimAt(String ledger, Map<String, Command.Instruct> orders) {
+    claim(ledger, orders.get(ledger));
     net.pass(1_000);
   }
 
@@ -327,29 +312,23 @@ class RebuildByNameTest extends RebuildFixture {
   }
 
   private void assertPaid(long cents, Map<String, Command.Instruct> orders) {
-    assertThat(List.of(net.balance("beta", EURO), net.balance("alpha", EURO)))
+ orders.forEach((ledger, order) -> assertSettled(claim(ledger, order)));
+ assertThat(List.of(net.balance("beta", EURO), net.balance("alpha", EURO)))
         .containsExactly(1_000 - cents, cents);
-    orders.forEach((ledger, order) -> assertSettled(net.apply(ledger, order)));
+    
     assertThat(net.ledgers.values()).allMatch(one -> one.rebuild().standingAlarms().isEmpty());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aCopyWhoseSellerLeftOutItsMarkDoesNotBuyAgain(boolean comesBeforeTheAllocation) {
+  @Test
+  void aPurchaseWhoseSellerLeftOutItsMarkIsLeftToTheOperator() {
     Command.Instruct purchase = order("beta", "one", 40, 390, 0);
     buyWithNoMark(purchase);
     rebuild("beta");
-    if (comesBeforeTheAllocation) {
-      net.apply("beta", purchase);
-      release("beta", purchase);
-    }
-    goOn("beta");
-    net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
-    net.restoreTwin("beta");
-    net.apply("beta", purchase);
 
+    assertThat(net.applyAsSent("beta", purchase)).isEqualTo(refused(Refusal.BOOKS_LOST));
+    assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
     assertItSettledOnce("beta");
-    assertLooksAlike(net.apply("beta", purchase));
   }
 
   /** Alpha confirms the match under the hash of a plain sale by ticket, and then behaves again. */
@@ -371,7 +350,7 @@ class RebuildByNameTest extends RebuildFixture {
     HashLock ticket = net.drawSecret().hash();
     sendNote(ticket, out -> MatchTerms.of(named).write(out.writeByte(1).writeVarint(0)));
     sendNote(ticket, out -> sale.first.hash().write(out.writeByte(4).writeLong(offer.word0())));
-    assertSettled(net.apply("beta", purchase));
+    assertSettled(claim("beta", purchase));
     net.tamper = Hop::message;
     net.goBack("alpha", net.ledgers.get("alpha").snapshot());
   }
@@ -386,23 +365,11 @@ class RebuildByNameTest extends RebuildFixture {
     net.pass(5_000);
   }
 
-  @Test
-  void aNewPurchaseThatLooksLikeAnAllocatedOneSettlesOnceItIsReleased() {
-    loseAPurchaseAndAllocateIt();
-    Command.Instruct twin = order("beta", "twin", 40, 400, 0);
-    assertLooksAlike(net.apply("beta", twin));
-    assertItSettledOnce("beta");
 
-    release("beta", twin);
-    net.pass(10_000);
-
-    assertSettled(net.apply("beta", twin));
-    assertThat(net.balance("beta", SHARE)).isEqualTo(80);
-  }
 
   @ParameterizedTest
-  @CsvSource({"DELIVER, 40", "RECEIVE, 39"})
-  void neitherTheOppositeSideNorAnotherQuantityIsHeld(Side side, long shares) {
+  @CsvSource({"DELIVER, 40", "RECEIVE, 39", "RECEIVE, 40"})
+ void aNewTradeSettlesThoughItIsLikeAnAllocatedOne(Side side, long shares) {
     loseAPurchaseAndAllocateIt();
     Command.Instruct own = order("beta", side, "next", shares, 400, 0);
     Side opposite = side == Side.DELIVER ? Side.RECEIVE : Side.DELIVER;
@@ -420,16 +387,9 @@ class RebuildByNameTest extends RebuildFixture {
     net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
   }
 
-  private void release(String ledger, Command.Instruct held) {
-    assertThat(net.apply(ledger, new Control.Hold(CLIENT, held.reference(), false)))
-        .isInstanceOf(Result.Accepted.class);
-  }
 
-  private static void assertLooksAlike(Result answer) {
-    assertThat(answer)
-        .extracting("instruction.standing.cause")
-        .isEqualTo(Standing.Cause.LOOK_ALIKE);
-  }
+
+
 
   private void trade(String ledger, Command.Instruct own) {
     net.apply(otherThan(ledger), order(otherThan(ledger), "theirs", 40, 400, 0));
@@ -448,9 +408,7 @@ class RebuildByNameTest extends RebuildFixture {
     assertThat(net.ledgers.get(lost).rebuild().suspense().size()).isZero();
   }
 
-  private static void assertSettled(Result answer) {
-    assertThat(answer).extracting("instruction.status").isEqualTo(Status.SETTLED);
-  }
+
 
   private HashLock hashInSuspense(String ledger) {
     return net.ledgers

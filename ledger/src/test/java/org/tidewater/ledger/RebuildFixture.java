@@ -1,4 +1,8 @@
 package org.tidewater.ledger;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -15,17 +19,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.tidewater.ledger.TestNetwork.Handle;
-import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Rebuilding;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Testimony;
-import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
@@ -105,25 +104,42 @@ abstract class RebuildFixture {
     return payment;
   }
 
-  Result sendAgain(Handle purchase) {
-    return net.apply(
-        purchase.ledger,
-        new Command.Instruct(CLIENT, purchase.first.reference(), purchase.first.order(), null));
+  Result claim(Handle purchase) {
+    return claim(purchase.ledger, new Command.Instruct(CLIENT, purchase.first.reference(), purchase.first.order(), null));
   }
 
-  Result decideMove(String ledger, Reference reference, boolean approves) {
-    Proposal waiting =
-        net.ledgers
-            .get(ledger)
-            .proposals()
-            .waiting("", net.nowMillis)
-            .filter(one -> ((Command.Instruct) one.request()).reference().equals(reference))
-            .findFirst()
-            .orElseThrow();
-    return net.apply(
-        ledger,
-        new Access.FromFile(CLIENT, Rights.OPERATOR, new Approving.Decide(waiting.id(), approves)));
+  /** Claims it again once the parents have had time to answer, if they had to be asked. */
+  Result claim(String ledger, Command.Instruct request) {
+    Result result = net.apply(ledger, new Command.Claim(request));
+    if (!result.equals(refused(Refusal.STILL_SOUGHT))) {
+      return result;
+    }
+    net.run();
+    return net.apply(ledger, new Command.Claim(request));
   }
+
+  /** As in books that 0.4.0 began. The section's one byte follows its tag and its length. */
+static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
+return snapshot.stream().map(chunk -> new String(chunk, ISO_8859_1).replaceFirst("(?s)(ticket-marks.{4})\1", "$1\0").getBytes(ISO_8859_1)).toList();
+}
+
+static Result refused(Refusal reason) {
+    return new Result.Refused(reason, Field.NONE);
+  }
+
+  static void assertSettled(Result answer) {
+    assertThat(answer).extracting("instruction.status").isEqualTo(Status.SETTLED);
+  }
+
+  /** Goes back to its backup, which every neighbour then confirms. */
+  void restore(String ledger) {
+    net.goBack(ledger, backups.get(ledger));
+    net.apply(ledger, new Command.Restored(List.of(), net.nowMillis));
+    net.ledgers.get(ledger).config().neighbours().forEach(one -> net.apply(ledger, new Command.Compared(one, 0, 0)));
+    net.restoreTwin(ledger);
+  }
+
+
 
   void begin(String lost) {
     net.goBack(lost, backups.get(lost));

@@ -126,7 +126,7 @@ class RebuildLateWordsTest extends RebuildFixture {
   }
 
   private void assertThatItsBuyerPays(Handle purchase) {
-    sendAgain(purchase);
+    claim(purchase);
     goOn("beta");
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(omnibus("C", "beta", EURO)).isEqualTo(600);

@@ -32,7 +32,7 @@ class RebuildReadsTest extends RebuildFixture {
     assertThat(withholds("alpha", Tree.CASH, "fund2")).as("it has lost nothing").isFalse();
     assertThat(read("alpha", new AccountPath("@fund1"), EURO)).isEqualTo(IN_DOUBT);
 
-    sendAgain(payment);
+    claim(payment);
     net.run();
     assertThat(withholds("alpha", Tree.CASH, "fund1")).isFalse();
   }

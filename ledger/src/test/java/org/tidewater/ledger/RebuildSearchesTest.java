@@ -34,7 +34,7 @@ class RebuildSearchesTest extends RebuildFixture {
   @Test
   void aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided() {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
-    sendAgain(purchase);
+    claim(purchase);
     goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
@@ -48,7 +48,7 @@ class RebuildSearchesTest extends RebuildFixture {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
     net.pass(70_000);
     net.hold(hop -> hop.message() instanceof Message.Seek);
-    sendAgain(purchase);
+    claim(purchase);
     net.apply("fund1", new Command.Cancel(CLIENT, purchase.first.reference()));
     net.pass(10_000);
 
@@ -85,7 +85,7 @@ class RebuildSearchesTest extends RebuildFixture {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution(() -> net.instruct("beta", sale));
     net.pass(70_000);
 
-    sendAgain(purchase);
+    claim(purchase);
     goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
@@ -103,7 +103,7 @@ class RebuildSearchesTest extends RebuildFixture {
   @Test
   void theInstitutionsOperatorCanPassThemDown() {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
-    sendAgain(purchase);
+    claim(purchase);
     net.hold(hop -> hop.message() instanceof Message.Seek);
 
     net.apply(
@@ -161,7 +161,7 @@ class RebuildSearchesTest extends RebuildFixture {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
     net.apply("fund1", new Command.Cancel(TestNetwork.CLIENT, purchase.first.reference()));
 
-    assertThat(sendAgain(purchase)).isInstanceOf(Result.Accepted.class);
+    assertThat(claim(purchase)).isInstanceOf(Result.Accepted.class);
     goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);

@@ -64,7 +64,7 @@ class RebuildSubFundTest extends RebuildFixture {
   void orIfTheSubFundKnowsItOnlyFromAnEarlierRebuild() {
     Handle payment = pay("sub", "beta");
     rebuild("sub");
-    sendAgain(payment);
+    claim(payment);
     goOn("sub");
 
     rebuildTogether(LOST);

@@ -32,7 +32,7 @@ class RebuildSweepsTest extends RebuildFixture {
     Handle right = net.instruct("beta", order);
     net.run();
     rebuild("beta");
-    sendAgain(right);
+    claim(right);
     crowd();
     Handle wrong = net.instruct("beta", order.deferred(SettlementDate.NONE, true));
     wrong.cancel();
@@ -49,7 +49,7 @@ class RebuildSweepsTest extends RebuildFixture {
 
   @Test
   void aLookAlikeDoesNotSettleBeforeTheSweepReachesIt() {
-    net.goBack("beta", QuarantineTest.withoutTicketMarks(net.ledgers.get("beta").snapshot()));
+    net.goBack("beta", RebuildFixture.withoutTicketMarks(net.ledgers.get("beta").snapshot()));
     net.fund("beta", TestNetwork.SHARE, 100);
     backUp();
     Handle sale = net.sell("beta", 40, 400);

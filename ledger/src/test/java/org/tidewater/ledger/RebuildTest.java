@@ -57,7 +57,7 @@ class RebuildTest extends RebuildFixture {
     assertThat(net.holding("beta", new AccountPath("suspense"), SHARE).balance().units())
         .isEqualTo(40);
     assertThat(read("beta", MAIN, EURO)).isEqualTo(new Balances.Refused(Refusal.IN_SUSPENSE));
-    assertThat(sendAgain(purchase)).isInstanceOf(Result.Accepted.class);
+    assertThat(claim(purchase)).isInstanceOf(Result.Accepted.class);
     goOn("beta");
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(List.of(net.balance("beta", SHARE), net.balance("beta", EURO)))
@@ -82,7 +82,7 @@ class RebuildTest extends RebuildFixture {
 
     assertThat(next.status()).isEqualTo(Status.SETTLED);
     assertThat(net.balance("beta", EURO)).isEqualTo(500);
-    assertThat(sendAgain(lost)).extracting("instruction.status").isEqualTo(Status.SETTLED);
+    assertThat(claim(lost)).extracting("instruction.status").isEqualTo(Status.SETTLED);
     assertThat(net.balance("beta", EURO)).isEqualTo(500);
     net.assertEverythingEnds();
   }
@@ -172,7 +172,7 @@ class RebuildTest extends RebuildFixture {
   void aBuyerByTicketKnowsItsAmountSoItsWordIsEnough() {
     Handle purchase = trade("beta", 40, 400);
     rebuildTogether(List.of("beta", "bank2", "C", "M", "bank1", "alpha"));
-    sendAgain(purchase);
+    claim(purchase);
     goOn("beta");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);

@@ -198,7 +198,16 @@ final class TestNetwork {
             new LedgerName(parent), branch(parents, parent, column, root).depth() + 1, children);
   }
 
-  Result apply(String ledger, Command command) {
+  /** Its sender knows the ledger's present epoch. */
+Result apply(String ledger, Command command) {
+return applyAsSent(ledger, inEpochOf(ledger, command));
+}
+
+Command inEpochOf(String ledger, Command command) {
+return command instanceof Command.Request request ? Command.InEpoch.of(ledgers.get(ledger).loss().epoch(), request) : command;
+}
+
+Result applyAsSent(String ledger, Command command) {
     ByteWriter logged = new ByteWriter();
     CommandCodec.write(command, logged);
     Result result = ledgers.get(ledger).apply(nowMillis, command);

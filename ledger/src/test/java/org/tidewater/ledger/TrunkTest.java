@@ -384,7 +384,7 @@ class TrunkTest {
   @Test
   void aNewFundOfAnOldInstitutionOpensNoDoor() {
     net = Cards.withInstitutionKeys(TestNetwork.ofTheFirstLevel());
-    net.goBack("alpha", QuarantineTest.withoutTicketMarks(net.ledgers.get("alpha").snapshot()));
+    net.goBack("alpha", RebuildFixture.withoutTicketMarks(net.ledgers.get("alpha").snapshot()));
     net.upgrade(Rules.UNSTAMPED, "alpha", "beta");
     net.upgrade(Rules.UNSTAMPED, "fund1");
 

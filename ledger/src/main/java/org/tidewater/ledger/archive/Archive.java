@@ -1,4 +1,5 @@
 package org.tidewater.ledger.archive;
+import static java.util.Objects.requireNonNullElse;
 
 import static org.tidewater.ledger.tape.Series.LASTING;
 import static org.tidewater.ledger.tape.Series.OUTCOMES;
@@ -142,10 +143,7 @@ public final class Archive {
     return client.lastRefusal;
   }
 
-  /** Whether only books from before the latest loss can have given out this refusal's number. */
-  public boolean isFromBeforeALoss(long number) {
-    return number <= events.base();
-  }
+
 
   public long lastRefusal(ClientId id) {
     Client client = clients.known(id);
@@ -155,13 +153,19 @@ public final class Archive {
   /** Records a move, an issue or a redemption, and returns it as its client sees it. */
   public Instruction addDone(ClientId id, Reference reference, Order order) {
     trails.include(order);
-    add(id, Ending.local(reference, order, scratch));
+    add(id, Ending.local(reference, order, Status.SETTLED, scratch));
     long event = clients.called(id).events.last();
     return new Instruction(
         reference, order, null, Status.SETTLED, false, 0, event, context.nowMillis(), null, null);
   }
 
-  public long keyOf(ClientId id, Reference reference) {
+  /** Records one that waited for approval in books that went back. */
+public void addLost(ClientId id, Reference reference, Order order) {
+trails.include(order);
+add(id, Ending.local(reference, order, Status.LOST, scratch));
+}
+
+public long keyOf(ClientId id, Reference reference) {
     return keys.ofReference(id, reference);
   }
 
@@ -212,6 +216,10 @@ public final class Archive {
             outcome.client() == client.number
                 && same.test(outcome.instruction().reference(), reference);
     StoredOutcome found = findTrade(digest, filter, abridgement, confirmed);
+if (found != null && found.instruction().status() == Status.LOST) {
+// Its legs may have turned up since, and been claimed.
+found = requireNonNullElse(findTrade(digest, filter, abridgement, confirmed.and(StoredOutcome::hasBooked)), found);
+}
     found = found != null ? found : register.findBooking(digest, filter, confirmed);
     return found == null ? null : found.instruction();
   }
@@ -229,19 +237,24 @@ public final class Archive {
 
   /**
    * Rule 10: whether any client has used this hash, as the party with the secret or as the other. A
-   * ticket whose instruction was cancelled may be used again, so that use does not count.
+   * ticket whose instruction was cancelled or lost may be used again, so that use does not count.
    */
   public boolean hasPlayed(HashLock hash, boolean holdsSecret) {
-    return hasPlayed(_ -> true, hash, holdsSecret);
+    return hasPlayed(_ -> true, hash, holdsSecret, _ -> true);
   }
 
   /** Whether this client has used the hash in that way. */
   public boolean hasPlayed(ClientId id, HashLock hash, boolean holdsSecret) {
     Client client = clients.known(id);
-    return client != null && hasPlayed(its -> its == client.number, hash, holdsSecret);
+    return client != null && hasPlayed(its -> its == client.number, hash, holdsSecret, _ -> true);
   }
 
-  private boolean hasPlayed(IntPredicate byClient, HashLock hash, boolean holdsSecret) {
+  /** Whether an instruction has booked a leg under the hash in that way. */
+public boolean hasSettled(HashLock hash, boolean holdsSecret) {
+return hasPlayed(_ -> true, hash, holdsSecret, StoredOutcome::hasBooked);
+}
+
+private boolean hasPlayed(IntPredicate byClient, HashLock hash, boolean holdsSecret, Predicate<StoredOutcome> wanted) {
     return findTrade(
             keys.ofHash(hash),
             (its, _, _) -> byClient.test(its),
@@ -249,7 +262,7 @@ public final class Archive {
             outcome ->
                 byClient.test(outcome.client())
                     && hash.equals(outcome.usedHash())
-                    && outcome.heldSecret() == holdsSecret)
+                    && outcome.heldSecret() == holdsSecret && wanted.test(outcome))
         != null;
   }
 
@@ -323,9 +336,9 @@ public final class Archive {
   }
 
   /**
-   * The time for which a backup lay unused does not count against its references. Clients send
-   * again whatever may have been lost, and one that survived would otherwise be booked twice.
-   */
+   * The time for which a backup lay unused does not count against its references. Clients claim
+ * whatever may have been lost, and one that survived must still have its answer.
+ */
   public void resumeFromBackup() {
     resuming = true;
   }
@@ -374,7 +387,7 @@ public final class Archive {
       Instruction done = outcome.instruction();
       long digest = digestOf(outcome, byNumber);
       if (done.hash() == null) {
-        Ending ending = Ending.local(done.reference(), done.order(), scratch);
+        Ending ending = Ending.local(done.reference(), done.order(), done.status(), scratch);
         register.addBooking(digest, outcome.client(), done.event(), ending, done.finishedMillis());
       } else {
         indexTrade(recent, digest, outcome.usedHash(), page);

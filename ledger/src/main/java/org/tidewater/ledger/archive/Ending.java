@@ -34,8 +34,8 @@ public record Ending(
     SettlementDate takersDate,
     long copiesUntilMillis) {
 
-  /** Of a move, an issue or a redemption, which is done at once. */
-  public static Ending local(Reference reference, Order order, ByteWriter scratch) {
+  /** Of a move, an issue or a redemption, which ends at once. */
+  public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
         reference,
@@ -44,7 +44,7 @@ public record Ending(
         null,
         false,
         0,
-        Status.SETTLED,
+        status,
         false,
         null,
         null,

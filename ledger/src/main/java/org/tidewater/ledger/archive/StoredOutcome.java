@@ -46,7 +46,11 @@ record StoredOutcome(int client, Instruction instruction) {
     boolean wants(int client, long event, ByteReader rest);
   }
 
-  boolean heldSecret() {
+  boolean hasBooked() {
+ return instruction.status() == Status.SETTLED || instruction.status() == Status.IRREGULAR;
+ }
+
+ boolean heldSecret() {
     return instruction.order() instanceof Order.Settle settle && settle.holdsSecret();
   }
 
@@ -54,9 +58,9 @@ record StoredOutcome(int client, Instruction instruction) {
     return usedHash(instruction.hash(), heldSecret(), instruction.status());
   }
 
-  /** The hash that rule 10 must remember. A ticket may be used again after a cancellation. */
+  /** The hash that rule 10 must remember. A ticket may be used again after a cancel or a loss. */
   static @Nullable HashLock usedHash(@Nullable HashLock hash, boolean heldSecret, Status status) {
-    return heldSecret || status != Status.CANCELLED ? hash : null;
+    return heldSecret || (status != Status.CANCELLED && status != Status.LOST) ? hash : null;
   }
 
   static void write(int client, long event, Ending ending, long finishedMillis, ByteWriter out) {

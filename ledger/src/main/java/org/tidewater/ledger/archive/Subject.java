@@ -107,10 +107,7 @@ public record Subject(int kind, String owner, String text) {
     return new Subject(4, "", child.value());
   }
 
-  /** The tries at this subject that have been sent again after a loss. */
-  public Subject sentAgain() {
-    return new Subject(51, owner, kind + "\n" + text);
-  }
+
 
   void write(ByteWriter out) {
     Compact.writeText(owner, out.writeByte(kind));

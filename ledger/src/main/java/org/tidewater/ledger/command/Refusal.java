@@ -186,7 +186,7 @@ public enum Refusal {
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
   BOOKS_LOST(
       "nothing changed: this request bears another epoch than the books, which have lost work; claim what had settled, and instruct anew what you still want"),
-  NOTHING_TO_CLAIM("nothing proves that this settled, so it has no effect in these books"),
+  NOTHING_TO_CLAIM("nothing proves that this settled, so it has no effect in these books; if you were told that it had settled, ask the operator to look in suspense before you instruct it anew"),
   ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
   /** Worth retrying. */
   STILL_SOUGHT(
@@ -197,8 +197,6 @@ public enum Refusal {
       "nothing changed: this instruction is from before a loss, and can only end as settled or lost"),
   HALF_FOUND(
       "this settled before the ledger was rebuilt; one leg is in suspense here, and the parent's operator must pass the other down"),
-  MOVE_IN_DOUBT(
-      "the ledger has lost work, and cannot tell whether it had booked or refused this; it is booked if an operator approves it within a day; send the same request again to learn whether it was"),
   MAY_LACK_A_SETTLEMENT(
       "a settlement of this asset is in suspense or held, and may be this account's; claim its instruction, or have an operator allocate or decide it"),
   UNLISTED_FRACTION(

@@ -76,8 +76,6 @@ public record Standing(
     HOLD,
     /** Its only hold is the one that a second person's approval lifts. */
     APPROVAL,
-    /** The ledger holds it, having lost work that may have included its cancel. */
-    LOST_WORK,
     SETTLEMENT_DATE,
     OTHER_SIDE,
     /** It was short and is now funded, and must not show by which credit. */
@@ -87,21 +85,9 @@ public record Standing(
     REBUILD,
     /** A settlement in books that were lost fits it, and may be another's. It waits for a claim. */
     UNCLAIMED,
-    /**
-     * The ledger holds it, because an operator has booked a lost settlement that may be its own.
-     */
-    LOOK_ALIKE,
     /** A second person has rejected it, and it is open only until its counterparty cancels too. */
     REJECTED,
-    /** It has no hold, and waits for the operator of a rebuilt ledger to clear the alarms. */
-    QUARANTINE,
-    /** It or another settled in books that were lost, and the operator must say which. */
-    RIVAL,
     /** It waits for approval, and has a hold of its client's that outlasts that. */
-    APPROVAL_AND_HOLD,
-    /** It is internal, and its cancel may have come too late in books that were lost. */
-    CANCEL_IN_DOUBT,
-    /** It, or its amendment, may have been refused in books that were lost. */
-    REFUSAL_IN_DOUBT
+    APPROVAL_AND_HOLD
   }
 }

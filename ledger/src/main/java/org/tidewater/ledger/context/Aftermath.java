@@ -10,7 +10,7 @@ import org.tidewater.protocol.value.LedgerName;
 /** What a rebuild leaves for every trade to heed. Those who set it store it. */
 public final class Aftermath {
   private final Map<Asset, Long> unbooked = new TreeMap<>();
-  private final NewRules newRules = new NewRules();
+  
   private long spentCutoffMillis;
   private BiPredicate<LedgerName, Asset> debtors = (_, _) -> false;
 
@@ -30,9 +30,7 @@ public final class Aftermath {
     debtors = test;
   }
 
-  public NewRules newRules() {
-    return newRules;
-  }
+
 
   public boolean hasUnbooked(Predicate<Asset> wanted) {
     return unbooked.keySet().stream().anyMatch(wanted);

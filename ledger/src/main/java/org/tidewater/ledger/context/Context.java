@@ -53,9 +53,6 @@ public final class Context {
   private long nowMillis;
   private long upgradedMillis;
 
-  /** False in books of 0.4.0, which traded as usual while {@link Alarm#RESTORED} stood. */
-  private boolean hasNotedALoss;
-
   private Loss loss = Loss.NONE;
   private long messagePosition;
 
@@ -225,16 +222,17 @@ public final class Context {
   public void noteLoss(boolean isRebuilt) {
     alarms.remove(Alarm.REBUILT);
     alarms.remove(Alarm.RESTORED);
-    hasNotedALoss = true;
+    
     raise(isRebuilt ? Alarm.REBUILT : Alarm.RESTORED);
   }
 
-  /** Whether work was lost, and no operator has said since that it has all been sent again. */
-  public boolean isInQuarantine() {
-    return isRaised(Alarm.REBUILT) || (hasNotedALoss && isRaised(Alarm.RESTORED));
-  }
 
-  public Loss loss() {
+
+  public void beginEpoch(Loss accepted) {
+ loss = accepted;
+ }
+
+ public Loss loss() {
     return loss;
   }
 
@@ -292,6 +290,9 @@ public final class Context {
   public long settingsDigest() {
     RunningDigest digest = new RunningDigest();
     digest.mix(nowMillis);
+ if (loss.epoch() != 0) {
+ digest.mix(loss.epoch());
+ }
     limits.addTo(digest);
     closures.addTo(digest);
     digest.mix(headroom.extraMillis());
@@ -305,13 +306,13 @@ public final class Context {
       Map<Limit, Integer> raisedLimits,
       Revision alarmRevision,
       Map<Alarm, Long> alarms,
-      long upgradedMillis,
-      boolean hasNotedALoss) {}
+      long upgradedMillis) {}
 
   public List<Section> sections() {
     return List.of(
         Section.ofRecord("context", Stored.class, this::stored, this::restore),
-        closures.section(),
+        Section.ofRecord("loss", Loss.class, () -> loss, stored -> loss = stored),
+ closures.section(),
         levels.section(),
         seals.section(),
         Section.ofRecord(
@@ -326,8 +327,7 @@ public final class Context {
         limits.raised(),
         alarmRevision,
         new EnumMap<>(alarms),
-        upgradedMillis,
-        hasNotedALoss);
+        upgradedMillis);
   }
 
   private void restore(Stored stored) {
@@ -336,6 +336,6 @@ public final class Context {
     alarmRevision = stored.alarmRevision();
     alarms.putAll(stored.alarms());
     upgradedMillis = stored.upgradedMillis();
-    hasNotedALoss = stored.hasNotedALoss();
+    
   }
 }

@@ -142,9 +142,6 @@ public final class Gazette {
       return;
     }
     bytes += sizeOf(pieces) - sizeOf(bulletins.remove(replaced));
-    if (context.isInQuarantine()) {
-      context.aftermath().newRules().note(bulletin, before);
-    }
     followFrom(edition);
     told.replaceAll((_, last) -> Math.min(last, edition - 1));
     linksTold = 0;

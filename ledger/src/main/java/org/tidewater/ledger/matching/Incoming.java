@@ -315,7 +315,7 @@ final class Incoming implements Counterparties.Listener {
 
   @Override
   public void restarted(Counterparty with) {
-    if (context.isInQuarantine()) {
+    if (context.loss().epoch() != 0) {
       listings.skipLostNumbers();
     }
     matching.lostMatches.restarted(with.number());

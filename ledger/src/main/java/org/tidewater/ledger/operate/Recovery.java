@@ -55,7 +55,7 @@ public final class Recovery {
   private final Links links;
   private final Children children;
   private final Roster roster;
-  private final Runnable onConfirmed;
+  
   private final Protection protection;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
 
@@ -85,12 +85,12 @@ public final class Recovery {
   private long unprovedMillis;
 
   public Recovery(
-      Context context, Links links, Children children, Roster roster, Runnable onConfirmed) {
+      Context context, Links links, Children children, Roster roster) {
     this.roster = roster;
     this.children = children;
     this.context = context;
     this.links = links;
-    this.onConfirmed = onConfirmed;
+    
     this.protection = new Protection(context.config());
   }
 
@@ -379,7 +379,7 @@ public final class Recovery {
       unwitnessed.clear();
       disputed.clear();
       context.noteLoss(/* isRebuilt= */ false);
-      onConfirmed.run();
+      
     }
   }
 

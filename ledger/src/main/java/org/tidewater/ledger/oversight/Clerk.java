@@ -1,6 +1,5 @@
 package org.tidewater.ledger.oversight;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -8,7 +7,6 @@ import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.suspense.Pocket;
 
 /** The books, as {@link Oversight} needs them. */
 public interface Clerk {
@@ -18,13 +16,11 @@ public interface Clerk {
   /** What an instruction would be told, or DONE if it would be new. */
   Result rehearse(Command.Request request, long nowMillis);
 
-  /** The same for a move that is waiting, were it approved now. */
-  Result rehearseApproved(Command.Request move);
 
-  long available(Pocket pocket);
 
-  /** Books moves that lack only funds, and fit together. False if the ledger cannot take them. */
-  boolean bookTogether(List<Command.Instruct> moves);
+
+
+
 
   /** Makes this the answer to every copy of a move, or of a request for a credential or a card. */
   void refuseForGood(Command.Request request, Result.Refused answer);

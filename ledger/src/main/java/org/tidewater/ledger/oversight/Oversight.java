@@ -2,7 +2,6 @@ package org.tidewater.ledger.oversight;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +20,11 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.posting.Action;
 import org.tidewater.ledger.posting.Action.Verb;
 import org.tidewater.ledger.posting.Journal;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.suspense.DoubtfulMoves;
 
 /**
  * Every request passes here: it waits if it needs a second person, and is recorded once it acts.
@@ -36,7 +32,6 @@ import org.tidewater.ledger.suspense.DoubtfulMoves;
 public final class Oversight {
   private static final long LAPSE_MILLIS = 24 * 3_600_000L;
   private static final Result AWAITS = new Result.Refused(Refusal.AWAITS_APPROVAL, Field.NONE);
-  private static final Result IN_DOUBT = new Result.Refused(Refusal.MOVE_IN_DOUBT, Field.NONE);
   private static final Result.Refused REJECTED =
       new Result.Refused(Refusal.NOT_APPROVED, Field.NONE);
   private static final Result.Refused LAPSED =
@@ -51,8 +46,7 @@ public final class Oversight {
   private final Credentials credentials;
   private final Predicate<Command.Request> isSoAlready;
   private final Clerk clerk;
-  private final DoubtfulMoves doubts;
-  private final MutualMoves mutual;
+  
 
   /**
    * {@code isSoAlready} tells an account, a credential or a card about which nothing can change.
@@ -62,9 +56,7 @@ public final class Oversight {
       Journal journal,
       Credentials credentials,
       Predicate<Command.Request> isSoAlready,
-      Clerk clerk,
-      DoubtfulMoves doubts) {
-    this.doubts = doubts;
+      Clerk clerk) {
     this.context = context;
     this.journal = journal;
     this.credentials = credentials;
@@ -72,12 +64,10 @@ public final class Oversight {
     this.clerk = clerk;
     this.proposals =
         new Proposals(one -> isOpen(clerk.lookUpBriefly(one.client(), one.reference())));
-    this.mutual = new MutualMoves(context, proposals, clerk);
+    
   }
 
-  public Section mutualMoves() {
-    return mutual.section();
-  }
+
 
   public Proposals proposals() {
     return proposals;
@@ -130,7 +120,7 @@ public final class Oversight {
     return switch (earlier.state()) {
       case WAITING ->
           isCopy
-              ? whyItWaits(earlier.request(), earlier.madeMillis())
+              ? AWAITS
               : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
       case REJECTED -> {
         Result answer =
@@ -169,15 +159,7 @@ public final class Oversight {
     }
   }
 
-  /** A move that waited when a lost span began may have been booked since, so it gets a new day. */
-  public void prolongMoves(long lostFromMillis, long timeMillis) {
-    proposals
-        .waiting("", lostFromMillis)
-        .filter(one -> one.request() instanceof Command.Instruct)
-        .toList()
-        .forEach(one ->
-            proposals.put(one.until(Math.max(one.lapsesMillis(), timeMillis + LAPSE_MILLIS))));
-  }
+
 
   private static Result.Refused endOf(Proposal lapsed) {
     return lapsed.state() == Proposal.State.REJECTED ? REJECTED : LAPSED;
@@ -316,7 +298,7 @@ public final class Oversight {
     if (request instanceof Command.Instruct move) {
       return !list.isOutOfTurn()
           && (list.ahead() == null
-              ? (rule.covers(move.order(), context.rulebook()) && isNew(move)) || isInDoubt(move)
+              ? rule.covers(move.order(), context.rulebook()) && isNew(move)
               : mayQueue(move));
     }
     return rule.on()
@@ -341,36 +323,13 @@ public final class Oversight {
     };
   }
 
-  private boolean isInDoubt(Command.Instruct move) {
-    return context.isInQuarantine()
-        && !clerk.hasAnswered(move.client(), move.reference())
-        && doubts.isInDoubt(move.order(), clerk.rehearse(move, context.nowMillis()));
-  }
 
-  private boolean mayHaveLostItsAnswer(Command.Request request, long madeMillis) {
-    return request instanceof Command.Instruct && doubts.concerns(madeMillis);
-  }
 
-  private Result whyItWaits(Command.Request request, long madeMillis) {
-    return mayHaveLostItsAnswer(request, madeMillis) ? IN_DOUBT : AWAITS;
-  }
 
-  /**
-   * A move in doubt takes an operator, who need be a second person only under four eyes. So does
-   * its rejection, since it may have been booked.
-   */
-  private @Nullable Refusal whyUnfit(Approving.Decide word, Proposal proposal, Sender sender) {
-    boolean isInDoubt = mayHaveLostItsAnswer(proposal.request(), proposal.madeMillis());
-    boolean isRepeatedRejection = !word.approves() && proposal.state() != Proposal.State.WAITING;
-    if (isInDoubt && sender.rights() != Rights.OPERATOR && !isRepeatedRejection) {
-      return Refusal.FORBIDDEN;
-    }
-    return word.approves()
-            && sender.mayBe(proposal.maker())
-            && (!isInDoubt || proposals.rule().on())
-        ? Refusal.OWN_PROPOSAL
-        : null;
-  }
+
+
+
+
 
   private boolean isNew(Command.Instruct request) {
     return clerk.rehearse(request, context.nowMillis()) instanceof Result.Done;
@@ -387,17 +346,11 @@ public final class Oversight {
         sender,
         request,
         context.nowMillis() + LAPSE_MILLIS);
-    if (request instanceof Command.Instruct move && context.isInQuarantine()) {
-      doubts.note(move.order());
-    }
-    return whyItWaits(request, context.nowMillis());
-  }
+    return AWAITS;
+}
 
   private void ask(String id, Sender maker, Command.Request request, long lapsesMillis) {
     Proposal ahead = list.ahead();
-    if (ahead != null && !proposals.rule().on() && doubts.concerns(ahead.madeMillis())) {
-      doubts.extendToNow();
-    }
     Proposal.Place place =
         ahead == null ? Proposal.Place.first(id) : proposals.endOf(ahead.place().queue());
     Proposal asked =
@@ -418,9 +371,8 @@ public final class Oversight {
     if (proposal == null || !proposal.isFor(sender.rights(), sender.subtree())) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     }
-    Refusal unfit = whyUnfit(word, proposal, sender);
-    if (unfit != null) {
-      return new Result.Refused(unfit, Field.NONE);
+    if (word.approves() && sender.mayBe(proposal.maker())) {
+ return new Result.Refused(Refusal.OWN_PROPOSAL, Field.NONE);
     } else if (proposal.state() != Proposal.State.WAITING) {
       return proposal.state() == wanted
           ? Result.DONE
@@ -433,28 +385,20 @@ public final class Oversight {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     } else if (word.approves() && proposal.maker().isRevoked(credentials)) {
       return refuseForNow(word, proposal, new Result.Refused(Refusal.MAKER_REVOKED, Field.NONE));
-    } else if (word.approves() && mutual.isOutOfTurn(proposal)) {
+    } else if (word.approves() && proposals.ahead(proposal.place(), context.nowMillis()) != null) {
       return refuseForNow(
           word, proposal, new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE));
     } else if (word.approves() && !proposal.id().equals(word.id())) {
       return new Result.Refused(Refusal.APPROVAL_WAS_REFUSED, Field.NONE);
-    } else if (word.approves()
-        && proposal.request() instanceof Command.Instruct move
-        && doubts.concerns(proposal.madeMillis())
-        && clerk.rehearseApproved(asListed(move)) instanceof Result.Refused refused
-        && doubts.isInDoubt(move.order(), refused)) {
-      return approveShort(proposal, sender, refused)
-          ? Result.DONE
-          : refuseForNow(word, proposal, refused);
-    }
-    record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
+    } 
+record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);
     if (!(result instanceof Result.Refused refused)) {
       // A rejected instruction that is matched lives on, and must stay stopped until it ends.
       boolean ended = result instanceof Result.Accepted after && !isOpen(after.instruction());
       proposals.put(
           proposal.in(wanted, ended ? context.nowMillis() + LAPSE_MILLIS : Long.MAX_VALUE));
-      bookMutualMoves();
+      
       return Result.DONE;
     }
     record(Actions.of(sender, Verb.FAIL, proposal));
@@ -464,18 +408,7 @@ public final class Oversight {
     return refused;
   }
 
-  /** It goes on waiting, since what had funded it may be yet to come. */
-  private boolean approveShort(Proposal move, Sender sender, Result.Refused refused) {
-    boolean isRepeat = mutual.isApproved(move);
-    if (refused.reason() != Refusal.INSUFFICIENT_BALANCE || !mutual.keepApproval(move)) {
-      return false;
-    }
-    record(isRepeat ? null : Actions.of(sender, Verb.APPROVE, move));
-    bookMutualMoves();
-    boolean fails = mutual.dropIfLast(move);
-    record(fails ? Actions.of(sender, Verb.FAIL, move) : null);
-    return !fails;
-  }
+
 
   private Result refuseForNow(Approving.Decide word, Proposal proposal, Result.Refused refused) {
     if (proposal.id().equals(word.id())) {
@@ -484,18 +417,7 @@ public final class Oversight {
     return refused;
   }
 
-  private void bookMutualMoves() {
-    List<Proposal> moves =
-        mutual.thatFit(one -> !isOvertaken(one) && !one.maker().isRevoked(credentials));
-    if (!moves.isEmpty()
-        && clerk.bookTogether(
-            moves.stream().map(one -> (Command.Instruct) asListed(one.request())).toList())) {
-      for (Proposal move : moves) {
-        noteDone(asListed(move.request()), move.maker());
-        proposals.put(move.in(Proposal.State.APPROVED, context.nowMillis() + LAPSE_MILLIS));
-      }
-    }
-  }
+
 
   private Result approve(Proposal proposal) {
     if (proposal.request() instanceof Command.Cancel(var client, var reference)) {
@@ -538,17 +460,12 @@ public final class Oversight {
     if (result instanceof Result.Accepted accepted
         ? accepted.created()
         : result instanceof Result.Done && !repeats) {
-      noteDone(request, sender);
+      record(Actions.of(sender, request));
     }
     return result;
   }
 
-  private void noteDone(Command.Request request, Sender sender) {
-    record(Actions.of(sender, request));
-    if (request instanceof Command.Instruct sent && context.isInQuarantine()) {
-      doubts.noteCreditOf(sent.order());
-    }
-  }
+
 
   private void record(@Nullable Action action) {
     if (action != null) {

@@ -250,14 +250,18 @@ public final class Proposals {
   }
 
   /**
-   * For restored books. What operators had asked for may since have been approved and then undone,
-   * and an approval would now bring back a revoked token or card.
+   * For books that went back. Whatever waited by then may since have been rejected, or approved and
+   * undone. Returns the moves, issues and redemptions among it.
    */
-  public void dropOperatorsRequests() {
-    List.copyOf(waitingByCursor.values()).stream()
-        .filter(one ->
-            !(one.request() instanceof Command.Instruct || one.request() instanceof Command.Cancel))
-        .forEach(this::remove);
+  public List<Command.Instruct> dropAll(long askedUntilMillis) {
+    List<Proposal> dropped =
+        waitingByCursor.values().stream().filter(one -> one.madeMillis() <= askedUntilMillis).toList();
+    dropped.forEach(this::remove);
+    return dropped.stream()
+        .map(Proposal::request)
+        .filter(Command.Instruct.class::isInstance)
+        .map(Command.Instruct.class::cast)
+        .toList();
   }
 
   /** {@code end} must remove what it is given. */

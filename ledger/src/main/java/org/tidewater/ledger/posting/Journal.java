@@ -1,4 +1,5 @@
 package org.tidewater.ledger.posting;
+import org.tidewater.ledger.view.Alarm;
 
 import static java.util.Objects.requireNonNull;
 
@@ -166,7 +167,7 @@ public final class Journal {
    */
   private void forgetOld() {
     while (!readings.isEmpty()
-        && !context.isInQuarantine()
+        && !context.isRaised(Alarm.REBUILT) && !context.isRaised(Alarm.RESTORED)
         && clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
       droppedUnderMillis = keepMillis();
       readings.removeFirst();

@@ -409,12 +409,8 @@ final class LooseEnds {
   Result clear(Clearing request) {
     return switch (request) {
       case Clearing.Allocate allocate -> {
-        boolean isRepeat = !suspense.holds(allocate.hash());
         Result result = suspense.allocate(allocate, linkBelow(allocate.account()));
-        if (!isRepeat && result.equals(Result.DONE)) {
-          workings.holdLookAlikes(allocate.hash());
-        }
-        searches.review(allocate.hash());
+searches.review(allocate.hash());
         yield result;
       }
       case Clearing.Decide decide -> decide(decide);

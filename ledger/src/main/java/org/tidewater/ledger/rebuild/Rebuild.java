@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rebuilding;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Testimony;
@@ -36,7 +34,6 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -53,6 +50,9 @@ import org.tidewater.protocol.wire.ByteWriter;
  * A child that answers later goes through the last two while the ledger serves.
  */
 public final class Rebuild {
+ /** Old books that serve are found out as soon as any other neighbour compares its link. */
+ private static final long JUST_MENDED_MILLIS = 3_600_000;
+
   /**
    * A child's record that waits for a neighbour's answer or an operator's word.
    *
@@ -327,8 +327,9 @@ public final class Rebuild {
    * gives up. Both ends may then have forgotten the same settlements.
    */
   private boolean wasMendedByTheseBooks(Testimony.Request request, Link link) {
-    return context.isInQuarantine()
-        && !context.config().role().isRoot()
+    return context.loss().epoch() != 0
+ && context.nowMillis() - context.loss().untilMillis() < JUST_MENDED_MILLIS
+ && !context.config().role().isRoot()
         && context.config().trusts(link.neighbour())
         && link.state() == Link.State.OPEN
         && link.received() <= request.sent();
@@ -527,8 +528,7 @@ public final class Rebuild {
         recollection().section(),
         looseEnds.booking.section(),
         lastHeard.section(),
-        agreement.section(),
-        suspense.moves().section());
+        agreement.section());
   }
 
   private void write(ByteWriter out) {
@@ -552,8 +552,5 @@ public final class Rebuild {
     spendCutoffs();
   }
 
-  /** The secret that an issuer by ticket settles with, by which a rebuild knows its reference. */
-  public Secret marked(Secret own, ClientId client, Reference reference) {
-    return context.seals().marked(own, client, reference, context.hasher());
-  }
+
 }

@@ -29,7 +29,7 @@ public interface Workings {
   /** It carries work again. */
   void reopened(Link link);
 
-  /** Holds every instruction, drops every record, and goes on to this time. */
+  /** Begins a new epoch, drops every record, and goes on to this time. */
   void startAfresh(long lostFromMillis, long timeMillis);
 
   /** The legs of this ledger's open instructions that a parent is to settle. */
@@ -41,8 +41,7 @@ public interface Workings {
   /** The same for every instruction. */
   void offerToAll();
 
-  /** Holds each instruction that may be the one whose legs an operator has just booked. */
-  void holdLookAlikes(HashLock hash);
+
 
   /** Lets the instructions in the old books take their own legs out of suspense. */
   void restateInstructions();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,7 +36,6 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
@@ -63,13 +61,6 @@ public final class Suspense {
   private final Allocations allocated = new Allocations();
   private final MarkIndex marks;
 
-  /** The hashes of the entries with each leg, and of such legs that operators have booked. */
-  private final Map<Leg, NavigableSet<HashLock>> byLeg =
-      new TreeMap<>(
-          Comparator.comparing(Leg::asset).thenComparingLong(leg -> leg.amount().units()));
-
-  private final DoubtfulMoves moves;
-
   /** How many debits each child has been handed and has yet to echo. */
   private final Map<Pocket, Integer> unechoed = new TreeMap<>();
 
@@ -84,7 +75,7 @@ public final class Suspense {
     this.context = context;
     this.book = book;
     this.marks = new MarkIndex(context);
-    this.moves = new DoubtfulMoves(context, book);
+    
   }
 
   /** It hears of each entry that goes, or is about to be replaced. */
@@ -123,7 +114,7 @@ public final class Suspense {
   public void add(SuspenseEntry entry) {
     entries.computeIfAbsent(entry.hash(), _ -> new ArrayList<>(2)).add(entry);
     count(entry, 1);
-    index(entry.settlement());
+    marks.add(entry.settlement());
     pocketsOf(entry)
         .forEach(pocket -> waiting.computeIfAbsent(pocket, _ -> new TreeSet<>()).add(entry.hash()));
   }
@@ -136,8 +127,8 @@ public final class Suspense {
     }
     count(entry, -1);
     onRemoval.accept(entry.settlement());
-    unindex(entry.settlement());
-    legsUnder(entry.hash()).forEach(this::index);
+    marks.remove(entry.settlement());
+    legsUnder(entry.hash()).forEach(marks::add);
     for (Pocket pocket : pocketsOf(entry)) {
       NavigableSet<HashLock> hashes = waiting.get(pocket);
       boolean isShared = same.stream().anyMatch(other -> pocketsOf(other).contains(pocket));
@@ -255,9 +246,13 @@ public final class Suspense {
     return !allocated.under(hash).isEmpty();
   }
 
-  /** The purchases or payments with such a leg that an operator has booked in the keeping time. */
-  public Stream<HashLock> allocatedLike(Kind kind, Leg leg) {
-    return allocated.like(kind, leg, context.nowMillis() - context.limits().keepMillis());
+  /** The account to which an operator has booked this leg, or null. */
+  public @Nullable AccountPath allocatedTo(Settlement leg) {
+    return allocated.under(leg.attempt().hash()).stream()
+        .filter(said -> said.leg().equals(leg))
+        .map(Allocated::account)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Those under this hash that no instruction has booked, whether or not an operator has. */
@@ -270,9 +265,7 @@ public final class Suspense {
         .toList();
   }
 
-  public DoubtfulMoves moves() {
-    return moves;
-  }
+
 
   public MarkIndex marks() {
     return marks;
@@ -384,10 +377,7 @@ public final class Suspense {
           child == null ? entry : handDown(entry, child),
           new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
       remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
-      if (context.isInQuarantine()) {
-        moves.note(split);
       }
-    }
     boolean done =
         allocated.under(request.hash()).stream()
             .anyMatch(
@@ -401,29 +391,14 @@ public final class Suspense {
 
   private void remember(Allocated word) {
     allocated.add(word);
-    index(word.leg());
+    marks.add(word.leg());
   }
 
-  private void index(Settlement one) {
-    marks.add(one);
-    byLeg.computeIfAbsent(one.leg(), _ -> new TreeSet<>()).add(one.attempt().hash());
-  }
 
-  private void unindex(Settlement one) {
-    marks.remove(one);
-    byLeg.computeIfPresent(
-        one.leg(),
-        (_, hashes) -> hashes.remove(one.attempt().hash()) && hashes.isEmpty() ? null : hashes);
-  }
 
-  /**
-   * The settlements with this leg that wait here, or that an operator booked in the keeping time.
-   */
-  public Stream<HashLock> withLeg(Leg leg) {
-    long sinceMillis = context.nowMillis() - context.limits().keepMillis();
-    return byLeg.getOrDefault(leg, Collections.emptyNavigableSet()).stream()
-        .filter(hash -> holds(hash) || allocated.isSince(hash, sinceMillis));
-  }
+
+
+
 
   /** Books a leg to the omnibus of a child that has sought it, and tells that child. */
   public void handTo(Link child, SuspenseEntry entry) {

@@ -62,7 +62,7 @@ public record SuspenseEntry(
     }
   }
 
-  /** Its accounts, and its instruction if that was sent again. */
+  /** Its accounts, and its instruction if that has claimed it. */
   public record Owner(Split split, Cause.@Nullable Origin origin) {}
 
   HashLock hash() {

@@ -42,15 +42,13 @@ record Amendments(Parties parties, PastRefusals refusals) {
       return refuse(Refusal.ALREADY_MATCHED);
     } else if (open == null) {
       return refuse(Refusal.NOTHING_TO_AMEND);
-    } else if (parties.naming().isRevoked(open) && namesTheSame(open.order(), order)) {
+    } else if (open.predatesLoss()) {
+ return refuse(Refusal.PREDATES_LOSS);
+ } else if (parties.naming().isRevoked(open) && namesTheSame(open.order(), order)) {
       // Another ledger may have that name by now.
       return new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY);
     }
-    return switch (parties.naming().lostMatchOf(open)) {
-      case MATCHED -> refuse(Refusal.ALREADY_MATCHED);
-      case NOT_HEARD -> refuse(Refusal.ATTEMPT_UNDER_WAY);
-      case UNMATCHED -> open.hasLock() || isBound(open) ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
-    };
+    return open.hasLock() || isBound(open) ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
   }
 
   private static boolean namesTheSame(Order.Settle before, Order after) {

@@ -73,15 +73,25 @@ final class Arrivals {
     return start(row, request.reference(), hold);
   }
 
-  private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
+  /** For one that has settled under this hash in books that were lost. It will only end. */
+PartyRow startClaimed(Command.Instruct request, HashLock hash) {
+PartyRow row = make(lastNumber.add(1), request, hash);
+row.noteInstructed(context.nowMillis());
+row.markPredatesLoss();
+if (((Order.Settle) request.order()).byName() != null) {
+var _ = parties.naming().name(row, request, 0);
+}
+add(row, request.reference());
+row.setArchiveKey(archive.keyOf(row.client(), request.reference()));
+return row;
+}
+
+private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
     add(row, reference);
     row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
-    parties.lostWork().claim(row);
-    parties
-        .party(row)
-        .setHold(parties.lostWork().isLookAlike(row, _ -> true) ? hold.asLookAlike() : hold);
-    return row;
+    parties.party(row).setHold(hold);
+return row;
   }
 
   private PartyRow make(long number, Command.Instruct request, HashLock hash) {
@@ -107,7 +117,10 @@ final class Arrivals {
     footprint.add(row);
     if (!row.isFinished()) {
       parties.dues().opened(row);
-    }
+ if (row.predatesLoss()) {
+ parties.lostWork().add(row);
+ }
+ }
   }
 
   /** True if the client has an open party, and false if it never had one. */

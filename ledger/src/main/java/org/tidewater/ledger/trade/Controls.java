@@ -20,7 +20,7 @@ record Controls(
     Context context,
     Parties parties,
     References references,
-    LostWork lostWork,
+    
     PastRefusals refusals,
     Proposals proposals) {
   Result apply(Control request, @Nullable Grant signer) {
@@ -36,7 +36,11 @@ record Controls(
       Proposal stopping = proposals.stopping(row.client(), row.reference(), context.nowMillis());
       Result result =
           switch (request) {
-            case Command.Cancel _ -> lostWork.cancel(row, sender);
+            case Control _ when row.predatesLoss() -> new Result.Refused(Refusal.PREDATES_LOSS, Field.NONE);
+ case Command.Cancel _ -> {
+ party.cancel(sender);
+ yield Result.DONE;
+ }
             case Control.Prioritise change -> party.prioritise(change);
             case Control.Hold change when !change.held() && stopping != null ->
                 new Result.Refused(
@@ -44,14 +48,6 @@ record Controls(
                         ? Refusal.NOT_APPROVED
                         : Refusal.RELEASE_UNAPPROVED,
                     Field.NONE);
-            case Control.Hold change
-                when row.quarantine().stops()
-                    && row.hold().isLaterThanLossOf(change.revision()) -> {
-              party.setHold(row.hold().sentAgain(change, sender));
-              yield Result.DONE;
-            }
-            case Control.Hold change when !change.held() && lostWork.barsRelease(row) ->
-                LostWork.HALF_FOUND;
             case Control.Hold change -> party.changeHold(change, sender);
           };
       if (result instanceof Result.Refused refused) {
@@ -75,14 +71,11 @@ record Controls(
   private static boolean mayPassUnderItsRevision(Refusal reason) {
     return reason == Refusal.RELEASE_UNAPPROVED
         || reason == Refusal.COUNTERPARTY_REVOKED
-        || reason == Refusal.HALF_FOUND;
+        ;
   }
 
   /** For an approval. No copy of that can come as a release, so the reference stays free. */
   Result lift(PartyRow row) {
-    if (lostWork.barsRelease(row)) {
-      return LostWork.HALF_FOUND;
-    }
     Control.Hold release = new Control.Hold(row.client(), row.reference(), false);
     Result result = parties.party(row).changeHold(release, Subtree.WHOLE);
     context.runErrands();

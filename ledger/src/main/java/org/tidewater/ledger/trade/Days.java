@@ -278,9 +278,6 @@ final class Days {
   }
 
   private void recordFail(PartyRow row, int day, boolean cameLater) {
-    if (parties.lostWork().isHalfFound(row)) {
-      return; // It settled in books that were lost.
-    }
     EarlierVersions earlier = row.earlier();
     if (earlier != null && earlier.failedDays().contains(day)) {
       row.noteFail(day, earlier.lastCause());
@@ -330,9 +327,7 @@ final class Days {
   }
 
   private FailCause causeOf(PartyRow row, boolean cameLater) {
-    if (row.quarantine().stops()) {
-      return FailCause.LOST_WORK;
-    } else if (cameLater) {
+    if (cameLater) {
       return FailCause.LATE_INSTRUCTION;
     } else if (!row.isMatched()) {
       return FailCause.UNMATCHED;

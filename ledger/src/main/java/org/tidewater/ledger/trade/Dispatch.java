@@ -40,7 +40,7 @@ record Dispatch(
     Roster roster,
     Publisher publisher,
     Rebuild rebuild,
-    LostWork lostWork,
+    Claims claims,
     Counterparties counterparties,
     Credentials credentials,
     PastRefusals refusals,
@@ -50,7 +50,8 @@ record Dispatch(
   Result carryOut(Command.Request request, @Nullable Grant signer) {
     return switch (request) {
       case Command.Open open -> open(open.account());
-      case Command.Instruct instruct -> intake.instruct(lostWork.marked(instruct));
+      case Command.Instruct instruct -> intake.instruct(claims.marked(instruct));
+ case Command.Claim claim -> claims.claim(claim.request());
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.TurnedAway refused -> remember(refused);
       case Command.Admit admit -> admit(admit.child());
@@ -61,7 +62,7 @@ record Dispatch(
       case Control control -> controls.apply(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
-      case Command.Claim _,
+      case 
           Command.InEpoch _,
           Access.Signed _,
           Access.FromFile _,
@@ -76,7 +77,7 @@ record Dispatch(
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear -> lostWork.quarantines().clearAlarms(clear.revision());
+      case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
   }
 

@@ -26,12 +26,11 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
       List.of(
           Cause.HOLD,
           Cause.APPROVAL,
-          Cause.LOST_WORK,
-          Cause.LOOK_ALIKE,
+          
           Cause.REJECTED,
           Cause.APPROVAL_AND_HOLD);
 
-  private static final long LEAP = 1_000_000;
+  
 
   static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
 
@@ -58,45 +57,24 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return new HoldState(Subtree.WHOLE, revision.next(), Cause.REJECTED);
   }
 
-  HoldState doubtedBy(Subtree sender) {
-    return heldBy(sender, Cause.LOST_WORK);
-  }
 
-  /**
-   * Its revision leaps, so that a release from before the loss can be told from a new one. It goes
-   * by the clock, since these books may have been restored before.
-   */
-  HoldState afterLoss(long timeMillis) {
-    long era = Math.max(revision.number() / LEAP + 1, timeMillis / 1_000);
-    return new HoldState(placedBy, new Revision(era * LEAP + changes()), cause);
-  }
 
-  boolean isLaterThanLossOf(Revision seen) {
-    return !seen.equals(Revision.ANY) && seen.number() / LEAP < revision.number() / LEAP;
-  }
 
-  /** A release that is sent again is only counted, since its instruction may have expired since. */
-  HoldState sentAgain(Control.Hold change, Subtree sender) {
-    if (change.revision().number() % LEAP != changes()) {
-      return this;
-    }
-    return change.held() ? heldBy(sender) : doubtedBy(sender);
-  }
 
-  /** It is counted, as it is when it is sent again after a loss, so no copy of it fits. */
+
+
+
+
+  /** It is counted, so no copy of it fits. */
   HoldState afterRefusalOf(Control.Hold release) {
-    return release.revision().number() % LEAP == changes()
+    return release.revision().equals(revision)
         ? new HoldState(placedBy, revision.next(), cause)
         : this;
   }
 
-  long changes() {
-    return revision.number() % LEAP;
-  }
 
-  HoldState asLookAlike() {
-    return heldBy(Subtree.WHOLE, Cause.LOOK_ALIKE);
-  }
+
+
 
   boolean outlastsAnApproval() {
     return isHeld() && cause != Cause.APPROVAL;
@@ -124,18 +102,15 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return heldBy(sender, awaitsApproval() ? Cause.APPROVAL_AND_HOLD : Cause.HOLD);
   }
 
-  /** Only a release ends the warning that it may have settled. */
+  /** A rejection comes before any other cause. */
   private HoldState heldBy(Subtree sender, Cause next) {
     return new HoldState(
         placedBy != null && cause != Cause.APPROVAL && placedBy.covers(sender) ? placedBy : sender,
         revision.next(),
-        warns() ? cause : next);
+        cause == Cause.REJECTED ? cause : next);
   }
 
-  /** Whether its cause comes before any other. */
-  boolean warns() {
-    return cause == Cause.LOOK_ALIKE || cause == Cause.REJECTED;
-  }
+
 
   void write(ByteWriter out) {
     out.writeByte(placedBy == null ? 0 : CAUSES.indexOf(cause) + 1);

@@ -2,10 +2,7 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
@@ -20,10 +17,8 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.oversight.Oversight;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
@@ -36,7 +31,7 @@ record Intake(
     Archive archive,
     References references,
     Vetting vetting,
-    LostWork lostWork,
+    Claims claims,
     PastRefusals refusals,
     Amendments amendments,
     Credentials credentials,
@@ -45,8 +40,7 @@ record Intake(
     Result answer = references.answerUnvetted(instruct);
     return answer != null
         ? answer
-        : lostWork
-            .check(vetting, instruct, hashOfSecret(instruct), nowMillis)
+        : check(instruct, hashOfSecret(instruct), nowMillis)
             .filter(refused -> refused.reason() != Refusal.OVERLOADED)
             .map(Result.class::cast)
             .orElse(Result.DONE);
@@ -69,7 +63,7 @@ record Intake(
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
       refusals.note(request, refused);
-      lostWork.noteRefusal(request.order(), refused.reason());
+      
     }
     return result;
   }
@@ -89,7 +83,7 @@ record Intake(
       return new Result.Refused(Refusal.BAD_SECRET, Field.NONE);
     }
     HashLock drawn = hashOfSecret(request);
-    Optional<Result.Refused> refused = lostWork.check(vetting, request, drawn, context.nowMillis());
+    Optional<Result.Refused> refused = check(request, drawn, context.nowMillis());
     if (refused.isPresent()) {
       if (refused.get().reason() == Refusal.OVERLOADED
           && request.order() instanceof Order.Settle order) {
@@ -102,7 +96,12 @@ record Intake(
     return new Result.Accepted(state, true);
   }
 
-  private @Nullable HashLock hashOfSecret(Command.Instruct request) {
+  private Optional<Result.Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
+Optional<Result.Refused> repeated = claims.checkNew(request);
+return repeated.isPresent() ? repeated : vetting.check(request, drawn, nowMillis);
+}
+
+private @Nullable HashLock hashOfSecret(Command.Instruct request) {
     Secret secret = request.secret();
     return secret != null
             && request.order() instanceof Order.Settle settle
@@ -116,16 +115,8 @@ record Intake(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     parties.allocator().pauses().stir(request.entropy());
     refusals.noteDate(request);
-    boolean isOnlyARival = vetting.isOnlyARival(request.client(), order);
     PartyRow row = startParty(request, order, drawn);
-    if (isOnlyARival && !row.isFinished() && !lostWork.isHalfFound(row)) {
-      // It may have been refused the first time, so it can take legs but never pay.
-      parties.party(row).cancelAlone();
-    }
-    if (order.amendment() == 0 && !row.isFinished() && references.wasOvertakenByAControl(request)) {
-      var _ = lostWork.cancel(row, credentials.subtreeOf(request.client()));
-    }
-    context.runErrands();
+context.runErrands();
     return row.isFinished()
         ? requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE))
         : parties.views().of(row, request.reference(), order, parties.views().waitOf(row));
@@ -138,19 +129,13 @@ record Intake(
       return amendments.replace(request, credentials.subtreeOf(request.client()), stopped);
     }
     HoldState hold = HoldState.NEVER_HELD;
-    // A desk's script may look the revision up, and so repeat a release as if it were new.
-    Subtree holder =
-        context.isInQuarantine() ? Subtree.WHOLE : credentials.subtreeOf(request.client());
     if (order.held()) {
-      hold = hold.heldBy(holder);
-    } else if (context.isInQuarantine() || lostWork.traces().of(request) != null) {
-      // It may be an old one that is sent again, and whose cancel was lost.
-      hold = hold.doubtedBy(holder);
-    }
-    if (stopped) {
+ hold = hold.heldBy(credentials.subtreeOf(request.client()));
+ }
+if (stopped) {
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
     }
-    hold = context.isInQuarantine() ? hold.afterLoss(context.nowMillis()) : hold;
+    
     if (order.byName() != null) {
       return parties.arrivals().startByName(request, hold, 0);
     }
@@ -181,31 +166,5 @@ record Intake(
     return archive.addDone(request.client(), request.reference(), request.order());
   }
 
-  /** The credits go first, so that no balance on the way is below zero. */
-  boolean bookTogether(List<Command.Instruct> requests) {
-    Map<Asset, Long> room = new TreeMap<>();
-    for (Command.Instruct request : requests) {
-      Leg leg = ((Order.Move) request.order()).leg();
-      long left =
-          room.getOrDefault(leg.asset(), Long.MAX_VALUE - book.total(leg.asset()))
-              - leg.amount().units();
-      if (left < 0) {
-        return false;
-      }
-      room.put(leg.asset(), left);
-    }
-    for (Command.Instruct request : requests) {
-      Order.Move move = (Order.Move) request.order();
-      book.credit(
-          ResolvedLeg.of(book.get(move.to()), move.leg()), Cause.local(Cause.Kind.MOVE, request));
-    }
-    for (Command.Instruct request : requests) {
-      Order.Move move = (Order.Move) request.order();
-      book.debit(
-          ResolvedLeg.of(book.get(move.from()), move.leg()), Cause.local(Cause.Kind.MOVE, request));
-      archive.seed(request.entropy());
-      var _ = archive.addDone(request.client(), request.reference(), move);
-    }
-    return true;
-  }
+
 }

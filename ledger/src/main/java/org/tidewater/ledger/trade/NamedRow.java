@@ -96,8 +96,10 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   }
 
   boolean hasListing() {
-    return isByName() && !is(PAIRING, Pairing.FOUND);
-  }
+    return isByName() && !predatesLoss();
+ }
+
+ abstract boolean predatesLoss();
 
   /** Its {@link Counterparty#number}, or 0 if it goes by ticket. */
   int pair() {

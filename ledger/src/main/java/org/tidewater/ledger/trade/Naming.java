@@ -1,4 +1,6 @@
 package org.tidewater.ledger.trade;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.ledger.command.Settlement;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -14,11 +16,9 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
-import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.matching.Principals;
 import org.tidewater.ledger.pair.Counterparties;
@@ -94,15 +94,21 @@ public final class Naming implements Principals {
   /** For a new row. Returns the hash that it starts with. */
   HashLock begin(PartyRow row, Command.Instruct request, int original, long age) {
     Order.Settle order = (Order.Settle) request.order();
-    Counterparty other = requireNonNull(counterpartyOf(order));
-    row.name(other.number(), requireNonNull(request.secret()), order, original);
+    Counterparty other = name(row, request, original);
     MatchTerms terms = MatchTerms.of(order, context.hasher());
     HashLock hash = tryGuess(row, order, other, terms);
     enter(row, order, terms, age);
     return hash != null ? hash : offerOf(row);
   }
 
-  private @Nullable HashLock tryGuess(
+  Counterparty name(PartyRow row, Command.Instruct request, int original) {
+Order.Settle order = (Order.Settle) request.order();
+Counterparty other = requireNonNull(counterpartyOf(order));
+row.name(other.number(), requireNonNull(request.secret()), order, original);
+return other;
+}
+
+private @Nullable HashLock tryGuess(
       PartyRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
     if (isGuessable(order)
         && !other.mayBeInside()
@@ -130,29 +136,11 @@ public final class Naming implements Principals {
     return context.hasher().hash(Mark.stem(row.ownSecret()));
   }
 
-  /** Whether one that has yet to open was matched in books that were lost. */
-  LostMatches.Word lostMatchOf(PartyRow row) {
-    return row.isGuessing() || row.pairing() == Pairing.WAITING
-        ? lostMatchOf(row.pair(), row.ownSecret())
-        : LostMatches.Word.UNMATCHED;
-  }
 
-  /** Whether it was let in to seek its legs, though it may have been refused the first time. */
-  boolean acceptsNothing(PartyRow row) {
-    ByName byName = row.pairing() == Pairing.WAITING ? row.order().byName() : null;
-    return byName != null
-        && byName.allegement() != 0
-        && lostMatchOf(row) != LostMatches.Word.MATCHED
-        && matching
-                .allegements()
-                .differences(
-                    row.pair(), byName.allegement(), MatchTerms.of(row.order()), row.number())
-            == null;
-  }
 
-  LostMatches.Word lostMatchOf(int pair, Secret own) {
-    return matching.lostMatches().wordOf(pair, context.hasher().hash(Mark.stem(own)));
-  }
+
+
+
 
   /** As {@link Matching#bequeath}. */
   long bequeath(PartyRow amended, Command.Instruct next) {
@@ -161,7 +149,7 @@ public final class Naming implements Principals {
   }
 
   /** Before it is hidden. */
-  Mark markOf(ClientId client, Reference reference, Secret own) {
+  private Mark markOf(ClientId client, Reference reference, Secret own) {
     Seals seals = context.seals();
     return Mark.of(
         context.hasher().hash(Mark.stem(own)),
@@ -181,35 +169,21 @@ public final class Naming implements Principals {
     return context.hasher().hash(row.secret());
   }
 
-  /** It takes back any offer, and waits for its turn to send notes. */
-  void enterAgain(PartyRow row) {
-    if (row.hasListing()) {
-      matching.close(row.number());
-    }
-    row.become(Pairing.WAITING);
-    enter(row, row.order(), MatchTerms.of(row.order()), Matching.NEW);
-  }
+
 
   private void enter(PartyRow row, Order.Settle order, MatchTerms terms, long age) {
     long allegement = requireNonNull(order.byName()).allegement();
     matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing(), allegement != 0, age);
-    // The number that a lost match had may now mean another allegement.
-    if (allegement != 0 && lostMatchOf(row) != LostMatches.Word.MATCHED) {
-      matching.allegements().keepFor(row.number(), row.pair(), allegement, terms);
+    if (allegement != 0) {
+matching.allegements().keepFor(row.number(), row.pair(), allegement, terms);
     }
-    if (context.isInQuarantine() || row.quarantine() != Quarantine.NONE) {
-      matching.lostMatches().mayHaveOffered(row.number(), offerOf(row));
     }
-  }
 
-  /** It settled under this hash, and for this much, in books that were lost. */
-  void found(PartyRow row, HashLock hash, long cashUnits) {
-    if (row.hasListing()) {
-      matching.close(row.number());
-    }
-    parties.rehash(row, hash);
-    agreeOn(row, cashUnits);
-    row.become(Pairing.FOUND);
+  /** It settled these legs under this hash, in books that were lost. */
+void found(PartyRow row, HashLock hash, List<Settlement> legs) {
+parties.rehash(row, hash);
+legs.stream().filter(one -> one.isDebit() && one.leg().tree() == Tree.CASH).findFirst().ifPresent(price -> agreeOn(row, price.leg().amount().units()));
+row.become(Pairing.FOUND);
   }
 
   private void agreeOn(PartyRow row, long cashUnits) {
@@ -239,16 +213,12 @@ public final class Naming implements Principals {
         matching.hintIfPressed(row.number());
       }
     }
-    if (context.nowMillis() >= row.guessEndMillis() || mayHaveSettledByNotes(row)) {
+    if (context.nowMillis() >= row.guessEndMillis() ) {
       stopGuessing(row);
     }
   }
 
-  /** In books that were lost. Only one that is not guessing looks for such legs. */
-  private boolean mayHaveSettledByNotes(PartyRow row) {
-    return row.isHeld()
-        && (context.isInQuarantine() || row.hold().cause() == Standing.Cause.LOST_WORK);
-  }
+
 
   void stopGuessing(PartyRow row) {
     row.become(Pairing.WAITING);
@@ -261,9 +231,6 @@ public final class Naming implements Principals {
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
-    if (row.asksToCancel()) {
-      matching.cancelOnceMatched(row.number());
-    }
     matching.open(row.number(), row.hash(), requireNonNull(row.order().byName()).allegement());
   }
 

@@ -4,18 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.link.Lag;
@@ -128,17 +125,7 @@ public final class Parties {
     return new Party(this, context, row);
   }
 
-  /** No desk may release these holds. The oldest is first, and its errands run before the next. */
-  void holdAll(Stream<PartyRow> rows, BiFunction<HoldState, Subtree, HoldState> hold) {
-    long[] numbers = rows.mapToLong(table::enrol).sorted().toArray();
-    for (long number : numbers) {
-      PartyRow row = table.find(number);
-      if (row != null && !row.isFinished()) {
-        party(row).setHold(hold.apply(row.hold(), Subtree.WHOLE));
-        context.runErrands();
-      }
-    }
-  }
+
 
   /** It is made after this, since a rebuild needs the parties. */
   void consult(LostWork afterRebuilds) {
@@ -291,7 +278,7 @@ public final class Parties {
     wakeups.runTimers();
     rescaling.runTimers();
     revocations.runTimers();
-    lostWork().quarantines().runTimers();
+    
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();

@@ -15,7 +15,6 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
-import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.pair.BidProof;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.trade.PartyRow.Course;
@@ -66,7 +65,7 @@ final class Party implements Holder.Owner {
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
   Phase begin() {
     row.setDecoy(row.isShadowed());
-    parties.lostWork().begins(row);
+    
     readiness().begins(row);
     if (!row.has(IN)) {
       // A retry may get the same T, and a root takes each T once.
@@ -115,7 +114,7 @@ final class Party implements Holder.Owner {
   @Override
   public void tell(Message.Down message) {
     parties.revocations().placeHolds(row);
-    parties.lostWork().quarantines().holdIfLookAlike(row);
+    
     switch (message) {
       case Message.Ready ready -> onReady(ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(locked);
@@ -337,7 +336,7 @@ final class Party implements Holder.Owner {
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!row.isFinished() && !(paid && expecting)) {
-      if (mayHaveBeenExtended() || !parties.lostWork().mayEnd(row)) {
+      if ( !parties.lostWork().mayEnd(row)) {
         return;
       }
       parties.heardDates().close(row, row.isBooked(IN));
@@ -352,23 +351,13 @@ final class Party implements Holder.Owner {
     }
   }
 
-  /** Whether it is about to expire at a deadline that a lost amendment may have put off. */
-  private boolean mayHaveBeenExtended() {
-    return row.quarantine() == Quarantine.IN_FORCE
-        && row.isOpen()
-        && row.isByName()
-        && !row.isMatched();
-  }
+
 
   /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */
   void cancel(Subtree sender) {
     if (parties.naming().isRevoked(row)) {
       // Its counterparty can no longer be asked.
       cancelAlone();
-    } else if (row.quarantine() != Quarantine.RULED_OUT
-        && parties.naming().lostMatchOf(row) != LostMatches.Word.UNMATCHED) {
-      row.askToCancel();
-      setHold(row.hold().outlastsAnApproval() ? row.hold() : row.hold().heldBy(sender));
     } else if (row.hasListing()) {
       row.askToCancel();
       parties.naming().matching().cancel(row.number());
@@ -420,19 +409,10 @@ final class Party implements Holder.Owner {
     }
     return !change.held() && parties.naming().isRevoked(row)
         ? new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE)
-        : row.hold().change(change, sender, this::takeHold);
+        : row.hold().change(change, sender, this::setHold);
   }
 
-  /** A release after the quarantine is the operator's word on what was in doubt, and no more. */
-  private void takeHold(HoldState next) {
-    boolean isRuling = !next.isHeld() && !row.quarantine().stops();
-    HoldState left =
-        isRuling && row.hasAHoldBesideItsDoubt() ? row.hold().heldBy(Subtree.WHOLE) : next;
-    if (isRuling) {
-      row.setDoubts(false, false);
-    }
-    setHold(left);
-  }
+
 
   void setHold(HoldState next) {
     row.setHold(next);

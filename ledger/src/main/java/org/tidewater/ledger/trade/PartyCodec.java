@@ -32,13 +32,12 @@ final class PartyCodec {
 
   private static final int DECOY = 0x40;
   private static final int TAGGED = 0x20;
-  private static final int REFUSAL_IN_DOUBT = 0x10;
-  private static final int CANCEL_IN_DOUBT = 0x08;
-  private static final int QUARANTINE = 0x06;
+  private static final int AWAITS_CLAIM = 0x04;
+ private static final int PREDATES_LOSS = 0x02;
 
-  private PartyCodec() {}
+private PartyCodec() {}
 
-  @SuppressWarnings("EnumOrdinal")
+  
   static void write(PartyRow row, Ladder ladder, ByteWriter out) {
     row.client().write(out.writeLong(row.number()));
     row.reference().write(out);
@@ -61,10 +60,7 @@ final class PartyCodec {
     out.writeByte(
         (row.isDecoy() ? DECOY : 0)
             | (row.isTagged() ? TAGGED : 0)
-            | (row.mayHaveBeenRefused() ? REFUSAL_IN_DOUBT : 0)
-            | (row.hasCancelInDoubt() ? CANCEL_IN_DOUBT : 0)
-            | (row.quarantine().ordinal() << 1)
-            | (row.isShadowed() ? 1 : 0));
+            | (row.awaitsClaim() ? AWAITS_CLAIM : 0) | (row.predatesLoss() ? PREDATES_LOSS : 0)| (row.isShadowed() ? 1 : 0));
     row.timeline(ladder.expiryMillis(row.deadline())).write(out.writeByte(row.priority()));
     row.priorityRevision().write(out);
     out.writeEnum(row.phase()).writeBoolean(row.isAnswered()).writeByte(row.refunds());
@@ -79,7 +75,7 @@ final class PartyCodec {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal")
+  
   static PartyRow read(ByteReader in, Maker maker, Book book) {
     long number = in.readLong();
     ClientId client = ClientId.read(in);
@@ -108,9 +104,11 @@ final class PartyCodec {
     row.setShadowed((stops & 1) == 1);
     row.setDecoy((stops & DECOY) != 0);
     row.setTagged((stops & TAGGED) != 0);
-    row.setDoubts((stops & REFUSAL_IN_DOUBT) != 0, (stops & CANCEL_IN_DOUBT) != 0);
-    row.become(Quarantine.values()[(stops & QUARANTINE) >> 1]);
-    row.setPriority(in.readByte());
+    row.setAwaitsClaim((stops & AWAITS_CLAIM) != 0);
+ if ((stops & PREDATES_LOSS) != 0) {
+ row.markPredatesLoss();
+ }
+row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));
     row.become(in.readEnum(PHASES));

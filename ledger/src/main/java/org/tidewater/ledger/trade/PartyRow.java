@@ -6,7 +6,6 @@ import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.liquidity.Approach;
 import org.tidewater.ledger.table.RowLayout;
@@ -46,7 +45,7 @@ final class PartyRow extends NamedRow {
   private static final Giving[] GIVINGS = Giving.values();
   private static final Getting[] GETTINGS = Getting.values();
   private static final Phase[] PHASES = Phase.values();
-  private static final Quarantine[] QUARANTINES = Quarantine.values();
+  
   private static final Course[] COURSES = Course.values();
 
   private static final RowLayout LAYOUT = new RowLayout(NAMED_WORDS);
@@ -68,8 +67,8 @@ final class PartyRow extends NamedRow {
   private static final Field PHASE = LAYOUT.bits(5);
   private static final Field REFUNDS = LAYOUT.bits(2);
   private static final Field TAGGED = LAYOUT.flag();
-  private static final Field REFUSAL_IN_DOUBT = LAYOUT.flag();
-  private static final Field CANCEL_IN_DOUBT = LAYOUT.flag();
+  private static final Field PREDATES_LOSS = LAYOUT.flag();
+  private static final Field AWAITS_CLAIM = LAYOUT.flag();
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field STALLED = LAYOUT.word();
@@ -79,7 +78,7 @@ final class PartyRow extends NamedRow {
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
   private static final Field ATTEMPTS = LAYOUT.bits(30);
-  private static final Field QUARANTINE = LAYOUT.bits(2);
+  
   private static final Field RANK = LAYOUT.bits(32);
   private static final Field PLACE = LAYOUT.word();
   private static final Field LOCKED = LAYOUT.word();
@@ -159,9 +158,21 @@ final class PartyRow extends NamedRow {
     return direction == Direction.OUT ? is(GIVING, Giving.PAID) : is(GETTING, Getting.RECEIVED);
   }
 
-  /** Whether its client still wants it, and neither leg has been booked. */
+  boolean hasRecord() {
+return hasLock() || is(GETTING, Getting.EXPECTING);
+}
+
+boolean hasBookedALeg() {
+return isBooked(Direction.OUT) || isBooked(Direction.IN);
+}
+
+boolean lacksALeg() {
+return (has(Direction.OUT) && !isBooked(Direction.OUT)) || (has(Direction.IN) && !isBooked(Direction.IN));
+}
+
+/** Whether its client still wants it, and neither leg has been booked. */
   boolean isOpen() {
-    return course() == Course.WANTED && !isBooked(Direction.OUT) && !isBooked(Direction.IN);
+    return course() == Course.WANTED && !predatesLoss() && !hasBookedALeg();
   }
 
   boolean isWilling() {
@@ -172,12 +183,11 @@ final class PartyRow extends NamedRow {
   boolean isMatched() {
     return pairing() == Pairing.MATCHED
         || pairing() == Pairing.FOUND
-        || isBooked(Direction.OUT)
-        || isBooked(Direction.IN);
+        || hasBookedALeg();
   }
 
   boolean isCancelRequested() {
-    return course() == Course.CANCELLING || asksToCancel() || hasCancelInDoubt();
+    return course() == Course.CANCELLING || asksToCancel() ;
   }
 
   boolean isFinished() {
@@ -255,46 +265,30 @@ final class PartyRow extends NamedRow {
     return get(RANK);
   }
 
-  /** Whether a hold or a quarantine stops it. */
   boolean isHeld() {
-    return is(HELD) || quarantine().stops();
-  }
+return is(HELD);
+}
 
-  Quarantine quarantine() {
-    return get(QUARANTINE, QUARANTINES);
-  }
+/** Whether it is from books that went back, and so can only end as {@link LostWork} finds. */
+@Override
+boolean predatesLoss() {
+return is(PREDATES_LOSS);
+}
 
-  void become(Quarantine state) {
-    set(QUARANTINE, state);
-  }
+void markPredatesLoss() {
+set(PREDATES_LOSS, true);
+}
 
-  /** Whether a request that came for it in a quarantine may have had another answer at first. */
-  boolean isInDoubt() {
-    return mayHaveBeenRefused() || hasCancelInDoubt();
-  }
+/** Whether a settlement in suspense fits it, and may be another's. */
+boolean awaitsClaim() {
+return is(AWAITS_CLAIM);
+}
 
-  boolean mayHaveBeenRefused() {
-    return is(REFUSAL_IN_DOUBT);
-  }
+void setAwaitsClaim(boolean awaits) {
+set(AWAITS_CLAIM, awaits);
+}
 
-  boolean hasCancelInDoubt() {
-    return is(CANCEL_IN_DOUBT);
-  }
-
-  /** One that had settled before its cancel has no hold to keep. */
-  boolean hasAHoldBesideItsDoubt() {
-    return mayHaveBeenRefused()
-        && !hasCancelInDoubt()
-        && hold().isHeld()
-        && hold().cause() == Standing.Cause.HOLD;
-  }
-
-  void setDoubts(boolean ofRefusal, boolean ofCancel) {
-    set(REFUSAL_IN_DOUBT, ofRefusal);
-    set(CANCEL_IN_DOUBT, ofCancel);
-  }
-
-  /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
+/** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
   boolean isDeferred() {
     return !scope().isInternal() && (notBeforeMillis() > get(INSTRUCTED) || is(WAS_HELD));
   }
@@ -472,10 +466,10 @@ final class PartyRow extends NamedRow {
   Ending ending(long expiryMillis) {
     boolean paid = isBooked(Direction.OUT);
     boolean received = isBooked(Direction.IN);
-    boolean cancelling = course() == Course.CANCELLING || hasCancelInDoubt();
+    boolean cancelling = course() == Course.CANCELLING ;
     Status status;
     if (!paid && !received) {
-      status = cancelling ? Status.CANCELLED : Status.EXPIRED;
+      status = cancelling ? Status.CANCELLED : predatesLoss() ? Status.LOST : Status.EXPIRED;
     } else {
       status =
           paid == has(Direction.OUT) && received == has(Direction.IN)

@@ -46,7 +46,8 @@ final class PartyViews {
   private static final Wait NO_SHARES = new Wait(Status.SHORT, Standing.Cause.OWN_SECURITIES);
   private static final Wait STRANDED = new Wait(Status.PENDING, Standing.Cause.NETWORK);
   private static final Wait SOUGHT = new Wait(Status.PENDING, Standing.Cause.REBUILD);
-  private static final Wait READY = new Wait(Status.PENDING, Standing.Cause.OTHER_SIDE);
+  private static final Wait UNCLAIMED = new Wait(Status.PENDING, Standing.Cause.UNCLAIMED);
+ private static final Wait READY = new Wait(Status.PENDING, Standing.Cause.OTHER_SIDE);
 
   private final Parties parties;
   private final Context context;
@@ -72,16 +73,16 @@ final class PartyViews {
           case ASKING, RESTING, SHADOWED -> row.has(OUT) && row.giving() == PartyRow.Giving.OPEN;
           default -> false;
         };
-    return isAsking && !isCovered.test(row) ? shortOf(row) : wait;
+    return isAsking && row.isOpen() && !isCovered.test(row) ? shortOf(row) : wait;
   }
 
   /** A date opens for a crowd at a pace, so the clock can be ahead of the phase. */
   private static Wait waitOf(PartyRow row, long nowMillis) {
     if (isPaidAhead(row)) {
       return LOCKED;
-    } else if (row.quarantine() == Quarantine.CONTESTED) {
-      return new Wait(Status.HELD, Standing.Cause.RIVAL);
-    }
+    } else if (row.predatesLoss() && !row.hasLock()) {
+ return row.awaitsClaim() ? UNCLAIMED : SOUGHT;
+}
     return switch (row.phase()) {
       case LOCKED -> LOCKED;
       case HELD, SCHEDULED, UNMATCHED -> standingBy(row, nowMillis);
@@ -95,20 +96,9 @@ final class PartyViews {
   }
 
   private static Wait standingBy(PartyRow row, long nowMillis) {
-    // A release in the quarantine would lift the desk's hold, so that is shown until it ends.
-    boolean showsItsHold =
-        row.hold().warns()
-            || (row.quarantine().stops() && row.hold().isHeld() && !row.hasCancelInDoubt());
-    if (row.isInDoubt() && !showsItsHold) {
-      return new Wait(
-          Status.HELD,
-          row.hasCancelInDoubt()
-              ? Standing.Cause.CANCEL_IN_DOUBT
-              : Standing.Cause.REFUSAL_IN_DOUBT);
-    } else if (row.isHeld()) {
-      return new Wait(
-          Status.HELD, row.hold().isHeld() ? row.hold().cause() : Standing.Cause.QUARANTINE);
-    }
+    if (row.isHeld()) {
+ return new Wait(Status.HELD, row.hold().cause());
+}
     return nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
   }
 

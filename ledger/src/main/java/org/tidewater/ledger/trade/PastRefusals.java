@@ -17,7 +17,6 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -46,11 +45,11 @@ final class PastRefusals {
           Refusal.CARD_RENAMED,
           Refusal.CARD_WAS_REFUSED);
 
-  private final Context context;
+  
   private final Archive archive;
 
-  PastRefusals(Context context, Archive archive) {
-    this.context = context;
+  PastRefusals(Archive archive) {
+    
     this.archive = archive;
   }
 
@@ -98,37 +97,12 @@ final class PastRefusals {
   }
 
   private boolean isNewTry(Command.Instruct request, StoredRefusal latest) {
-    return isNewTry(request.client(), request.afterRefusal(), latest)
-        || (context.isInQuarantine()
-            && archive.isFromBeforeALoss(request.afterRefusal())
-            && numberInLostBooks(Subject.of(request), latest) <= request.afterRefusal());
-  }
+    return isNewTry(request.client(), request.afterRefusal(), latest);
+}
 
-  /**
-   * A try that is sent again bears a number from the lost books. A refusal that has been repeated
-   * since has a new one, and had there at least one more than the refused try bore.
-   */
-  private long numberInLostBooks(Subject subject, @Nullable StoredRefusal latest) {
-    if (latest == null) {
-      return 0;
-    }
-    StoredRefusal least =
-        archive.isFromBeforeALoss(latest.number()) || isForGood(latest)
-            ? null
-            : archive.latestRefusal(subject.sentAgain());
-    return least == null ? latest.number() : least.number();
-  }
 
-  private void noteNumberInLostBooks(
-      Command.Instruct request, Result.Refused refused, @Nullable StoredRefusal latest) {
-    Subject subject = Subject.of(request);
-    long least =
-        Math.max(
-            numberInLostBooks(subject, latest),
-            Math.min(request.afterRefusal(), Long.MAX_VALUE - 1) + 1);
-    long count = countAfter(archive.latestRefusal(subject.sentAgain()));
-    archive.add(subject.sentAgain(), new StoredRefusal(count, least, refused, 0));
-  }
+
+
 
   /** A revocation of an unknown name must not act on a card that is added later. */
   Result guard(Carding.Revoke request, Supplier<Result> revoke) {
@@ -196,9 +170,6 @@ final class PastRefusals {
         request.order() instanceof Order.Settle
             ? archive.numberRefusal(request.client())
             : StoredRefusal.FOR_GOOD;
-    if (context.isInQuarantine() && number != StoredRefusal.FOR_GOOD) {
-      noteNumberInLostBooks(request, refused, latest);
-    }
     archive.add(
         subject,
         repeated != null
@@ -242,9 +213,7 @@ final class PastRefusals {
     }
   }
 
-  boolean wasControlled(Command.Instruct request) {
-    return USED_BY_CONTROL.equals(binding(Subject.of(request)));
-  }
+
 
   Result.@Nullable Refused binding(Control control, ClientId sender) {
     return sender.equals(control.client()) ? null : binding(Subject.controlBy(sender, control));

@@ -14,8 +14,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
     parties.revocations().placeHolds(row);
-    parties.lostWork().quarantines().holdIfLookAlike(row);
-    parties.lostWork().takeLegs(row);
+    
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING);
     if (parties.rescaling().isAwaitedBy(row) && row.isOpen() && !row.hasLock()) {
       parties.rescaling().advance(row);
@@ -128,21 +127,9 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   }
 
   private Phase unmatched() {
-    if (row.asksToCancel() && row.pairing() == NamedRow.Pairing.WAITING) {
-      switch (parties.naming().lostMatchOf(row)) {
-        case UNMATCHED -> {
-          row.become(PartyRow.Course.CANCELLING);
-          return Phase.ENDING;
-        }
-        case NOT_HEARD -> {
-          return standBy(context.nowMillis() + Patience.millis(context.ladder()));
-        }
-        case MATCHED -> {}
-      }
-    }
     if (row.pairing() == NamedRow.Pairing.WAITING
         && row.getting() == Getting.OPEN
-        && parties.lostWork().mayMatch(row)
+        
         && parties.pacer().takeTurn(row)) {
       parties.allocator().leave(row);
       parties.naming().list(row);

@@ -38,15 +38,15 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.InstrumentList;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.suspense.Pocket;
 
 /** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
 public final class Reception implements Clerk {
   private static final Result OUT_OF_TURN = new Result.Refused(Refusal.OUT_OF_TURN, Field.NONE);
   private static final Result JUST_LISTED = new Result.Refused(Refusal.JUST_LISTED, Field.NONE);
 
-  private final Context context;
+  private static final Result BOOKS_LOST = new Result.Refused(Refusal.BOOKS_LOST, Field.NONE);
+
+ private final Context context;
   private final Parties parties;
   private final Archive archive;
   private final Credentials credentials;
@@ -55,7 +55,8 @@ public final class Reception implements Clerk {
   private final PastRefusals refusals;
   private final Dispatch dispatch;
   private final References references;
-  private final Intake intake;
+  private final Claims claims;
+ private final Intake intake;
   private final Controls controls;
   private final Oversight oversight;
 
@@ -74,16 +75,17 @@ public final class Reception implements Clerk {
     this.context = context;
     this.parties = parties;
     this.archive = archive;
-    this.refusals = new PastRefusals(context, archive);
+    this.refusals = new PastRefusals(archive);
     Amendments amendments = new Amendments(parties, refusals);
     this.credentials = new Credentials(context, this::hasInstructed);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
     this.oversight =
         new Oversight(
-            context, journal, credentials, this::isSoAlready, this, rebuild.suspense().moves());
+            context, journal, credentials, this::isSoAlready, this);
     parties.consult(oversight);
     Vetting vetting = new Vetting(context, book, parties, archive, credentials);
-    this.references = new References(context, parties, archive, lostWork, refusals, amendments);
+    this.references = new References(context, parties, archive, refusals, amendments);
+ this.claims = new Claims(context, parties, archive, references, vetting);
     this.intake =
         new Intake(
             context,
@@ -91,14 +93,12 @@ public final class Reception implements Clerk {
             parties,
             archive,
             references,
-            vetting,
-            lostWork,
-            refusals,
+            vetting, claims, refusals,
             amendments,
             credentials,
             oversight);
     this.controls =
-        new Controls(context, parties, references, lostWork, refusals, oversight.proposals());
+        new Controls(context, parties, references, refusals, oversight.proposals());
     this.dispatch =
         new Dispatch(
             context,
@@ -108,9 +108,7 @@ public final class Reception implements Clerk {
             restrictions,
             roster,
             publisher,
-            rebuild,
-            lostWork,
-            counterparties,
+            rebuild, claims, counterparties,
             credentials,
             refusals,
             new AccessChanges(credentials, refusals),
@@ -118,9 +116,13 @@ public final class Reception implements Clerk {
             controls);
   }
 
-  public Result serve(Command.Request request) {
-    MoveList list = oversight.list();
-    boolean inList = list.next();
+  public Result serve(Command.Request sent) {
+MoveList list = oversight.list();
+boolean inList = list.next();
+Command.Request request = ifOfThisEpoch(sent);
+if (request == null) {
+return BOOKS_LOST;
+}
     Result result = isMisread(request) ? JUST_LISTED : oversee(request);
     boolean waits = inList && oversight.endTurn(request);
     if (inList && result instanceof Result.Refused refused) {
@@ -135,11 +137,23 @@ public final class Reception implements Clerk {
     return result;
   }
 
-  /** A fraction that was read before its ISIN was listed would not be known for a copy. */
+  /** Null for one that was sent to other books, whose answer to it may be lost. */
+private Command.@Nullable Request ifOfThisEpoch(Command.Request sent) {
+long epoch = sent instanceof Command.InEpoch wrapped ? wrapped.epoch() : 0;
+Command.Request request = sent instanceof Command.InEpoch wrapped ? wrapped.request() : sent;
+return epoch == context.loss().epoch() || isTheServersOwn(request) ? request : null;
+}
+
+private static boolean isTheServersOwn(Command.Request request) {
+return request instanceof Command.MemoryShare || request instanceof Command.Shipped || request instanceof Command.InOrder;
+}
+
+/** A fraction that was read before its ISIN was listed would not be known for a copy. */
   private boolean isMisread(Command.Request request) {
     InstrumentList listed = context.rulebook().instruments();
-    return listed.size() > 0
-        && Access.unsigned(request) instanceof Command.Instruct sent
+Command.Request asked = Access.unsigned(request);
+return listed.size() > 0
+&& (asked instanceof Command.Claim claim ? claim.request() : asked) instanceof Command.Instruct sent
         && !sent.order()
             .equals(
                 sent.order()
@@ -215,12 +229,8 @@ public final class Reception implements Clerk {
   @Override
   public void markRejected(ClientId client, Reference reference) {
     PartyRow row = requireNonNull(parties.table().find(client, reference));
-    if (row.hasCancelInDoubt()) {
-      parties.party(row).cancelAlone();
-    } else {
-      parties.party(row).setHold(row.hold().rejected());
-    }
-  }
+    parties.party(row).setHold(row.hold().rejected());
+}
 
   @Override
   public Result markApproved(ClientId client, Reference reference, boolean lifts) {
@@ -287,34 +297,28 @@ public final class Reception implements Clerk {
   }
 
   /** What an instruction would be told if there were room for it, or DONE if it would be new. */
-  @Override
-  public Result rehearse(Command.Request request, long nowMillis) {
-    Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
-    Command.Instruct instruct = lostWork.marked((Command.Instruct) Access.unsigned(request));
-    if (answer == null) {
+ public Result rehearseAsSent(Command.Request request, long nowMillis) {
+    Command.Request current = ifOfThisEpoch(request);
+return current == null ? BOOKS_LOST : rehearse(current, nowMillis);
+}
+
+@Override
+public Result rehearse(Command.Request request, long nowMillis) {
+Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
+Command.Instruct instruct = claims.marked((Command.Instruct) Access.unsigned(request));
+if (answer == null) {
       answer = oversight.rehearse(instruct, nowMillis);
     }
     return answer != null ? answer : intake.rehearse(instruct, nowMillis);
   }
 
-  @Override
-  public Result rehearseApproved(Command.Request move) {
-    return intake.rehearse((Command.Instruct) move, context.nowMillis());
-  }
 
-  @Override
-  public long available(Pocket pocket) {
-    return parties.book().get(pocket.account()).available(pocket.asset());
-  }
 
-  @Override
-  public boolean bookTogether(List<Command.Instruct> moves) {
-    return whyClosed() == null && intake.bookTogether(moves);
-  }
 
-  public Section mutualMoves() {
-    return oversight.mutualMoves();
-  }
+
+
+
+
 
   /** Why it would refuse every new instruction, or null if it would not. */
   public @Nullable Refusal whyClosed() {

@@ -3,7 +3,6 @@ package org.tidewater.ledger.trade;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
-import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -20,7 +19,7 @@ record References(
     Context context,
     Parties parties,
     Archive archive,
-    LostWork lostWork,
+    
     PastRefusals refusals,
     Amendments amendments) {
   private static final Result CONFLICT =
@@ -37,29 +36,13 @@ record References(
 
   /** The answer that does not depend on the order's terms being sound, or null. */
   @Nullable Result answerUnvetted(Command.Instruct request) {
-    boolean hasSettled = lostWork.traces().of(request) != null;
-    if ((hasSettled || lostWork.traces().showAnotherVersionOf(request)) && !isKnown(request)) {
-      Refusal reason = hasSettled ? whyStopped() : Refusal.SETTLED_OTHERWISE;
-      return reason == null ? null : new Result.Refused(reason, Field.NONE);
-    }
     if (request.order().amendment() > 0 || isKnown(request)) {
       return answerUnderAKnownReference(request);
-    }
-    if (wasOvertakenByAControl(request) && whyStopped() == null) {
-      return null;
     }
     return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
   }
 
-  /**
-   * After a loss, a control that was being retried may come ahead of its instruction, whose legs
-   * may be in a parent's suspense. That is let in to seek them, and is cancelled at once.
-   */
-  boolean wasOvertakenByAControl(Command.Instruct request) {
-    return lostWork.mayHaveLegsAbove()
-        && request.order() instanceof Order.Settle
-        && refusals.wasControlled(request);
-  }
+
 
   boolean isKnown(Command.Instruct request) {
     return parties.table().holdsAnySpelling(request.client(), request.reference())
@@ -76,14 +59,7 @@ record References(
         open != null
             ? parties.views().of(open, enough)
             : archive.find(request.client(), request.reference(), enough);
-    if (earlier == null && context.isInQuarantine() && !isKnown(request)) {
-      // An amendment is whole, and its first version may be too late to be sent again.
-      Result.Refused first =
-          refusals.binding(Subject.reference(request.client(), request.reference()));
-      return first != null && first.reason() == Refusal.REFERENCE_CONTROLLED
-          ? first
-          : whyBarred(request);
-    } else if (Amendments.concern(earlier, request.order())) {
+    if (Amendments.concern(earlier, request.order())) {
       Result answer = amendments.answer(earlier, open, request.order());
       return answer != null ? answer : whyBarred(request);
     }

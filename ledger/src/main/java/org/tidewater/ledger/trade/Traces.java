@@ -1,145 +1,166 @@
 package org.tidewater.ledger.trade;
-
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Settlement;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.seal.Mark;
-import org.tidewater.ledger.suspense.Suspense;
-import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.message.Message.Seek.Knows;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.rebuild.Searches;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.archive.Archive;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.Objects;
+import java.util.List;
+import static java.util.Objects.requireNonNull;
 
-/** Finds what an instruction that is sent again had done in the books that were lost. */
-record Traces(Context context, Naming naming, Suspense suspense, Rivals rivals) {
+/** Finds what an instruction had settled in books that were lost, in suspense here or above. */
+record Traces(
+    Context context, Parties parties, Archive archive, Suspense suspense, Searches searches) {
+
+  /** What there is of an instruction under a hash. */
+  sealed interface Trace {
+    HashLock hash();
+  }
+
   /**
-   * @param isWhole false if a leg is missing, which may be in a parent's suspense
+   * Legs that fit it.
+   *
+   * @param isWhole false if one is missing, which may be in a parent's suspense
+   * @param isItsOwn false if another instruction may have had its ticket or its guess
    */
-  record Found(HashLock hash, Cutoff cutoff, long cashUnits, boolean isWhole) {}
+  record Legs(HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn)
+      implements Trace {}
 
-  /** Null unless it has settled, under a hash that no instruction here has. */
-  @Nullable Found of(Command.Instruct request) {
-    if (!suspense.wasEverUsed() || !(request.order() instanceof Order.Settle order)) {
-      return null;
+  /** Its reference has settled with other terms. */
+  record OtherVersion(HashLock hash) implements Trace {}
+
+  /** Its ticket or its guess has settled, and another instruction has those legs. */
+  record Taken(HashLock hash) implements Trace {}
+
+  /** A neighbour has been asked about this hash, and has yet to answer. */
+  record Sought(HashLock hash) implements Trace {}
+
+  /** Looks here, and asks the parents if they may have more. Null if it did not settle. */
+  @Nullable Trace seek(OldRequest old) {
+    Trace here = findHere(old);
+    Legs own = here instanceof Legs found && found.isItsOwn() ? found : null;
+    if (!searches.areNeeded() || here instanceof OtherVersion || (own != null && own.isWhole())) {
+      return here;
     }
-    return hashesOf(request, order)
-        .map(hash -> under(hash, order))
-        .filter(found -> found != null && !rivals.isTaken(found.hash(), order.holdsSecret()))
+    List<Message.Seek> unanswered =
+        seeksOf(old, own).stream().filter(seek -> !searches.seek(seek)).toList();
+    return unanswered.isEmpty() ? here : new Sought(unanswered.getFirst().hash());
+  }
+
+  /** It needs their answers no more. */
+  void forgetSeeks(OldRequest old) {
+    seeksOf(old, null).forEach(searches::forget);
+  }
+
+  @Nullable Trace findHere(OldRequest old) {
+    if (old.hash() != null) {
+      Trace found = under(old.hash(), old, old.ownsItsHash());
+      return found == null && old.order().holdsSecret() && old.own() == null
+          ? otherVersion(old, old.hash())
+          : found;
+    }
+    HashLock offer = offerOf(old);
+    return Stream.of(
+            suspense.marks().withVersionOf(Mark.of(offer, 0)).map(hash -> under(hash, old, true)),
+            Stream.of(otherVersion(old, offer)),
+            parties.naming().guessOf(old.order()).map(hash -> under(hash, old, false)))
+        .<Trace>flatMap(traces -> traces.filter(Objects::nonNull))
         .findFirst()
         .orElse(null);
   }
 
-  private Stream<HashLock> hashesOf(Command.Instruct request, Order.Settle order) {
-    Secret own = request.secret();
-    if (order.ticket() != null) {
-      return Stream.of(order.ticket().hash());
-    } else if (own == null || order.byName() == null) {
-      return Stream.ofNullable(own).map(context.hasher()::hash);
+  private @Nullable Trace under(HashLock hash, OldRequest old, boolean ownsHash) {
+    if (!ownsHash && isTaken(hash, old.order().holdsSecret())) {
+      return new Taken(hash);
     }
-    Mark mark = naming.markOf(request.client(), request.reference(), own);
-    return Stream.concat(
-        suspense.marks().withVersionOf(mark),
-        showAnotherVersionOf(request) ? Stream.empty() : naming.guessOf(order));
-  }
-
-  @Nullable Found under(HashLock hash, Order.Settle order) {
-    List<Settlement> legs =
-        suspense.legsUnder(hash).stream().filter(one -> isLegOf(order, one)).distinct().toList();
+    List<Settlement> legs = suspense.legsUnder(hash).stream().filter(old::lacks).distinct().toList();
     if (legs.isEmpty()) {
       return null;
     }
-    long cashUnits =
-        legs.stream()
-            .map(Settlement::leg)
-            .filter(leg -> leg.tree() == Tree.CASH)
-            .mapToLong(leg -> leg.amount().units())
-            .findFirst()
-            .orElse(order.cash() == null ? 0 : order.cash().units());
-    boolean isWhole =
-        order.kind() == Kind.TRANSFER
-            || legs.stream().map(Settlement::direction).distinct().count() == 2;
-    return new Found(hash, legs.getFirst().attempt().cutoff(), cashUnits, isWhole);
+    // A root takes each cut-off once, so that attempt was nobody else's.
+    boolean isItsOwn =
+        ownsHash
+            || legs.getFirst().attempt().cutoff().equals(old.lastCutoff())
+            || legs.stream().map(suspense::allocatedTo).filter(Objects::nonNull).anyMatch(old::books);
+    long sides = legs.stream().map(Settlement::direction).distinct().count();
+    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn);
   }
 
-  /** A buyer by name paid the seller's amount, within a tolerance that may have changed since. */
-  private boolean isLegOf(Order.Settle order, Settlement one) {
-    Split own = one.isDebit() ? order.gives() : order.gets();
-    if (own == null || !own.asset().equals(one.leg().asset()) || one.kind() != order.kind()) {
-      return false;
+  private boolean isTaken(HashLock hash, boolean holdsSecret) {
+    return archive.hasSettled(hash, holdsSecret)
+        || parties.table().firstPlayer(hash, holdsSecret, PartyRow::hasBookedALeg) != null;
+  }
+
+  /** {@code own} is the hash under which its present terms would have left their mark. */
+  private @Nullable Trace otherVersion(OldRequest old, HashLock own) {
+    if (!context.seals().hasKey()) {
+      return null;
     }
-    long units = one.leg().amount().units();
-    return units == own.units() || (order.byName() != null && order.mayBid() && one.isDebit());
-  }
-
-  /**
-   * A hash changes with the deadline. So an order whose secret bears no mark may be the copy of a
-   * settlement that nothing has claimed, if only their legs are alike.
-   */
-  boolean isLikeAnUnclaimedSettlement(Order.Settle order, Predicate<HashLock> among) {
-    return withALegOf(order).findAny().isPresent()
-        && lacksAMark(order)
-        && withALegOf(order)
-            .filter(among)
-            .anyMatch(
-                hash -> under(hash, order) != null && !naming.hasPlayed(hash, order.holdsSecret()));
-  }
-
-  /** A trade's cash counts only alone, while its shares may be in a parent's suspense. */
-  private Stream<HashLock> withALegOf(Order.Settle order) {
-    Split shares = order.securities();
-    Split cash = order.cash();
-    return Stream.concat(
-        shares == null ? Stream.empty() : suspense.withLeg(shares.leg()),
-        cash == null ? Stream.empty() : suspense.withLeg(cash.leg()).filter(this::hasOnlyCash));
-  }
-
-  private boolean hasOnlyCash(HashLock hash) {
-    return suspense.legsUnder(hash).stream().allMatch(one -> one.leg().tree() == Tree.CASH);
-  }
-
-  private boolean lacksAMark(Order.Settle order) {
-    return order.byName() != null
-        ? naming.guessOf(order).findAny().isPresent()
-        : order.holdsSecret() && !context.seals().marksTickets();
-  }
-
-  /** Whether it may be the copy of a taker whose legs an operator has booked. */
-  boolean looksLikeAllocated(Order.Settle order, Predicate<HashLock> among) {
-    return Stream.of(order.gives(), order.gets())
-        .filter(Objects::nonNull)
-        .flatMap(own -> suspense.allocatedLike(order.kind(), own.leg()))
-        .anyMatch(hash -> among.test(hash) && looksLike(hash, order));
-  }
-
-  private boolean looksLike(HashLock hash, Order.Settle order) {
-    List<Settlement> legs = suspense.legsUnder(hash).stream().filter(Settlement::isTakers).toList();
-    return !legs.isEmpty()
-        && legs.stream().allMatch(one -> isLegOf(order, one))
-        && !naming.hasPlayed(hash, false);
-  }
-
-  /** Whether it has settled with other terms, and its reference is not yet free again. */
-  boolean showAnotherVersionOf(Command.Instruct request) {
-    Secret own = request.secret();
-    if (!suspense.wasEverUsed() || own == null) {
-      return false;
-    }
+    long reference = context.seals().digest(old.client(), old.reference(), context.hasher());
     return suspense
         .marks()
-        .withReferenceOf(naming.markOf(request.client(), request.reference(), own))
-        .flatMap(hash -> suspense.legsUnder(hash).stream())
-        .map(Settlement::attempt)
-        .anyMatch(attempt ->
-            suspense.holds(attempt.hash())
-                || context.nowMillis() - attempt.cutoff().epochMillis()
-                    < context.limits().keepMillis());
+        .withReferenceOf(new Mark(0, reference))
+        .filter(hash -> !hash.equals(own) && isRecent(hash))
+        .findFirst()
+        .map(OtherVersion::new)
+        .orElse(null);
+  }
+
+  /** What an operator has allocated keeps its reference for as long as an outcome would. */
+  boolean isRecent(HashLock hash) {
+    long sinceMillis = context.nowMillis() - context.limits().keepMillis();
+    return suspense.legsUnder(hash).stream()
+        .anyMatch(leg -> isInSuspense(leg) || leg.attempt().cutoff().epochMillis() > sinceMillis);
+  }
+
+  boolean isInSuspense(Settlement leg) {
+    return suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()) != null;
+  }
+
+  HashLock offerOf(OldRequest old) {
+    return context.hasher().hash(Mark.stem(requireNonNull(old.own())));
+  }
+
+  /** One by name that has no match may have settled by its guess, or through its offer. */
+  private List<Message.Seek> seeksOf(OldRequest old, @Nullable Legs half) {
+    if (old.hash() != null) {
+      return seeks(old, old.hash(), _ -> Knows.HASH_AND_AMOUNT).toList();
+    }
+    List<HashLock> guesses = parties.naming().guessOf(old.order()).toList();
+    if (half != null) {
+      Function<Direction, Knows> knows =
+          direction ->
+              old.mayPayAnotherAmount(direction) && !guesses.contains(half.hash())
+                  ? Knows.HASH
+                  : Knows.HASH_AND_AMOUNT;
+      return seeks(old, half.hash(), knows).toList();
+    }
+    return Stream.concat(
+            guesses.stream()
+                .filter(guess -> !isTaken(guess, old.order().holdsSecret()))
+                .flatMap(guess -> seeks(old, guess, _ -> Knows.HASH_AND_AMOUNT)),
+            seeks(old, offerOf(old), _ -> Knows.OFFER))
+        .toList();
+  }
+
+  private static Stream<Message.Seek> seeks(
+      OldRequest old, HashLock hash, Function<Direction, Knows> knows) {
+    return old.lacking().entrySet().stream()
+        .map(leg ->
+            new Message.Seek(
+                hash,
+                leg.getKey(),
+                leg.getValue(),
+                old.order().scope(),
+                /* isPatient= */ true,
+                knows.apply(leg.getKey())));
   }
 }

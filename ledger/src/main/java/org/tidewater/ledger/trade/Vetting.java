@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
@@ -27,7 +26,6 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.gazette.Publisher;
-import org.tidewater.ledger.matching.LostMatches;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
@@ -38,7 +36,6 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
-import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 
@@ -110,29 +107,23 @@ final class Vetting {
       return first;
     } else if (parties.days().namesAClosedDay(order)
         && !parties.days().inheritsItsDay(request.client(), request.reference(), order)) {
-      first = checkClosedDay(request, order);
-      if (first.isPresent()) {
-        return first;
-      }
-    }
+      return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
+}
     return checkTimes(parties.days().timed(order, nowMillis), nowMillis)
         .or(() ->
             unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE));
   }
 
-  /** A match in books that were lost shows that it was taken before its day was closed. */
-  private Optional<Refused> checkClosedDay(Command.Instruct request, Order.Settle order) {
-    Counterparty other = order.byName() == null ? null : parties.naming().counterpartyOf(order);
-    Secret own = request.secret();
-    LostMatches.Word word =
-        other == null || own == null || !context.aftermath().newRules().mayHaveRefused(order)
-            ? LostMatches.Word.UNMATCHED
-            : parties.naming().lostMatchOf(other.number(), own);
-    return switch (word) {
-      case MATCHED -> PASSED;
-      case NOT_HEARD -> refuse(Refusal.ATTEMPT_UNDER_WAY, Field.SETTLEMENT_DATE);
-      case UNMATCHED -> refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
-    };
+  /** Only what it takes to find an old request's legs and book them. No rule is applied again. */
+  Optional<Refused> checkClaim(Command.Instruct request, Order.Settle order) {
+    boolean isByName = order.byName() != null;
+    return checkAccounts(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
+        .or(() -> checkAccounts(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT))
+        .or(() -> unless(
+            context.config().permits(order.scope())
+                && (order.needsSecret() ? request.secret() != null && order.ticket() == null : order.ticket() != null),
+            Refusal.NOTHING_TO_CLAIM, Field.NONE))
+        .or(() -> unless(!isByName || parties.naming().counterpartyOf(order) != null, Refusal.NO_CARD, Field.COUNTERPARTY));
   }
 
   /** Whether a taker would make its ticket's issuer wait for another day, and not know which. */
@@ -146,6 +137,11 @@ final class Vetting {
 
   private Optional<Refused> checkSplit(
       @Nullable Split split, Field assetField, Field accountField) {
+Optional<Refused> refused = checkAccounts(split, assetField, accountField);
+return split == null || refused.isPresent() ? refused : checkListed(split.asset(), assetField);
+}
+
+private Optional<Refused> checkAccounts(@Nullable Split split, Field assetField, Field accountField) {
     if (split == null) {
       return PASSED;
     }
@@ -158,8 +154,8 @@ final class Vetting {
       if (reason != null) {
         return Optional.of(Refused.inSplit(reason, accountField, split, i));
       }
-    }
-    return checkListed(split.asset(), assetField);
+ }
+ return PASSED;
   }
 
   private Optional<Refused> checkAccount(AccountPath account, Field field) {
@@ -286,17 +282,6 @@ final class Vetting {
     if (allegement == 0) {
       return PASSED;
     }
-    // After a loss, the number may be one that the lost books gave.
-    Secret own = request.secret();
-    LostMatches.Word word =
-        own == null
-            ? LostMatches.Word.UNMATCHED
-            : parties.naming().lostMatchOf(other.number(), own);
-    if (word == LostMatches.Word.MATCHED || parties.lostWork().mayHaveLegsAbove()) {
-      return PASSED;
-    } else if (word == LostMatches.Word.NOT_HEARD) {
-      return refuse(Refusal.ATTEMPT_UNDER_WAY, Field.ALLEGEMENT);
-    }
     PartyRow amended = parties.table().find(request.client(), request.reference());
     List<Field> differences =
         parties
@@ -386,24 +371,13 @@ final class Vetting {
 
   /** A desk is told only of its own use of a ticket. */
   private boolean knowsIsTaken(ClientId client, HashLock hash) {
-    return knowsIsTaken(client, hash, row -> new Rivals(parties, archive).mayHaveGivenWay(row));
-  }
-
-  /** Whether an order that has passed is let in only because it may be the one that settled. */
-  boolean isOnlyARival(ClientId client, Order.Settle order) {
-    return context.isInQuarantine()
-        && order.ticket() != null
-        && knowsIsTaken(client, order.ticket().hash(), PartyRow::isCancelRequested);
-  }
-
-  private boolean knowsIsTaken(ClientId client, HashLock hash, Predicate<PartyRow> givesWay) {
     boolean seesAll = credentials.subtreeOf(client).isWhole();
     return parties
                 .table()
                 .firstPlayer(
                     hash,
                     false,
-                    row -> (seesAll || row.client().equals(client)) && !givesWay.test(row))
+                    row -> seesAll || row.client().equals(client))
             != null
         || (seesAll ? archive.hasPlayed(hash, false) : archive.hasPlayed(client, hash, false));
   }

@@ -104,18 +104,6 @@ final class WaitingViews {
       case UNCLAIMED ->
           "you to claim it, if it settled before this ledger lost work: a settlement in suspense fits it, and may be another's";
       case HOLD -> "you to release it from hold";
-      case LOST_WORK ->
-          "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent, and any refusal";
-      case QUARANTINE ->
-          "the operator to run clear-alarms: this ledger has lost work, and nothing of its own matches or settles until then";
-      case RIVAL ->
-          "the operator to say whether this or another with the same ticket or terms settled before this ledger was rebuilt, by cancelling each that did not";
-      case CANCEL_IN_DOUBT ->
-          "the operator, after clear-alarms, to cancel it again, or to release it only if it had settled: this ledger has lost work, and cannot tell whether its cancel had come too late";
-      case REFUSAL_IN_DOUBT ->
-          "the operator, after clear-alarms, to cancel it, or to release it only if these terms had not been refused: this ledger has lost work, and cannot tell";
-      case LOOK_ALIKE ->
-          "you to cancel it, or to release it from hold only if it is new: it may be a copy of one that settled before this ledger was rebuilt";
       case SETTLEMENT_DATE ->
           standing.schedule() != null
                   && standing.schedule().dueDay() != MatchViews.settlesFrom(instruction).epochDay()
@@ -204,9 +192,9 @@ final class WaitingViews {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL, APPROVAL_AND_HOLD, REJECTED -> Waiting.Cause.APPROVAL;
-      case REBUILD, UNCLAIMED, QUARANTINE, RIVAL, CANCEL_IN_DOUBT, REFUSAL_IN_DOUBT ->
+      case REBUILD, UNCLAIMED ->
           Waiting.Cause.REBUILD;
-      case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
+      case HOLD -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
       case PAUSE, NETWORK -> Waiting.Cause.NETWORK;

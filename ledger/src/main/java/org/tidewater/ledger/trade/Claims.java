@@ -1,0 +1,160 @@
+package org.tidewater.ledger.trade;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.archive.Archive;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Answers a request from before a loss. Its first answer depended on funds, rules and cards that
+ * were lost with it, so it is never judged again: it takes the legs that it settled, or nothing.
+ */
+record Claims(
+    Context context, Parties parties, Archive archive, References references, Vetting vetting) {
+
+  Result claim(Command.Instruct sent) {
+    Command.Instruct request = marked(sent);
+    Order order = request.order();
+    PartyRow open = parties.table().find(request.client(), request.reference());
+    Instruction known = references.lookUp(request.client(), request.reference(), Abridgement.NONE);
+    boolean isSame = known != null && known.order().isRepeatedBy(order);
+    if (isSame && open != null && open.predatesLoss() && !open.hasRecord()) {
+      return claimOpen(open, request);
+    }
+    boolean isLater = known != null && order.amendment() > known.order().amendment();
+    boolean mayHaveSettled =
+        known == null
+            || (open == null
+                ? known.status() == Status.LOST && (isSame || isLater)
+                : open.predatesLoss() && !open.hasRecord() && isLater);
+    if (mayHaveSettled && order instanceof Order.Settle settle) {
+      Result result = claimNew(request, settle, open, isSame);
+      return known != null && isSame && !(result instanceof Result.Accepted)
+          ? new Result.Accepted(known, false)
+          : result;
+    } else if (known == null || isLater) {
+      return refuse(Refusal.NOTHING_TO_CLAIM);
+    }
+    return isSame || order.amendment() < known.order().amendment()
+        ? new Result.Accepted(known, false)
+        : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+  }
+
+  private Result claimOpen(PartyRow row, Command.Instruct request) {
+    Traces.Trace trace = traces().seek(OldRequest.of(row));
+    if (context.isFrozen()) {
+      return refuse(Refusal.FROZEN);
+    } else if (trace instanceof Traces.Legs found && found.isWhole()) {
+      return book(row, found, request);
+    }
+    parties.party(row).advance();
+    return parties.table().find(request.client(), request.reference()) == null
+        ? stateOf(request, false)
+        : refuse(whyNot(trace));
+  }
+
+  /**
+   * @param replaced the version that the books have open, if this is a later one
+   * @param hasBeenSought whether it has ended as lost already
+   */
+  private Result claimNew(
+      Command.Instruct request,
+      Order.Settle order,
+      @Nullable PartyRow replaced,
+      boolean hasBeenSought) {
+    Optional<Result.Refused> unfit = vetting.checkClaim(request, order);
+    if (unfit.isPresent()) {
+      return unfit.get();
+    } else if (context.isFrozen()) {
+      return refuse(Refusal.FROZEN);
+    }
+    OldRequest old = OldRequest.of(request, order, context.hasher());
+    Traces.Trace trace = hasBeenSought ? traces().findHere(old) : traces().seek(old);
+    if (trace instanceof Traces.Legs found && found.isWhole()) {
+      archive.seed(request.entropy());
+      if (replaced != null) {
+        // As when it was amended, that version ends with no outcome.
+        traces().forgetSeeks(OldRequest.of(replaced));
+        parties.departures().retire(replaced, false);
+        parties.party(replaced).advance();
+      }
+      Command.Instruct taken = request.with(vetting.asTaken(order));
+      return book(parties.arrivals().startClaimed(taken, found.hash()), found, request);
+    } else if (trace == null || trace instanceof Traces.Taken) {
+      traces().forgetSeeks(old);
+    }
+    return refuse(whyNot(trace));
+  }
+
+  private Result book(PartyRow row, Traces.Legs found, Command.Instruct request) {
+    parties.lostWork().book(row, found);
+    parties.party(row).advance();
+    return stateOf(request, true);
+  }
+
+  private Result stateOf(Command.Instruct request, boolean isNew) {
+    context.runErrands();
+    return new Result.Accepted(
+        requireNonNull(references.lookUp(request.client(), request.reference(), Abridgement.NONE)),
+        isNew);
+  }
+
+  private static Refusal whyNot(Traces.@Nullable Trace trace) {
+    return switch (trace) {
+      case null -> Refusal.NOTHING_TO_CLAIM;
+      case Traces.Legs _ -> Refusal.HALF_FOUND;
+      case Traces.OtherVersion _ -> Refusal.SETTLED_OTHERWISE;
+      case Traces.Taken _ -> Refusal.ALREADY_CLAIMED;
+      case Traces.Sought _ -> Refusal.STILL_SOUGHT;
+    };
+  }
+
+  /** A new instruction must not repeat a settlement that nobody has claimed. */
+  Optional<Result.Refused> checkNew(Command.Instruct request) {
+    if (!traces().suspense().wasEverUsed()
+        || !(request.order() instanceof Order.Settle order)
+        || order.amendment() > 0
+        || vetting.checkClaim(request, order).isPresent()) {
+      return Optional.empty();
+    }
+    return switch (traces().findHere(OldRequest.of(request, order, context.hasher()))) {
+      case Traces.Legs found when traces().isRecent(found.hash()) ->
+          Optional.of(refuse(Refusal.UNCLAIMED_SETTLEMENT));
+      case Traces.OtherVersion _ -> Optional.of(refuse(Refusal.SETTLED_OTHERWISE));
+      case null, default -> Optional.empty();
+    };
+  }
+
+  /**
+   * Puts its reference's mark in the secret of an issuer by ticket. A copy with another deadline
+   * has another hash, and is known only by that.
+   */
+  Command.Instruct marked(Command.Instruct request) {
+    Secret own = request.secret();
+    if (own == null
+        || !(request.order() instanceof Order.Settle order)
+        || !order.holdsSecret()
+        || order.byName() != null) {
+      return request;
+    }
+    return request.withSecret(
+        context.seals().marked(own, request.client(), request.reference(), context.hasher()));
+  }
+
+  private Traces traces() {
+    return parties.lostWork().traces();
+  }
+
+  private static Result.Refused refuse(Refusal reason) {
+    return new Result.Refused(reason, Field.NONE);
+  }
+}

@@ -1,0 +1,248 @@
+package org.tidewater.ledger;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.protocol.value.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Command;
+import java.util.List;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.ledger.command.Subtree;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Access;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Approving;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Split;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Revision;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.protocol.value.HashLock;
+
+/** An old request takes the legs that it settled, and does nothing else. */
+class ClaimTest extends LostSpanFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, beta",
+    "true, true, beta",
+    "false, false, beta",
+    "false, true, beta",
+    "true, false, beta bank2 cust2",
+    "true, true, beta bank2",
+    "false, false, beta bank2 cust2",
+    "false, true, beta bank2 cust2"
+  })
+  void aCancelledPurchaseDoesNotTakeItsSuccessorsLegs(boolean byTicket, boolean firstIsInTheBackup, String lost) {
+    Ticket ticket = byTicket ? alphasTicket() : null;
+    List<Order.Settle> tries =
+        Stream.of(MAIN, OTHER).map(to -> byTicket ? order(Side.RECEIVE, to).withTicket(ticket) : byName(Side.RECEIVE, to, ID)).toList();
+    Command.Instruct mistake = instruct("mistake", held(tries.getFirst()));
+    if (firstIsInTheBackup) {
+      backUp();
+    }
+    cancel(mistake);
+    if (!byTicket) {
+      net.instruct("alpha", byName(Side.DELIVER, MAIN, ID));
+    }
+    Command.Instruct right = instruct("right", tries.getLast());
+    assertThat(statusOf(right)).isEqualTo(Status.SETTLED);
+    net.pass(120_000);
+    lose(lost);
+
+    assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), true));
+    assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), false));
+    net.restoreTwin("beta");
+    if (firstIsInTheBackup) {
+      assertThat(statusOf(mistake)).isEqualTo(Status.LOST);
+      assertThat(claim(mistake)).isEqualTo(new Result.Accepted(lookUp(mistake), false));
+    } else {
+      assertThat(claim(mistake)).isEqualTo(refused(Refusal.ALREADY_CLAIMED));
+    }
+    assertThat(statusOf(right)).isEqualTo(Status.SETTLED);
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"beta", "beta bank2 cust2"})
+  void oneThatDidNotSettleLeavesNoTrace(String lost) {
+    Command.Instruct purchase = instruct("one", byName(Side.RECEIVE, MAIN, ID));
+    cancel(purchase);
+    Handle sale = net.instruct("alpha", byName(Side.DELIVER, MAIN, ID));
+    lose(lost);
+
+    assertThat(claim(purchase)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    net.pass(20_000);
+    assertThat(lookUp(purchase)).isNull();
+    assertThat(sale.now().isUnmatched()).isTrue();
+    assertThat(holdings()).containsExactly(0L, 0L, 1_000L);
+  }
+
+  @Test
+  void aPaymentThatExpiredIsNotPaid() {
+    Handle receipt = net.expect("gamma", EURO, 50);
+    Command.Instruct payment = instruct("one", held(TestNetwork.answer(receipt.ticket(), Scope.NETWORK, 0)));
+    send(new Control.Hold(CLIENT, payment.reference(), true));
+    lose("beta");
+
+    assertThat(claim(payment)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    assertThat(send(new Control.Hold(CLIENT, payment.reference(), false))).extracting("reason").isEqualTo(Refusal.UNKNOWN_REFERENCE);
+    net.pass(70_000);
+    assertThat(receipt.status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void noRuleOrRefusalStopsIt() {
+    int today = (int) (net.nowMillis / SettlementDate.DAY_MILLIS);
+    Order.Settle order = byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.ofDay(today), false);
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
+    Command.Instruct purchase = instruct("one", order);
+    net.pass(130_000);
+    publish(closedOn(today));
+    publish(new Bulletin.Listed(List.of(new Instrument(Asset.of("GB0002634946"), false)), true));
+    lose("beta");
+    send(new Command.Restrict(null, true, Revision.ANY));
+    send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
+    cancel(purchase);
+
+    assertSettled(claim(purchase));
+    assertThat(holdings()).containsExactly(40L, 0L, 600L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCorrectionTakesItsLegsThoughItsReferenceWasFirstRefused(boolean refusalIsInTheBackup) {
+    Order.Settle order = order(Side.RECEIVE, MAIN).withTicket(alphasTicket());
+    Command.Instruct typo = instruct("one", order(Side.RECEIVE, new AccountPath("typo")).withTicket(order.ticket()));
+    if (refusalIsInTheBackup) {
+      backUp();
+    }
+    instruct("another", order(Side.RECEIVE, MAIN));
+    Command.Instruct correction = new Command.Instruct(CLIENT, typo.reference(), order, null, 1, Tag.NONE, beta().lastRefusal(CLIENT));
+    send(correction);
+    lose("beta");
+
+    assertThat(claim(typo)).extracting("reason").isEqualTo(Refusal.UNKNOWN_ACCOUNT);
+    assertSettled(claim(correction));
+  }
+
+  @Test
+  void itsAccountMustFirstBeOpenedAgain() {
+    AccountPath late = new AccountPath("late");
+    send(new Command.Open(late));
+    Command.Instruct purchase = instruct("one", order(Side.RECEIVE, late).withTicket(alphasTicket()));
+    lose("beta");
+
+    assertThat(claim(purchase)).extracting("reason").isEqualTo(Refusal.UNKNOWN_ACCOUNT);
+    send(new Command.Open(late));
+    assertSettled(claim(purchase));
+    assertThat(net.holding("beta", late, SHARE).balance().units()).isEqualTo(40);
+  }
+
+  @Test
+  void aDeskClaimsOnlyAsItselfAndForItsOwnAccounts() {
+    Command.Instruct purchase = instruct("one", order(Side.RECEIVE, OTHER).withTicket(alphasTicket()));
+    lose("beta");
+    Grant desk = new Grant(new CredentialName("desk"), new ClientId("desk"), Rights.TRADER, new Subtree(new AccountPath("fund")), "1".repeat(64));
+    send(new Access.Issue(desk));
+
+    assertThat(Stream.of(purchase, new Command.Instruct(desk.client(), purchase.reference(), purchase.order(), null))
+            .map(one -> send(new Access.Signed(desk, new Command.Claim(one)))))
+        .extracting("reason")
+        .containsExactly(Refusal.FORBIDDEN, Refusal.OUTSIDE_SUBTREE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ticket, false", "ticket, true", "guess, false", "guess, true"})
+  void whatHasSettledCannotBeInstructedAnew(String way, boolean isAllocated) {
+    Order.Settle order = way.equals("ticket") ? order(Side.RECEIVE, MAIN).withTicket(alphasTicket()) : byName(Side.RECEIVE, MAIN, ID);
+    if (way.equals("guess")) {
+      net.instruct("alpha", byName(Side.DELIVER, MAIN, ID));
+    }
+    Command.Instruct purchase = instruct("one", order);
+    HashLock hash = lookUp(purchase).hash();
+    lose("beta");
+    if (isAllocated) {
+      send(new Clearing.Allocate(hash, null, MAIN));
+    }
+
+    Command.Instruct copy = request("copy", order);
+    assertThat(List.of(send(purchase), send(copy))).containsOnly(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    assertSettled(claim(purchase));
+    assertThat(send(copy)).as("a late copy").extracting("reason").isEqualTo(Refusal.UNCLAIMED_SETTLEMENT);
+    assertThat(holdings()).containsExactly(40L, 0L, 600L);
+  }
+
+  @Test
+  void norCanASaleWithALaterDeadline() {
+    net.fund("beta", SHARE, 100);
+    backUp();
+    Command.Instruct sale = instruct("sale", order(Side.DELIVER, MAIN));
+    net.instruct("gamma", TestNetwork.answer(lookUp(sale).ticket(), Scope.NETWORK, 0));
+    net.pass(5_000);
+    lose("beta");
+
+    Command.Instruct later = request("sale", order(Side.DELIVER, MAIN).withDeadline(net.in(300_000)));
+    assertThat(List.of(send(later), claim(later))).containsOnly(refused(Refusal.SETTLED_OTHERWISE));
+    assertThat(send(sale)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    assertSettled(claim(sale));
+    assertThat(holdings()).containsExactly(60L, 0L, 1_400L);
+  }
+
+  @Test
+  void aGuessUnderAnEarlierCardTakesItsLegs() {
+    net.instruct("alpha", byName(Side.DELIVER, MAIN, ID));
+    Command.Instruct purchase = instruct("one", byName(Side.RECEIVE, MAIN, ID));
+    Cards.rotate(net, "alpha");
+    Cards.add(net, "beta", Cards.newest(net, "alpha"));
+    net.pass(5_000);
+    lose("beta");
+    Cards.add(net, "beta", Cards.newest(net, "alpha"));
+
+    assertSettled(claim(purchase));
+  }
+
+  @Test
+  void anAllocationToAnAccountThatCannotPayBooksNeitherLeg() {
+    Handle purchase = trade("beta", 40, 400);
+    rebuild("beta");
+
+    assertThat(net.apply("beta", new Clearing.Allocate(purchase.first.hash(), null, OTHER)))
+        .isEqualTo(new Result.Refused(Refusal.INSUFFICIENT_BALANCE, Field.ACCOUNT));
+    assertThat(beta().rebuild().suspense().size()).isEqualTo(2);
+  }
+
+  @Test
+  void aDebitWhoseFundingMoveWasLostIsBookedOnceThatIsMadeAnew() {
+    Order.Settle order = new Order.Settle(Side.RECEIVE, TestNetwork.split(SHARE, 40), Split.of(EURO, new Amount(400), OTHER), deadline, Scope.NETWORK, 0, alphasTicket());
+    Command.Instruct funding = instruct("funding", move(400));
+    Command.Instruct purchase = instruct("one", order);
+    lose("beta");
+
+    assertSettled(claim(purchase));
+    assertThat(beta().rebuild().suspense().size()).isEqualTo(1);
+    assertSettled(send(funding));
+    assertThat(beta().rebuild().suspense().size()).isZero();
+    assertThat(holdings()).containsExactly(40L, 0L, 600L);
+  }
+}
