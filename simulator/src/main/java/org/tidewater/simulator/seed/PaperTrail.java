@@ -462,7 +462,7 @@ final class PaperTrail {
             .lookUp(paper.request().client(), paper.request().reference());
     return now != null
         && now.standing() != null
-        && now.standing().cause() == Standing.Cause.CANCEL_IN_DOUBT;
+        && now.standing().cause() == Standing.Cause.UNCLAIMED;
   }
 
   /** It may have been refused as too late, before its legs were handed down. */
@@ -488,7 +488,7 @@ final class PaperTrail {
         result -> {
           if (paper.request().order() instanceof Order.Move
               && !(result instanceof Result.Refused refused
-                  && refused.reason() == Refusal.MOVE_IN_DOUBT)) {
+                  && refused.reason() == Refusal.BOOKS_LOST)) {
             sentBefore.putIfAbsent(paper.request().reference(), papers.size());
             told.putIfAbsent(
                 paper.request().reference(),
