@@ -63,7 +63,7 @@ final class Applier {
             && parts.nextWorkMillis() > Math.max(timeMillis, parts.context.nowMillis());
     if (!(command instanceof Command.Recovering)) {
       parts.advanceTo(timeMillis);
- parts.reception.lostWork().endWhatIsOwed();
+      parts.reception.lostWork().endWhatIsOwed();
       parts.trees.runTimers();
       parts.context.runErrands();
       parts.parties.runTimers();
@@ -109,9 +109,10 @@ final class Applier {
     if (wasConfirming && parts.recovery.isServing()) {
       parts.journal.noteLoss(wentBackToMillis);
       long restoredMillis = parts.recovery.restoredMillis();
-long untilMillis = Math.max(timeMillis, restoredMillis);
-parts.precautions.take(parts.context.loss().next(wentBackToMillis, untilMillis, restoredMillis, false));
-}
+      long untilMillis = Math.max(timeMillis, restoredMillis);
+      parts.precautions.take(
+          parts.context.loss().next(wentBackToMillis, untilMillis, restoredMillis, false));
+    }
     if (awaited && !parts.recovery.awaitsParent()) {
       parts.reception.lostWork().endWhatWaited();
     }

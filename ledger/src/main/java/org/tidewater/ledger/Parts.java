@@ -150,9 +150,7 @@ final class Parts {
             archive.sections(),
             journal.sections(),
             List.of(
-                context.seals().ticketMarks(),
-                suspense.section(),
-                reception.lostWork().section()),
+                context.seals().ticketMarks(), suspense.section(), reception.lostWork().section()),
             rebuild.sections())
         .flatMap(List::stream)
         .toList();
@@ -165,8 +163,6 @@ final class Parts {
   private boolean hasDesks() {
     return reception.credentials().hasDesks();
   }
-
-
 
   private void changed(Account account, Asset asset) {
     suspense.changed(account, asset);

@@ -57,7 +57,11 @@ record PartsInRebuild(Parts parts) implements Workings {
   @Override
   public void startAfresh(long lostFromMillis, long timeMillis) {
     parts.journal.noteLoss(lostFromMillis, timeMillis);
-    parts.precautions.take(parts.context.loss().next(lostFromMillis, timeMillis, parts.recovery.restoredMillis(), true));
+    parts.precautions.take(
+        parts
+            .context
+            .loss()
+            .next(lostFromMillis, timeMillis, parts.recovery.restoredMillis(), true));
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
     parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
@@ -74,8 +78,6 @@ record PartsInRebuild(Parts parts) implements Workings {
   public Stream<Testimony.Awaited> awaitedLegs() {
     return parts.reception.lostWork().awaitedLegs();
   }
-
-
 
   @Override
   public void offerToAll() {

@@ -1,44 +1,46 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.command.Grant;
-import org.tidewater.protocol.value.Tag;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.ledger.command.Control;
-import org.tidewater.ledger.rulebook.Instrument;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Command;
-import java.util.List;
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.command.Subtree;
-import static org.tidewater.ledger.TestNetwork.SHARE;
-import org.tidewater.ledger.rulebook.Bulletin;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.Access;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
 import java.util.stream.Stream;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.ledger.command.ClientId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Approving;
-import static org.tidewater.ledger.TestNetwork.EURO;
-import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.Split;
-import org.junit.jupiter.api.Test;
-import org.tidewater.ledger.command.Revision;
-import static org.tidewater.ledger.TestNetwork.MAIN;
-import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Ticket;
-import org.tidewater.ledger.TestNetwork.Handle;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Ticket;
 
 /** An old request takes the legs that it settled, and does nothing else. */
 class ClaimTest extends LostSpanFixture {
@@ -53,10 +55,16 @@ class ClaimTest extends LostSpanFixture {
     "false, false, beta bank2 cust2",
     "false, true, beta bank2 cust2"
   })
-  void aCancelledPurchaseDoesNotTakeItsSuccessorsLegs(boolean byTicket, boolean firstIsInTheBackup, String lost) {
+  void aCancelledPurchaseDoesNotTakeItsSuccessorsLegs(
+      boolean byTicket, boolean firstIsInTheBackup, String lost) {
     Ticket ticket = byTicket ? alphasTicket() : null;
     List<Order.Settle> tries =
-        Stream.of(MAIN, OTHER).map(to -> byTicket ? order(Side.RECEIVE, to).withTicket(ticket) : byName(Side.RECEIVE, to, ID)).toList();
+        Stream.of(MAIN, OTHER)
+            .map(to ->
+                byTicket
+                    ? order(Side.RECEIVE, to).withTicket(ticket)
+                    : byName(Side.RECEIVE, to, ID))
+            .toList();
     Command.Instruct mistake = instruct("mistake", held(tries.getFirst()));
     if (firstIsInTheBackup) {
       backUp();
@@ -101,12 +109,15 @@ class ClaimTest extends LostSpanFixture {
   @Test
   void aPaymentThatExpiredIsNotPaid() {
     Handle receipt = net.expect("gamma", EURO, 50);
-    Command.Instruct payment = instruct("one", held(TestNetwork.answer(receipt.ticket(), Scope.NETWORK, 0)));
+    Command.Instruct payment =
+        instruct("one", held(TestNetwork.answer(receipt.ticket(), Scope.NETWORK, 0)));
     send(new Control.Hold(CLIENT, payment.reference(), true));
     lose("beta");
 
     assertThat(claim(payment)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
-    assertThat(send(new Control.Hold(CLIENT, payment.reference(), false))).extracting("reason").isEqualTo(Refusal.UNKNOWN_REFERENCE);
+    assertThat(send(new Control.Hold(CLIENT, payment.reference(), false)))
+        .extracting("reason")
+        .isEqualTo(Refusal.UNKNOWN_REFERENCE);
     net.pass(70_000);
     assertThat(receipt.status()).isEqualTo(Status.EXPIRED);
   }
@@ -114,7 +125,8 @@ class ClaimTest extends LostSpanFixture {
   @Test
   void noRuleOrRefusalStopsIt() {
     int today = (int) (net.nowMillis / SettlementDate.DAY_MILLIS);
-    Order.Settle order = byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.ofDay(today), false);
+    Order.Settle order =
+        byName(Side.RECEIVE, MAIN, null).deferred(SettlementDate.ofDay(today), false);
     net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
     Command.Instruct purchase = instruct("one", order);
     net.pass(130_000);
@@ -133,12 +145,15 @@ class ClaimTest extends LostSpanFixture {
   @ValueSource(booleans = {true, false})
   void aCorrectionTakesItsLegsThoughItsReferenceWasFirstRefused(boolean refusalIsInTheBackup) {
     Order.Settle order = order(Side.RECEIVE, MAIN).withTicket(alphasTicket());
-    Command.Instruct typo = instruct("one", order(Side.RECEIVE, new AccountPath("typo")).withTicket(order.ticket()));
+    Command.Instruct typo =
+        instruct("one", order(Side.RECEIVE, new AccountPath("typo")).withTicket(order.ticket()));
     if (refusalIsInTheBackup) {
       backUp();
     }
     instruct("another", order(Side.RECEIVE, MAIN));
-    Command.Instruct correction = new Command.Instruct(CLIENT, typo.reference(), order, null, 1, Tag.NONE, beta().lastRefusal(CLIENT));
+    Command.Instruct correction =
+        new Command.Instruct(
+            CLIENT, typo.reference(), order, null, 1, Tag.NONE, beta().lastRefusal(CLIENT));
     send(correction);
     lose("beta");
 
@@ -150,7 +165,8 @@ class ClaimTest extends LostSpanFixture {
   void itsAccountMustFirstBeOpenedAgain() {
     AccountPath late = new AccountPath("late");
     send(new Command.Open(late));
-    Command.Instruct purchase = instruct("one", order(Side.RECEIVE, late).withTicket(alphasTicket()));
+    Command.Instruct purchase =
+        instruct("one", order(Side.RECEIVE, late).withTicket(alphasTicket()));
     lose("beta");
 
     assertThat(claim(purchase)).extracting("reason").isEqualTo(Refusal.UNKNOWN_ACCOUNT);
@@ -161,13 +177,24 @@ class ClaimTest extends LostSpanFixture {
 
   @Test
   void aDeskClaimsOnlyAsItselfAndForItsOwnAccounts() {
-    Command.Instruct purchase = instruct("one", order(Side.RECEIVE, OTHER).withTicket(alphasTicket()));
+    Command.Instruct purchase =
+        instruct("one", order(Side.RECEIVE, OTHER).withTicket(alphasTicket()));
     lose("beta");
-    Grant desk = new Grant(new CredentialName("desk"), new ClientId("desk"), Rights.TRADER, new Subtree(new AccountPath("fund")), "1".repeat(64));
+    Grant desk =
+        new Grant(
+            new CredentialName("desk"),
+            new ClientId("desk"),
+            Rights.TRADER,
+            new Subtree(new AccountPath("fund")),
+            "1".repeat(64));
     send(new Access.Issue(desk));
 
-    assertThat(Stream.of(purchase, new Command.Instruct(desk.client(), purchase.reference(), purchase.order(), null))
-            .map(one -> send(new Access.Signed(desk, new Command.Claim(one)))))
+    assertThat(
+            Stream.of(
+                    purchase,
+                    new Command.Instruct(
+                        desk.client(), purchase.reference(), purchase.order(), null))
+                .map(one -> send(new Access.Signed(desk, new Command.Claim(one)))))
         .extracting("reason")
         .containsExactly(Refusal.FORBIDDEN, Refusal.OUTSIDE_SUBTREE);
   }
@@ -175,7 +202,10 @@ class ClaimTest extends LostSpanFixture {
   @ParameterizedTest
   @CsvSource({"ticket, false", "ticket, true", "guess, false", "guess, true"})
   void whatHasSettledCannotBeInstructedAnew(String way, boolean isAllocated) {
-    Order.Settle order = way.equals("ticket") ? order(Side.RECEIVE, MAIN).withTicket(alphasTicket()) : byName(Side.RECEIVE, MAIN, ID);
+    Order.Settle order =
+        way.equals("ticket")
+            ? order(Side.RECEIVE, MAIN).withTicket(alphasTicket())
+            : byName(Side.RECEIVE, MAIN, ID);
     if (way.equals("guess")) {
       net.instruct("alpha", byName(Side.DELIVER, MAIN, ID));
     }
@@ -187,9 +217,13 @@ class ClaimTest extends LostSpanFixture {
     }
 
     Command.Instruct copy = request("copy", order);
-    assertThat(List.of(send(purchase), send(copy))).containsOnly(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    assertThat(List.of(send(purchase), send(copy)))
+        .containsOnly(refused(Refusal.UNCLAIMED_SETTLEMENT));
     assertSettled(claim(purchase));
-    assertThat(send(copy)).as("a late copy").extracting("reason").isEqualTo(Refusal.UNCLAIMED_SETTLEMENT);
+    assertThat(send(copy))
+        .as("a late copy")
+        .extracting("reason")
+        .isEqualTo(Refusal.UNCLAIMED_SETTLEMENT);
     assertThat(holdings()).containsExactly(40L, 0L, 600L);
   }
 
@@ -202,7 +236,8 @@ class ClaimTest extends LostSpanFixture {
     net.pass(5_000);
     lose("beta");
 
-    Command.Instruct later = request("sale", order(Side.DELIVER, MAIN).withDeadline(net.in(300_000)));
+    Command.Instruct later =
+        request("sale", order(Side.DELIVER, MAIN).withDeadline(net.in(300_000)));
     assertThat(List.of(send(later), claim(later))).containsOnly(refused(Refusal.SETTLED_OTHERWISE));
     assertThat(send(sale)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
     assertSettled(claim(sale));
@@ -234,7 +269,15 @@ class ClaimTest extends LostSpanFixture {
 
   @Test
   void aDebitWhoseFundingMoveWasLostIsBookedOnceThatIsMadeAnew() {
-    Order.Settle order = new Order.Settle(Side.RECEIVE, TestNetwork.split(SHARE, 40), Split.of(EURO, new Amount(400), OTHER), deadline, Scope.NETWORK, 0, alphasTicket());
+    Order.Settle order =
+        new Order.Settle(
+            Side.RECEIVE,
+            TestNetwork.split(SHARE, 40),
+            Split.of(EURO, new Amount(400), OTHER),
+            deadline,
+            Scope.NETWORK,
+            0,
+            alphasTicket());
     Command.Instruct funding = instruct("funding", move(400));
     Command.Instruct purchase = instruct("one", order);
     lose("beta");

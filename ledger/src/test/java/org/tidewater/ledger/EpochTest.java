@@ -1,41 +1,43 @@
 package org.tidewater.ledger;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tidewater.ledger.command.Subtree;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.ledger.command.Control;
-import org.tidewater.ledger.rulebook.Instrument;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Command;
-import java.util.List;
-import org.tidewater.protocol.value.Amount;
-import static org.tidewater.ledger.TestNetwork.SHARE;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.rulebook.Bulletin;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.Carding;
-import org.tidewater.ledger.command.Access;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
-import org.tidewater.protocol.value.Leg;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Approving;
-import static org.tidewater.ledger.TestNetwork.EURO;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Grant;
-import org.tidewater.ledger.command.Rights;
-import org.junit.jupiter.api.Test;
-import org.tidewater.ledger.command.Revision;
-import static org.tidewater.ledger.TestNetwork.MAIN;
 import org.tidewater.ledger.command.Rebuilding;
-import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.ledger.view.Loss;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
 
 /** No request from before a loss is judged again. */
 class EpochTest extends LostSpanFixture {
@@ -63,15 +65,18 @@ class EpochTest extends LostSpanFixture {
 
     for (Command.Request old : everyKindOfRequest(open.reference())) {
       assertThat(net.applyAsSent("beta", old)).as("%s", old).isEqualTo(BOOKS_LOST);
-      assertThat(net.applyAsSent("beta", new Command.InEpoch(beta().loss().epoch() + 1, old))).isEqualTo(BOOKS_LOST);
+      assertThat(net.applyAsSent("beta", new Command.InEpoch(beta().loss().epoch() + 1, old)))
+          .isEqualTo(BOOKS_LOST);
     }
     // The header has a digest of all answers.
- assertThat(beta().snapshot().getLast()).isEqualTo(before.getLast());
-    assertThat(beta().rehearse(List.of(request("new", move(1))), net.nowMillis)).containsExactly(BOOKS_LOST);
+    assertThat(beta().snapshot().getLast()).isEqualTo(before.getLast());
+    assertThat(beta().rehearse(List.of(request("new", move(1))), net.nowMillis))
+        .containsExactly(BOOKS_LOST);
   }
 
   private List<Command.Request> everyKindOfRequest(Reference open) {
-    Grant desk = new Grant(new CredentialName("desk"), CLIENT, Rights.TRADER, Subtree.WHOLE, "1".repeat(64));
+    Grant desk =
+        new Grant(new CredentialName("desk"), CLIENT, Rights.TRADER, Subtree.WHOLE, "1".repeat(64));
     Command.Instruct move = request("move", move(1));
     return List.of(
         move,
@@ -100,7 +105,8 @@ class EpochTest extends LostSpanFixture {
   @Test
   void whatOnlyAServerSendsNeedsNoEpoch() {
     rebuild("beta");
-    assertThat(net.applyAsSent("beta", new Command.MemoryShare(1L << 30, 0))).isEqualTo(Result.DONE);
+    assertThat(net.applyAsSent("beta", new Command.MemoryShare(1L << 30, 0)))
+        .isEqualTo(Result.DONE);
   }
 
   @ParameterizedTest
@@ -133,7 +139,8 @@ class EpochTest extends LostSpanFixture {
     Command.Instruct old = request("move", move(1));
     List<Result> answers = new ArrayList<>();
     net.goBack("beta", backups.get("beta"));
-    net.afterEach = _ -> net.withTwin("beta").forEach(one -> answers.add(one.apply(net.nowMillis, old)));
+    net.afterEach =
+        _ -> net.withTwin("beta").forEach(one -> answers.add(one.apply(net.nowMillis, old)));
     net.apply("beta", new Command.Restored());
     confirm();
     net.apply("beta", new Command.Restored());
@@ -150,7 +157,8 @@ class EpochTest extends LostSpanFixture {
     Command.Instruct loser = instruct("loser", move(600));
     lose("beta");
 
-    assertThat(List.of(claim(loser), claim(winner))).containsOnly(refused(Refusal.NOTHING_TO_CLAIM));
+    assertThat(List.of(claim(loser), claim(winner)))
+        .containsOnly(refused(Refusal.NOTHING_TO_CLAIM));
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
     assertSettled(send(winner));
     assertThat(net.balance("beta", EURO)).isEqualTo(400);
@@ -159,7 +167,8 @@ class EpochTest extends LostSpanFixture {
   @Test
   void norOneWhoseAccountIsOpenedAheadOfIt() {
     AccountPath late = new AccountPath("late");
-    Command.Instruct early = instruct("early", new Order.Move(MAIN, late, new Leg(EURO, new Amount(100))));
+    Command.Instruct early =
+        instruct("early", new Order.Move(MAIN, late, new Leg(EURO, new Amount(100))));
     Command.Instruct sale = instruct("sale", order(Side.DELIVER, late));
     send(new Command.Open(late));
     lose("beta");
@@ -175,7 +184,8 @@ class EpochTest extends LostSpanFixture {
   void norAnIssueThatOlderRulesHadRefused() {
     publish(new Bulletin.Listed(List.of(new Instrument(SHARE, false)), true));
     backUp();
-    Command.Instruct early = request("early", new Order.Issue(MAIN, new Leg(GILT, new Amount(500))));
+    Command.Instruct early =
+        request("early", new Order.Issue(MAIN, new Leg(GILT, new Amount(500))));
     assertThat(net.apply("M", early)).isInstanceOf(Result.Refused.class);
     publish(new Bulletin.Listed(List.of(new Instrument(GILT, false)), true));
     rebuild("M");
@@ -206,7 +216,8 @@ class EpochTest extends LostSpanFixture {
 
   @Test
   void clearingTheAlarmsChangesNothingElse() {
-    Command.Instruct purchase = instruct("one", held(order(Side.RECEIVE, MAIN).withTicket(alphasTicket())));
+    Command.Instruct purchase =
+        instruct("one", held(order(Side.RECEIVE, MAIN).withTicket(alphasTicket())));
     backUp();
     send(new Control.Hold(CLIENT, purchase.reference(), false));
     lose("beta");
@@ -230,8 +241,6 @@ class EpochTest extends LostSpanFixture {
     assertThat(net.health("beta").alarms()).containsOnlyKeys(Alarm.RESTORED);
     assertThat(beta().loss().isRebuilt()).isFalse();
   }
-
-
 
   private void confirm() {
     beta().config().neighbours().forEach(one -> net.apply("beta", new Command.Compared(one, 0, 0)));

@@ -1,48 +1,57 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.command.Standing;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Command;
-import static org.tidewater.ledger.TestNetwork.SHARE;
-import java.util.Objects;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.view.OldInstructions;
-import org.tidewater.ledger.command.Access;
-import java.util.ArrayList;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.protocol.message.Message;
-import org.junit.jupiter.params.provider.CsvSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.ledger.command.Control;
-import java.util.List;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.oversight.Proposal;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
-import java.util.stream.Stream;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Approving;
 import static org.tidewater.ledger.TestNetwork.EURO;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Rights;
-import org.junit.jupiter.api.Test;
-import org.tidewater.ledger.command.Revision;
 import static org.tidewater.ledger.TestNetwork.MAIN;
-import org.tidewater.ledger.archive.FinishedListing;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.protocol.value.Ticket;
-import org.tidewater.ledger.TestNetwork.Handle;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.archive.FinishedListing;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.oversight.Proposal;
+import org.tidewater.ledger.view.OldInstructions;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
 
 /** What was open in the backup ends as settled if that is proved, and otherwise as lost. */
 class LostInstructionsTest extends LostSpanFixture {
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void oneThatWasOpenNeverSettlesAfterwards(boolean isRebuilt, boolean byTicket) {
-    Handle sale = net.instruct("alpha", held(byTicket ? order(Side.DELIVER, MAIN) : byName(Side.DELIVER, MAIN, null)));
-    Command.Instruct purchase = instruct("one", byTicket ? order(Side.RECEIVE, MAIN).withTicket(sale.ticket()) : byName(Side.RECEIVE, MAIN, null));
+    Handle sale =
+        net.instruct(
+            "alpha", held(byTicket ? order(Side.DELIVER, MAIN) : byName(Side.DELIVER, MAIN, null)));
+    Command.Instruct purchase =
+        instruct(
+            "one",
+            byTicket
+                ? order(Side.RECEIVE, MAIN).withTicket(sale.ticket())
+                : byName(Side.RECEIVE, MAIN, null));
     net.pass(10_000);
     backUp();
     goBack("beta", isRebuilt);
@@ -72,7 +81,8 @@ class LostInstructionsTest extends LostSpanFixture {
     Handle sale = net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
     Command.Instruct anew = instruct("anew", purchase.order());
     net.pass(10_000);
-    assertThat(List.of(statusOf(purchase), statusOf(anew), sale.status())).containsExactly(Status.LOST, Status.SETTLED, Status.SETTLED);
+    assertThat(List.of(statusOf(purchase), statusOf(anew), sale.status()))
+        .containsExactly(Status.LOST, Status.SETTLED, Status.SETTLED);
   }
 
   @ParameterizedTest
@@ -117,7 +127,8 @@ class LostInstructionsTest extends LostSpanFixture {
       }
       boolean hasSettled = own.status() == Status.SETTLED;
       assertThat(own.status()).isIn(Status.SETTLED, Status.LOST);
-      assertThat((own == sale ? purchase : sale).status()).isEqualTo(hasSettled ? Status.SETTLED : Status.EXPIRED);
+      assertThat((own == sale ? purchase : sale).status())
+          .isEqualTo(hasSettled ? Status.SETTLED : Status.EXPIRED);
       assertThat(net.balance("beta", SHARE)).isEqualTo(shares + (hasSettled ? 1 : 0));
       outcomes.add(own.status());
       goOn(lost);
@@ -155,8 +166,18 @@ class LostInstructionsTest extends LostSpanFixture {
     Handle late = net.buy("gamma", waiting);
     net.pass(30_000);
 
-    assertThat(List.of(namedSale.status(), statusOf(named), sale.status(), locked.status(), waiting.status(), late.status())).containsOnly(Status.SETTLED);
-    assertThat(net.ledgers.keySet()).filteredOn(one -> net.ledgers.get(one).loss().epoch() != 0).containsExactly("C");
+    assertThat(
+            List.of(
+                namedSale.status(),
+                statusOf(named),
+                sale.status(),
+                locked.status(),
+                waiting.status(),
+                late.status()))
+        .containsOnly(Status.SETTLED);
+    assertThat(net.ledgers.keySet())
+        .filteredOn(one -> net.ledgers.get(one).loss().epoch() != 0)
+        .containsExactly("C");
   }
 
   @ParameterizedTest
@@ -198,25 +219,37 @@ class LostInstructionsTest extends LostSpanFixture {
 
     assertThat(lookUp(purchase).standing().cause()).isEqualTo(Standing.Cause.UNCLAIMED);
     assertThat(beta().oldInstructions()).isEqualTo(new OldInstructions(0, 1));
-    assertThat(List.of(cancel(purchase), send(new Control.Hold(CLIENT, purchase.reference(), false)))).containsOnly(refused(Refusal.PREDATES_LOSS));
+    assertThat(
+            List.of(cancel(purchase), send(new Control.Hold(CLIENT, purchase.reference(), false))))
+        .containsOnly(refused(Refusal.PREDATES_LOSS));
     send(new Clearing.Allocate(ticket.hash(), null, isAllocatedToIt ? MAIN : OTHER));
     assertThat(statusOf(purchase)).isEqualTo(isAllocatedToIt ? Status.SETTLED : Status.LOST);
 
     // Its desk's word comes before that outcome, and books nothing twice.
     assertSettled(claim(purchase));
     assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
-    assertThat(holdings()).isEqualTo(isAllocatedToIt ? List.of(40L, 0L, 200L) : List.of(0L, 40L, 600L));
+    assertThat(holdings())
+        .isEqualTo(isAllocatedToIt ? List.of(40L, 0L, 200L) : List.of(0L, 40L, 600L));
   }
-
-  
 
   @Test
   void bothSidesOfAnInternalTradeAreLostAndNothingHasMoved() {
     net.fund("beta", SHARE, 40);
     Scope here = Scope.internal(0);
-    Command.Instruct sale = instruct("sale", new Order.Settle(Side.DELIVER, TestNetwork.split(SHARE, 40), Split.of(EURO, new Amount(400), OTHER), deadline, here, 0, null));
+    Command.Instruct sale =
+        instruct(
+            "sale",
+            new Order.Settle(
+                Side.DELIVER,
+                TestNetwork.split(SHARE, 40),
+                Split.of(EURO, new Amount(400), OTHER),
+                deadline,
+                here,
+                0,
+                null));
     backUp();
-    Command.Instruct purchase = instruct("purchase", TestNetwork.answer(lookUp(sale).ticket(), here, 0));
+    Command.Instruct purchase =
+        instruct("purchase", TestNetwork.answer(lookUp(sale).ticket(), here, 0));
     cancel(sale);
     assertThat(statusOf(sale)).isEqualTo(Status.SETTLED);
     lose("beta");
@@ -231,7 +264,10 @@ class LostInstructionsTest extends LostSpanFixture {
   void whatWaitedForApprovalIsLostToo(boolean isRebuilt) {
     send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
     Command.Instruct move = instruct("move", move(10));
-    Command.Instruct payment = instruct("payment", TestNetwork.answer(net.expect("gamma", EURO, 50).ticket(), Scope.NETWORK, 0));
+    Command.Instruct payment =
+        instruct(
+            "payment",
+            TestNetwork.answer(net.expect("gamma", EURO, 50).ticket(), Scope.NETWORK, 0));
     List<Proposal> waiting = beta().proposals().waiting("", net.nowMillis).toList();
     assertThat(waiting).hasSize(2);
     backUp();
@@ -239,7 +275,13 @@ class LostInstructionsTest extends LostSpanFixture {
     net.pass(1_000);
 
     for (Proposal one : waiting) {
-      assertThat(send(new Access.FromFile(new ClientId("checker"), Rights.OPERATOR, new Approving.Decide(one.id(), true)))).isEqualTo(refused(Refusal.UNKNOWN_PROPOSAL));
+      assertThat(
+              send(
+                  new Access.FromFile(
+                      new ClientId("checker"),
+                      Rights.OPERATOR,
+                      new Approving.Decide(one.id(), true))))
+          .isEqualTo(refused(Refusal.UNKNOWN_PROPOSAL));
     }
     assertThat(List.of(statusOf(move), statusOf(payment))).containsOnly(Status.LOST);
     assertThat(lostList()).containsExactlyInAnyOrder("move", "payment");
@@ -247,7 +289,9 @@ class LostInstructionsTest extends LostSpanFixture {
   }
 
   private List<String> lostList() {
-    FinishedListing finished = beta().finished(new FinishedListing.Query(null, beta().loss().fromMillis(), Long.MAX_VALUE));
+    FinishedListing finished =
+        beta()
+            .finished(new FinishedListing.Query(null, beta().loss().fromMillis(), Long.MAX_VALUE));
     return Stream.generate(finished::next)
         .takeWhile(Objects::nonNull)
         .map(FinishedListing.Row::instruction)

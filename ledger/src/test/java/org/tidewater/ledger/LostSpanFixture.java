@@ -1,43 +1,46 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.command.ApprovalRule;
-import java.util.TreeMap;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.ledger.command.ByName;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Command;
-import java.util.List;
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.protocol.value.Amount;
-import static org.tidewater.ledger.TestNetwork.SHARE;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.protocol.value.Deadline;
-import org.junit.jupiter.api.BeforeEach;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
-import org.tidewater.protocol.value.Leg;
-import java.util.ArrayList;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.ledger.command.AccountPath;
 import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
-import org.tidewater.ledger.command.Split;
-import static org.tidewater.ledger.TestNetwork.MAIN;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.protocol.value.PartyName;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Ticket;
-import org.tidewater.ledger.command.CommonId;
 
 /** Beta's desk trades with alpha, and keeps each request that it sends. */
 abstract class LostSpanFixture extends RebuildFixture {
   static final AccountPath OTHER = new AccountPath("other");
   static final CommonId ID = new CommonId("exec-1");
 
-  static final ApprovalRule FOUR_EYES = new ApprovalRule(true, true, true, List.of(), new TreeMap<>());
+  static final ApprovalRule FOUR_EYES =
+      new ApprovalRule(true, true, true, List.of(), new TreeMap<>());
 
- final Deadline deadline = net.in(120_000);
+  final Deadline deadline = net.in(120_000);
 
   /** Each as it was logged, with its epoch. */
   final List<Command> sent = new ArrayList<>();
@@ -69,7 +72,8 @@ abstract class LostSpanFixture extends RebuildFixture {
   }
 
   Command.Instruct request(String name, Order order) {
-    return new Command.Instruct(CLIENT, new Reference(name), order, net.drawSecret(), 1, net.drawTag(order));
+    return new Command.Instruct(
+        CLIENT, new Reference(name), order, net.drawSecret(), 1, net.drawTag(order));
   }
 
   Result cancel(Command.Instruct request) {
@@ -84,18 +88,19 @@ abstract class LostSpanFixture extends RebuildFixture {
   void lose(String ledgers) {
     rebuildTogether(List.of(ledgers.split(" ", -1)));
     net.restoreTwin("beta");
-    assertThat(sent.reversed()).allMatch(old -> net.applyAsSent("beta", old).equals(refused(Refusal.BOOKS_LOST)));
+    assertThat(sent.reversed())
+        .allMatch(old -> net.applyAsSent("beta", old).equals(refused(Refusal.BOOKS_LOST)));
   }
 
   void goBack(String ledger, boolean isRebuilt) {
-if (isRebuilt) {
-rebuild(ledger);
-} else {
-restore(ledger);
-}
-}
+    if (isRebuilt) {
+      rebuild(ledger);
+    } else {
+      restore(ledger);
+    }
+  }
 
-Ledger beta() {
+  Ledger beta() {
     return net.ledgers.get("beta");
   }
 
@@ -109,7 +114,10 @@ Ledger beta() {
 
   /** Its shares in the main account and the other, and its cash. */
   List<Long> holdings() {
-    return List.of(net.balance("beta", SHARE), net.holding("beta", OTHER, SHARE).balance().units(), net.balance("beta", EURO));
+    return List.of(
+        net.balance("beta", SHARE),
+        net.holding("beta", OTHER, SHARE).balance().units(),
+        net.balance("beta", EURO));
   }
 
   Ticket alphasTicket() {
@@ -122,7 +130,14 @@ Ledger beta() {
   }
 
   Order.Settle order(Side side, AccountPath shares) {
-    return new Order.Settle(side, Split.of(SHARE, new Amount(40), shares), TestNetwork.split(EURO, 400), deadline, Scope.NETWORK, 0, null);
+    return new Order.Settle(
+        side,
+        Split.of(SHARE, new Amount(40), shares),
+        TestNetwork.split(EURO, 400),
+        deadline,
+        Scope.NETWORK,
+        0,
+        null);
   }
 
   static Order.Settle held(Order.Settle order) {

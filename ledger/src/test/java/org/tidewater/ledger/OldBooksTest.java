@@ -13,7 +13,6 @@ import org.tidewater.protocol.value.LedgerName;
 /** Much time passes between the moment to which books go back and the moment when they serve. */
 class OldBooksTest extends RebuildFixture {
   private static final LedgerName BANK = new LedgerName("bank2");
-  
 
   @Test
   void aRebuildsLostSpanBeginsBeforeTheWaitForAParent() {
@@ -46,8 +45,6 @@ class OldBooksTest extends RebuildFixture {
 
     assertThat(isInDoubtUntil(wentBackToMillis + 1_000)).isFalse();
   }
-
-
 
   /** Returns the time of those books. */
   private long goBackAndWaitForTheBank() {

@@ -72,7 +72,7 @@ class RebuildByNameTest extends RebuildFixture {
     net.restoreTwin(lost);
 
     assertThat(claim(lost, twin)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
-assertSettled(claim(lost, first));
+    assertSettled(claim(lost, first));
     assertSettled(net.apply(lost, new Command.Cancel(CLIENT, first.reference())));
     assertItSettledOnce(lost);
   }
@@ -142,15 +142,15 @@ assertSettled(claim(lost, first));
 
   @Test
   void withOneLegItCanBeNeitherClaimedNorInstructedAnew() {
-Command.Instruct purchase = order("beta", "one", 40, 390, 0);
+    Command.Instruct purchase = order("beta", "one", 40, 390, 0);
     trade("beta", purchase);
     lies.put("cust2", _ -> List.of());
     rebuild("beta");
     goOn("beta");
 
     assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.HALF_FOUND));
- assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
-}
+    assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -312,10 +312,10 @@ Command.Instruct purchase = order("beta", "one", 40, 390, 0);
   }
 
   private void assertPaid(long cents, Map<String, Command.Instruct> orders) {
- orders.forEach((ledger, order) -> assertSettled(claim(ledger, order)));
- assertThat(List.of(net.balance("beta", EURO), net.balance("alpha", EURO)))
+    orders.forEach((ledger, order) -> assertSettled(claim(ledger, order)));
+    assertThat(List.of(net.balance("beta", EURO), net.balance("alpha", EURO)))
         .containsExactly(1_000 - cents, cents);
-    
+
     assertThat(net.ledgers.values()).allMatch(one -> one.rebuild().standingAlarms().isEmpty());
   }
 
@@ -365,11 +365,9 @@ Command.Instruct purchase = order("beta", "one", 40, 390, 0);
     net.pass(5_000);
   }
 
-
-
   @ParameterizedTest
   @CsvSource({"DELIVER, 40", "RECEIVE, 39", "RECEIVE, 40"})
- void aNewTradeSettlesThoughItIsLikeAnAllocatedOne(Side side, long shares) {
+  void aNewTradeSettlesThoughItIsLikeAnAllocatedOne(Side side, long shares) {
     loseAPurchaseAndAllocateIt();
     Command.Instruct own = order("beta", side, "next", shares, 400, 0);
     Side opposite = side == Side.DELIVER ? Side.RECEIVE : Side.DELIVER;
@@ -387,10 +385,6 @@ Command.Instruct purchase = order("beta", "one", 40, 390, 0);
     net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
   }
 
-
-
-
-
   private void trade(String ledger, Command.Instruct own) {
     net.apply(otherThan(ledger), order(otherThan(ledger), "theirs", 40, 400, 0));
     net.apply(ledger, own);
@@ -407,8 +401,6 @@ Command.Instruct purchase = order("beta", "one", 40, 390, 0);
         .containsExactly(40L, 600L, 400L);
     assertThat(net.ledgers.get(lost).rebuild().suspense().size()).isZero();
   }
-
-
 
   private HashLock hashInSuspense(String ledger) {
     return net.ledgers

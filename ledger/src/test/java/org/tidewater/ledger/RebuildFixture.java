@@ -1,9 +1,6 @@
 package org.tidewater.ledger;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Refusal;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -21,9 +18,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Rebuilding;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
@@ -105,7 +105,9 @@ abstract class RebuildFixture {
   }
 
   Result claim(Handle purchase) {
-    return claim(purchase.ledger, new Command.Instruct(CLIENT, purchase.first.reference(), purchase.first.order(), null));
+    return claim(
+        purchase.ledger,
+        new Command.Instruct(CLIENT, purchase.first.reference(), purchase.first.order(), null));
   }
 
   /** Claims it again once the parents have had time to answer, if they had to be asked. */
@@ -119,11 +121,16 @@ abstract class RebuildFixture {
   }
 
   /** As in books that 0.4.0 began. The section's one byte follows its tag and its length. */
-static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
-return snapshot.stream().map(chunk -> new String(chunk, ISO_8859_1).replaceFirst("(?s)(ticket-marks.{4})\1", "$1\0").getBytes(ISO_8859_1)).toList();
-}
+  static List<byte[]> withoutTicketMarks(List<byte[]> snapshot) {
+    return snapshot.stream()
+        .map(chunk ->
+            new String(chunk, ISO_8859_1)
+                .replaceFirst("(?s)(ticket-marks.{4})\1", "$1\0")
+                .getBytes(ISO_8859_1))
+        .toList();
+  }
 
-static Result refused(Refusal reason) {
+  static Result refused(Refusal reason) {
     return new Result.Refused(reason, Field.NONE);
   }
 
@@ -135,11 +142,13 @@ static Result refused(Refusal reason) {
   void restore(String ledger) {
     net.goBack(ledger, backups.get(ledger));
     net.apply(ledger, new Command.Restored(List.of(), net.nowMillis));
-    net.ledgers.get(ledger).config().neighbours().forEach(one -> net.apply(ledger, new Command.Compared(one, 0, 0)));
+    net.ledgers
+        .get(ledger)
+        .config()
+        .neighbours()
+        .forEach(one -> net.apply(ledger, new Command.Compared(one, 0, 0)));
     net.restoreTwin(ledger);
   }
-
-
 
   void begin(String lost) {
     net.goBack(lost, backups.get(lost));

@@ -199,15 +199,17 @@ final class TestNetwork {
   }
 
   /** Its sender knows the ledger's present epoch. */
-Result apply(String ledger, Command command) {
-return applyAsSent(ledger, inEpochOf(ledger, command));
-}
+  Result apply(String ledger, Command command) {
+    return applyAsSent(ledger, inEpochOf(ledger, command));
+  }
 
-Command inEpochOf(String ledger, Command command) {
-return command instanceof Command.Request request ? Command.InEpoch.of(ledgers.get(ledger).loss().epoch(), request) : command;
-}
+  Command inEpochOf(String ledger, Command command) {
+    return command instanceof Command.Request request
+        ? Command.InEpoch.of(ledgers.get(ledger).loss().epoch(), request)
+        : command;
+  }
 
-Result applyAsSent(String ledger, Command command) {
+  Result applyAsSent(String ledger, Command command) {
     ByteWriter logged = new ByteWriter();
     CommandCodec.write(command, logged);
     Result result = ledgers.get(ledger).apply(nowMillis, command);

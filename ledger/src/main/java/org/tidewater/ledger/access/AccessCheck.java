@@ -55,8 +55,8 @@ public final class AccessCheck {
       case Command.Instruct instruct ->
           instruct.client().equals(grant.client()) ? check(grant, instruct) : FORBIDDEN;
       case Command.Claim(var instruct) ->
- instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
-case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
+          instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
+      case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.TurnedAway item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
       case Approving.Decide _ -> null;

@@ -1,6 +1,6 @@
 package org.tidewater.ledger.archive;
-import static java.util.Objects.requireNonNullElse;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.ledger.tape.Series.LASTING;
 import static org.tidewater.ledger.tape.Series.OUTCOMES;
 import static org.tidewater.ledger.tape.Series.REGISTER;
@@ -143,8 +143,6 @@ public final class Archive {
     return client.lastRefusal;
   }
 
-
-
   public long lastRefusal(ClientId id) {
     Client client = clients.known(id);
     return client == null ? 0 : client.lastRefusal;
@@ -160,12 +158,12 @@ public final class Archive {
   }
 
   /** Records one that waited for approval in books that went back. */
-public void addLost(ClientId id, Reference reference, Order order) {
-trails.include(order);
-add(id, Ending.local(reference, order, Status.LOST, scratch));
-}
+  public void addLost(ClientId id, Reference reference, Order order) {
+    trails.include(order);
+    add(id, Ending.local(reference, order, Status.LOST, scratch));
+  }
 
-public long keyOf(ClientId id, Reference reference) {
+  public long keyOf(ClientId id, Reference reference) {
     return keys.ofReference(id, reference);
   }
 
@@ -216,10 +214,13 @@ public long keyOf(ClientId id, Reference reference) {
             outcome.client() == client.number
                 && same.test(outcome.instruction().reference(), reference);
     StoredOutcome found = findTrade(digest, filter, abridgement, confirmed);
-if (found != null && found.instruction().status() == Status.LOST) {
-// Its legs may have turned up since, and been claimed.
-found = requireNonNullElse(findTrade(digest, filter, abridgement, confirmed.and(StoredOutcome::hasBooked)), found);
-}
+    if (found != null && found.instruction().status() == Status.LOST) {
+      // Its legs may have turned up since, and been claimed.
+      found =
+          requireNonNullElse(
+              findTrade(digest, filter, abridgement, confirmed.and(StoredOutcome::hasBooked)),
+              found);
+    }
     found = found != null ? found : register.findBooking(digest, filter, confirmed);
     return found == null ? null : found.instruction();
   }
@@ -250,11 +251,12 @@ found = requireNonNullElse(findTrade(digest, filter, abridgement, confirmed.and(
   }
 
   /** Whether an instruction has booked a leg under the hash in that way. */
-public boolean hasSettled(HashLock hash, boolean holdsSecret) {
-return hasPlayed(_ -> true, hash, holdsSecret, StoredOutcome::hasBooked);
-}
+  public boolean hasSettled(HashLock hash, boolean holdsSecret) {
+    return hasPlayed(_ -> true, hash, holdsSecret, StoredOutcome::hasBooked);
+  }
 
-private boolean hasPlayed(IntPredicate byClient, HashLock hash, boolean holdsSecret, Predicate<StoredOutcome> wanted) {
+  private boolean hasPlayed(
+      IntPredicate byClient, HashLock hash, boolean holdsSecret, Predicate<StoredOutcome> wanted) {
     return findTrade(
             keys.ofHash(hash),
             (its, _, _) -> byClient.test(its),
@@ -262,7 +264,8 @@ private boolean hasPlayed(IntPredicate byClient, HashLock hash, boolean holdsSec
             outcome ->
                 byClient.test(outcome.client())
                     && hash.equals(outcome.usedHash())
-                    && outcome.heldSecret() == holdsSecret && wanted.test(outcome))
+                    && outcome.heldSecret() == holdsSecret
+                    && wanted.test(outcome))
         != null;
   }
 
@@ -337,8 +340,8 @@ private boolean hasPlayed(IntPredicate byClient, HashLock hash, boolean holdsSec
 
   /**
    * The time for which a backup lay unused does not count against its references. Clients claim
- * whatever may have been lost, and one that survived must still have its answer.
- */
+   * whatever may have been lost, and one that survived must still have its answer.
+   */
   public void resumeFromBackup() {
     resuming = true;
   }

@@ -38,18 +38,7 @@ public record Ending(
   public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
-        reference,
-        stored,
-        1,
-        null,
-        false,
-        0,
-        status,
-        false,
-        null,
-        null,
-        SettlementDate.NONE,
-        0);
+        reference, stored, 1, null, false, 0, status, false, null, null, SettlementDate.NONE, 0);
   }
 
   @Nullable HashLock usedHash() {

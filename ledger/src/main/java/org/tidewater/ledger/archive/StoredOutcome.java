@@ -47,10 +47,10 @@ record StoredOutcome(int client, Instruction instruction) {
   }
 
   boolean hasBooked() {
- return instruction.status() == Status.SETTLED || instruction.status() == Status.IRREGULAR;
- }
+    return instruction.status() == Status.SETTLED || instruction.status() == Status.IRREGULAR;
+  }
 
- boolean heldSecret() {
+  boolean heldSecret() {
     return instruction.order() instanceof Order.Settle settle && settle.holdsSecret();
   }
 

@@ -107,8 +107,6 @@ public record Subject(int kind, String owner, String text) {
     return new Subject(4, "", child.value());
   }
 
-
-
   void write(ByteWriter out) {
     Compact.writeText(owner, out.writeByte(kind));
     Compact.writeText(text, out);

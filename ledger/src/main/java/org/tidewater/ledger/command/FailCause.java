@@ -13,7 +13,10 @@ public enum FailCause {
   HOLD,
   /** It was instructed after that cut-off. */
   LATE_INSTRUCTION,
-  /** Only 0.5.0 recorded it: the ledger had lost work, and with it how the instruction stood at that cut-off. */
+  /**
+   * Only 0.5.0 recorded it: the ledger had lost work, and with it how the instruction stood at that
+   * cut-off.
+   */
   LOST_WORK;
 
   public boolean isOwn() {

@@ -186,7 +186,8 @@ public enum Refusal {
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
   BOOKS_LOST(
       "nothing changed: this request bears another epoch than the books, which have lost work; claim what had settled, and instruct anew what you still want"),
-  NOTHING_TO_CLAIM("nothing proves that this settled, so it has no effect in these books; if you were told that it had settled, ask the operator to look in suspense before you instruct it anew"),
+  NOTHING_TO_CLAIM(
+      "nothing proves that this settled, so it has no effect in these books; if you were told that it had settled, ask the operator to look in suspense before you instruct it anew"),
   ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
   /** Worth retrying. */
   STILL_SOUGHT(

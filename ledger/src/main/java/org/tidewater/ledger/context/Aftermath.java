@@ -10,7 +10,7 @@ import org.tidewater.protocol.value.LedgerName;
 /** What a rebuild leaves for every trade to heed. Those who set it store it. */
 public final class Aftermath {
   private final Map<Asset, Long> unbooked = new TreeMap<>();
-  
+
   private long spentCutoffMillis;
   private BiPredicate<LedgerName, Asset> debtors = (_, _) -> false;
 
@@ -29,8 +29,6 @@ public final class Aftermath {
   public void findDebtorsBy(BiPredicate<LedgerName, Asset> test) {
     debtors = test;
   }
-
-
 
   public boolean hasUnbooked(Predicate<Asset> wanted) {
     return unbooked.keySet().stream().anyMatch(wanted);

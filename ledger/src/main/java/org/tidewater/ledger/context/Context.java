@@ -222,17 +222,15 @@ public final class Context {
   public void noteLoss(boolean isRebuilt) {
     alarms.remove(Alarm.REBUILT);
     alarms.remove(Alarm.RESTORED);
-    
+
     raise(isRebuilt ? Alarm.REBUILT : Alarm.RESTORED);
   }
 
-
-
   public void beginEpoch(Loss accepted) {
- loss = accepted;
- }
+    loss = accepted;
+  }
 
- public Loss loss() {
+  public Loss loss() {
     return loss;
   }
 
@@ -290,9 +288,9 @@ public final class Context {
   public long settingsDigest() {
     RunningDigest digest = new RunningDigest();
     digest.mix(nowMillis);
- if (loss.epoch() != 0) {
- digest.mix(loss.epoch());
- }
+    if (loss.epoch() != 0) {
+      digest.mix(loss.epoch());
+    }
     limits.addTo(digest);
     closures.addTo(digest);
     digest.mix(headroom.extraMillis());
@@ -312,7 +310,7 @@ public final class Context {
     return List.of(
         Section.ofRecord("context", Stored.class, this::stored, this::restore),
         Section.ofRecord("loss", Loss.class, () -> loss, stored -> loss = stored),
- closures.section(),
+        closures.section(),
         levels.section(),
         seals.section(),
         Section.ofRecord(
@@ -323,11 +321,7 @@ public final class Context {
 
   private Stored stored() {
     return new Stored(
-        nowMillis,
-        limits.raised(),
-        alarmRevision,
-        new EnumMap<>(alarms),
-        upgradedMillis);
+        nowMillis, limits.raised(), alarmRevision, new EnumMap<>(alarms), upgradedMillis);
   }
 
   private void restore(Stored stored) {
@@ -336,6 +330,5 @@ public final class Context {
     alarmRevision = stored.alarmRevision();
     alarms.putAll(stored.alarms());
     upgradedMillis = stored.upgradedMillis();
-    
   }
 }

@@ -25,7 +25,7 @@ public final class Migrations {
     // Steps from version 4, which 0.4.0 wrote, to version 5.
 
     // Steps from version 5, which 0.5.0 wrote, to version 6.
- new OldQuarantine(sections).migrate();
+    new OldQuarantine(sections).migrate();
     var _ = OldDateDoors.migrate(sections);
 
     return sections;

@@ -1,17 +1,18 @@
 package org.tidewater.ledger.migration;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Milestones;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.section.StoredSections;
+import org.tidewater.protocol.wire.ByteReader;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.ledger.section.StoredSections;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.command.OrderCodec;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Milestones;
-import java.util.Set;
-import java.util.List;
-import java.util.ArrayList;
 
 /**
  * After a loss, 0.5.0 judged old requests again in a quarantine, and marked what it doubted. Books
@@ -44,37 +45,48 @@ final class OldQuarantine {
   void migrate() {
     boolean isInQuarantine = beginEpochIfInQuarantine();
     if (sections.has("instructions")) {
-      sections.put("instructions", out -> {
-        Transcript old = new Transcript(5, sections.read("instructions"), out);
-        old.bytes(Long.BYTES).list(() -> copyInstruction(old));
-      });
+      sections.put(
+          "instructions",
+          out -> {
+            Transcript old = new Transcript(5, sections.read("instructions"), out);
+            old.bytes(Long.BYTES).list(() -> copyInstruction(old));
+          });
     }
     long movesUntilMillis = longIn("doubtful-moves", 0);
     if (isInQuarantine || wasRebuilt || movesUntilMillis != 0 || !doubted.isEmpty()) {
       ObjectNode owed = JSON.createObjectNode().put("endsAll", isInQuarantine);
       doubted.forEach(owed.putArray("parties")::add);
-      put("lost-work", owed.put("askedUntilMillis", isInQuarantine ? Long.MAX_VALUE : Math.max(1, movesUntilMillis)));
+      put(
+          "lost-work",
+          owed.put(
+              "askedUntilMillis", isInQuarantine ? Long.MAX_VALUE : Math.max(1, movesUntilMillis)));
     }
     dropItsSweep();
-    List.of("quarantine-sweep", "doubtful-moves", "mutual-moves", "new-rules").forEach(sections::remove);
+    List.of("quarantine-sweep", "doubtful-moves", "mutual-moves", "new-rules")
+        .forEach(sections::remove);
   }
 
   private boolean beginEpochIfInQuarantine() {
     ObjectNode context = json("context");
     // 0.4.0 traded as usual while the alarm of a restore stood.
-    boolean isRestored = context.path("hasNotedALoss").asBoolean(false) && context.path("alarms").has("RESTORED");
-    boolean isRebuilt = context.path("alarms").has("REBUILT") || json("recovery").path("stage").asString("").equals("REBUILDING");
+    boolean isRestored =
+        context.path("hasNotedALoss").asBoolean(false) && context.path("alarms").has("RESTORED");
+    boolean isRebuilt =
+        context.path("alarms").has("REBUILT")
+            || json("recovery").path("stage").asString("").equals("REBUILDING");
     context.remove("hasNotedALoss");
     put("context", context);
     if (isRestored || isRebuilt) {
       long nowMillis = context.path("nowMillis").asLong(0);
       JsonNode spans = json("lost-postings").path("spans");
       JsonNode span = spans.path(spans.size() - 1);
-      put("loss", JSON.createObjectNode()
-          .put("epoch", Math.max(1, nowMillis))
-          .put("fromMillis", span.path("fromMillis").asLong(0))
-          .put("untilMillis", Math.min(nowMillis, span.path("untilMillis").asLong(nowMillis)))
-          .put("isRebuilt", isRebuilt));
+      put(
+          "loss",
+          JSON.createObjectNode()
+              .put("epoch", Math.max(1, nowMillis))
+              .put("fromMillis", span.path("fromMillis").asLong(0))
+              .put("untilMillis", Math.min(nowMillis, span.path("untilMillis").asLong(nowMillis)))
+              .put("isRebuilt", isRebuilt));
     }
     return isRestored || isRebuilt;
   }
@@ -83,7 +95,7 @@ final class OldQuarantine {
     long number = old.number();
     old.text().text();
     Order.Settle order = (Order.Settle) OrderCodec.read(old.in());
- OrderCodec.write(order, old.out());
+    OrderCodec.write(order, old.out());
     old.bytes(Transcript.HASH).optional(Transcript.HASH).bytes(Long.BYTES);
     boolean isExpecting = old.flag();
     old.optional(Long.BYTES).optional(Long.BYTES).bytes(4 + 1 + 2 * Long.BYTES);
@@ -103,7 +115,8 @@ final class OldQuarantine {
     varints(old.bytes(2), 4);
     varints(old.bytes(4), 5);
 
-    boolean isFound = order.byName() != null && copyNaming(old, order.deadline().epochMillis()) == PAIRING_FOUND;
+    boolean isFound =
+        order.byName() != null && copyNaming(old, order.deadline().epochMillis()) == PAIRING_FOUND;
     if (order.level() > 0 && (order.byName() != null || order.settlesFrom().isStated())) {
       copyDays(old);
     }
@@ -117,7 +130,7 @@ final class OldQuarantine {
     varints(old, 1).bytes(Transcript.HASH + Integer.BYTES);
     int pairing = copyByte(old);
     varints(old, 1).bytes(3);
- Match.Agreed.read(deadlineMillis, old.in()).write(deadlineMillis, old.out());
+    Match.Agreed.read(deadlineMillis, old.in()).write(deadlineMillis, old.out());
     return pairing;
   }
 
@@ -135,7 +148,8 @@ final class OldQuarantine {
       for (ByteReader in = sections.read("party-sweeps"); in.remaining() > 0; ) {
         numbers.add(in.readVarint());
       }
-      sections.put("party-sweeps", out -> numbers.subList(0, numbers.size() - 2).forEach(out::writeVarint));
+      sections.put(
+          "party-sweeps", out -> numbers.subList(0, numbers.size() - 2).forEach(out::writeVarint));
     }
   }
 

@@ -55,7 +55,7 @@ public final class Recovery {
   private final Links links;
   private final Children children;
   private final Roster roster;
-  
+
   private final Protection protection;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
 
@@ -84,13 +84,12 @@ public final class Recovery {
   /** The books' time when they began to wait for a parent, until they serve unhindered; or 0. */
   private long unprovedMillis;
 
-  public Recovery(
-      Context context, Links links, Children children, Roster roster) {
+  public Recovery(Context context, Links links, Children children, Roster roster) {
     this.roster = roster;
     this.children = children;
     this.context = context;
     this.links = links;
-    
+
     this.protection = new Protection(context.config());
   }
 
@@ -379,7 +378,6 @@ public final class Recovery {
       unwitnessed.clear();
       disputed.clear();
       context.noteLoss(/* isRebuilt= */ false);
-      
     }
   }
 

@@ -66,8 +66,9 @@ public final class Actions {
               sent.client(),
               sent.reference().value(),
               "");
-      case Command.Claim(var sent) -> new Action(actor, Verb.INSTRUCT, sent.client(), sent.reference().value(), "claimed");
- case Command.Cancel cancel -> on(cancel, Verb.CANCEL, "");
+      case Command.Claim(var sent) ->
+          new Action(actor, Verb.INSTRUCT, sent.client(), sent.reference().value(), "claimed");
+      case Command.Cancel cancel -> on(cancel, Verb.CANCEL, "");
       case Control.Hold hold -> on(hold, hold.held() ? Verb.HOLD : Verb.RELEASE, "");
       case Control.Prioritise change -> on(change, Verb.PRIORITISE, change.priority());
       case Command.Open open -> plain(Verb.OPEN_ACCOUNT, open.account().value(), "");

@@ -16,12 +16,6 @@ public interface Clerk {
   /** What an instruction would be told, or DONE if it would be new. */
   Result rehearse(Command.Request request, long nowMillis);
 
-
-
-
-
-
-
   /** Makes this the answer to every copy of a move, or of a request for a credential or a card. */
   void refuseForGood(Command.Request request, Result.Refused answer);
 

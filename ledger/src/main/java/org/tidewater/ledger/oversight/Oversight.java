@@ -46,7 +46,6 @@ public final class Oversight {
   private final Credentials credentials;
   private final Predicate<Command.Request> isSoAlready;
   private final Clerk clerk;
-  
 
   /**
    * {@code isSoAlready} tells an account, a credential or a card about which nothing can change.
@@ -64,10 +63,7 @@ public final class Oversight {
     this.clerk = clerk;
     this.proposals =
         new Proposals(one -> isOpen(clerk.lookUpBriefly(one.client(), one.reference())));
-    
   }
-
-
 
   public Proposals proposals() {
     return proposals;
@@ -119,9 +115,7 @@ public final class Oversight {
     boolean isCopy = earlier.isAskedBy(request);
     return switch (earlier.state()) {
       case WAITING ->
-          isCopy
-              ? AWAITS
-              : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+          isCopy ? AWAITS : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
       case REJECTED -> {
         Result answer =
             isCopy ? REJECTED : new Result.Refused(Refusal.REFERENCE_REFUSED, Field.REFERENCE);
@@ -158,8 +152,6 @@ public final class Oversight {
       refuseCopies(proposal, endOf(proposal));
     }
   }
-
-
 
   private static Result.Refused endOf(Proposal lapsed) {
     return lapsed.state() == Proposal.State.REJECTED ? REJECTED : LAPSED;
@@ -323,14 +315,6 @@ public final class Oversight {
     };
   }
 
-
-
-
-
-
-
-
-
   private boolean isNew(Command.Instruct request) {
     return clerk.rehearse(request, context.nowMillis()) instanceof Result.Done;
   }
@@ -347,7 +331,7 @@ public final class Oversight {
         request,
         context.nowMillis() + LAPSE_MILLIS);
     return AWAITS;
-}
+  }
 
   private void ask(String id, Sender maker, Command.Request request, long lapsesMillis) {
     Proposal ahead = list.ahead();
@@ -372,7 +356,7 @@ public final class Oversight {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     }
     if (word.approves() && sender.mayBe(proposal.maker())) {
- return new Result.Refused(Refusal.OWN_PROPOSAL, Field.NONE);
+      return new Result.Refused(Refusal.OWN_PROPOSAL, Field.NONE);
     } else if (proposal.state() != Proposal.State.WAITING) {
       return proposal.state() == wanted
           ? Result.DONE
@@ -390,15 +374,15 @@ public final class Oversight {
           word, proposal, new Result.Refused(Refusal.APPROVED_OUT_OF_TURN, Field.NONE));
     } else if (word.approves() && !proposal.id().equals(word.id())) {
       return new Result.Refused(Refusal.APPROVAL_WAS_REFUSED, Field.NONE);
-    } 
-record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
+    }
+    record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal));
     Result result = word.approves() ? approve(proposal) : reject(proposal);
     if (!(result instanceof Result.Refused refused)) {
       // A rejected instruction that is matched lives on, and must stay stopped until it ends.
       boolean ended = result instanceof Result.Accepted after && !isOpen(after.instruction());
       proposals.put(
           proposal.in(wanted, ended ? context.nowMillis() + LAPSE_MILLIS : Long.MAX_VALUE));
-      
+
       return Result.DONE;
     }
     record(Actions.of(sender, Verb.FAIL, proposal));
@@ -408,16 +392,12 @@ record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal
     return refused;
   }
 
-
-
   private Result refuseForNow(Approving.Decide word, Proposal proposal, Result.Refused refused) {
     if (proposal.id().equals(word.id())) {
       proposals.put(proposal.afterRefusal());
     }
     return refused;
   }
-
-
 
   private Result approve(Proposal proposal) {
     if (proposal.request() instanceof Command.Cancel(var client, var reference)) {
@@ -464,8 +444,6 @@ record(Actions.of(sender, word.approves() ? Verb.APPROVE : Verb.REJECT, proposal
     }
     return result;
   }
-
-
 
   private void record(@Nullable Action action) {
     if (action != null) {

@@ -255,7 +255,9 @@ public final class Proposals {
    */
   public List<Command.Instruct> dropAll(long askedUntilMillis) {
     List<Proposal> dropped =
-        waitingByCursor.values().stream().filter(one -> one.madeMillis() <= askedUntilMillis).toList();
+        waitingByCursor.values().stream()
+            .filter(one -> one.madeMillis() <= askedUntilMillis)
+            .toList();
     dropped.forEach(this::remove);
     return dropped.stream()
         .map(Proposal::request)

@@ -1,5 +1,4 @@
 package org.tidewater.ledger.posting;
-import org.tidewater.ledger.view.Alarm;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
@@ -167,7 +167,8 @@ public final class Journal {
    */
   private void forgetOld() {
     while (!readings.isEmpty()
-        && !context.isRaised(Alarm.REBUILT) && !context.isRaised(Alarm.RESTORED)
+        && !context.isRaised(Alarm.REBUILT)
+        && !context.isRaised(Alarm.RESTORED)
         && clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
       droppedUnderMillis = keepMillis();
       readings.removeFirst();

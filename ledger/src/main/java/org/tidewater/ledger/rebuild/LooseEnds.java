@@ -410,7 +410,7 @@ final class LooseEnds {
     return switch (request) {
       case Clearing.Allocate allocate -> {
         Result result = suspense.allocate(allocate, linkBelow(allocate.account()));
-searches.review(allocate.hash());
+        searches.review(allocate.hash());
         yield result;
       }
       case Clearing.Decide decide -> decide(decide);

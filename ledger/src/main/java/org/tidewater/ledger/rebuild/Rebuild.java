@@ -50,8 +50,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * A child that answers later goes through the last two while the ledger serves.
  */
 public final class Rebuild {
- /** Old books that serve are found out as soon as any other neighbour compares its link. */
- private static final long JUST_MENDED_MILLIS = 3_600_000;
+  /** Old books that serve are found out as soon as any other neighbour compares its link. */
+  private static final long JUST_MENDED_MILLIS = 3_600_000;
 
   /**
    * A child's record that waits for a neighbour's answer or an operator's word.
@@ -328,8 +328,8 @@ public final class Rebuild {
    */
   private boolean wasMendedByTheseBooks(Testimony.Request request, Link link) {
     return context.loss().epoch() != 0
- && context.nowMillis() - context.loss().untilMillis() < JUST_MENDED_MILLIS
- && !context.config().role().isRoot()
+        && context.nowMillis() - context.loss().untilMillis() < JUST_MENDED_MILLIS
+        && !context.config().role().isRoot()
         && context.config().trusts(link.neighbour())
         && link.state() == Link.State.OPEN
         && link.received() <= request.sent();
@@ -551,6 +551,4 @@ public final class Rebuild {
     looseEnds.toldOfLack.addAll(in.readList(LedgerName::read));
     spendCutoffs();
   }
-
-
 }

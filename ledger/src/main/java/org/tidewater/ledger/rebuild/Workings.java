@@ -41,8 +41,6 @@ public interface Workings {
   /** The same for every instruction. */
   void offerToAll();
 
-
-
   /** Lets the instructions in the old books take their own legs out of suspense. */
   void restateInstructions();
 }

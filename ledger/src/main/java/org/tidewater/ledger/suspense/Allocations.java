@@ -26,18 +26,11 @@ final class Allocations {
 
   void add(Allocated word) {
     HashLock hash = word.leg().attempt().hash();
-    
+
     List<Allocated> said = byHash.computeIfAbsent(hash, _ -> new ArrayList<>(2));
     said.removeIf(earlier -> earlier.leg().equals(word.leg()));
     said.add(word);
-    
   }
-
-
-
-
-
-
 
   void write(ByteWriter out) {
     out.writeList(

@@ -75,7 +75,6 @@ public final class Suspense {
     this.context = context;
     this.book = book;
     this.marks = new MarkIndex(context);
-    
   }
 
   /** It hears of each entry that goes, or is about to be replaced. */
@@ -265,8 +264,6 @@ public final class Suspense {
         .toList();
   }
 
-
-
   public MarkIndex marks() {
     return marks;
   }
@@ -377,7 +374,7 @@ public final class Suspense {
           child == null ? entry : handDown(entry, child),
           new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
       remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
-      }
+    }
     boolean done =
         allocated.under(request.hash()).stream()
             .anyMatch(
@@ -393,12 +390,6 @@ public final class Suspense {
     allocated.add(word);
     marks.add(word.leg());
   }
-
-
-
-
-
-
 
   /** Books a leg to the omnibus of a child that has sought it, and tells that child. */
   public void handTo(Link child, SuspenseEntry entry) {

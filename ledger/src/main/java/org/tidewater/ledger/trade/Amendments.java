@@ -43,8 +43,8 @@ record Amendments(Parties parties, PastRefusals refusals) {
     } else if (open == null) {
       return refuse(Refusal.NOTHING_TO_AMEND);
     } else if (open.predatesLoss()) {
- return refuse(Refusal.PREDATES_LOSS);
- } else if (parties.naming().isRevoked(open) && namesTheSame(open.order(), order)) {
+      return refuse(Refusal.PREDATES_LOSS);
+    } else if (parties.naming().isRevoked(open) && namesTheSame(open.order(), order)) {
       // Another ledger may have that name by now.
       return new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY);
     }

@@ -74,24 +74,24 @@ final class Arrivals {
   }
 
   /** For one that has settled under this hash in books that were lost. It will only end. */
-PartyRow startClaimed(Command.Instruct request, HashLock hash) {
-PartyRow row = make(lastNumber.add(1), request, hash);
-row.noteInstructed(context.nowMillis());
-row.markPredatesLoss();
-if (((Order.Settle) request.order()).byName() != null) {
-var _ = parties.naming().name(row, request, 0);
-}
-add(row, request.reference());
-row.setArchiveKey(archive.keyOf(row.client(), request.reference()));
-return row;
-}
+  PartyRow startClaimed(Command.Instruct request, HashLock hash) {
+    PartyRow row = make(lastNumber.add(1), request, hash);
+    row.noteInstructed(context.nowMillis());
+    row.markPredatesLoss();
+    if (((Order.Settle) request.order()).byName() != null) {
+      var _ = parties.naming().name(row, request, 0);
+    }
+    add(row, request.reference());
+    row.setArchiveKey(archive.keyOf(row.client(), request.reference()));
+    return row;
+  }
 
-private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
+  private PartyRow start(PartyRow row, Reference reference, HoldState hold) {
     add(row, reference);
     row.setArchiveKey(archive.keyOf(row.client(), reference));
     timers.paceStart(row);
     parties.party(row).setHold(hold);
-return row;
+    return row;
   }
 
   private PartyRow make(long number, Command.Instruct request, HashLock hash) {
@@ -117,10 +117,10 @@ return row;
     footprint.add(row);
     if (!row.isFinished()) {
       parties.dues().opened(row);
- if (row.predatesLoss()) {
- parties.lostWork().add(row);
- }
- }
+      if (row.predatesLoss()) {
+        parties.lostWork().add(row);
+      }
+    }
   }
 
   /** True if the client has an open party, and false if it never had one. */

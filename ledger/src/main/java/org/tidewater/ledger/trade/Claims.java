@@ -1,18 +1,20 @@
 package org.tidewater.ledger.trade;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Abridgement;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.archive.Archive;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+
 import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Secret;
 
 /**
  * Answers a request from before a loss. Its first answer depended on funds, rules and cards that

@@ -20,7 +20,6 @@ record Controls(
     Context context,
     Parties parties,
     References references,
-    
     PastRefusals refusals,
     Proposals proposals) {
   Result apply(Control request, @Nullable Grant signer) {
@@ -36,11 +35,12 @@ record Controls(
       Proposal stopping = proposals.stopping(row.client(), row.reference(), context.nowMillis());
       Result result =
           switch (request) {
-            case Control _ when row.predatesLoss() -> new Result.Refused(Refusal.PREDATES_LOSS, Field.NONE);
- case Command.Cancel _ -> {
- party.cancel(sender);
- yield Result.DONE;
- }
+            case Control _ when row.predatesLoss() ->
+                new Result.Refused(Refusal.PREDATES_LOSS, Field.NONE);
+            case Command.Cancel _ -> {
+              party.cancel(sender);
+              yield Result.DONE;
+            }
             case Control.Prioritise change -> party.prioritise(change);
             case Control.Hold change when !change.held() && stopping != null ->
                 new Result.Refused(
@@ -69,9 +69,7 @@ record Controls(
 
   /** These reasons can go with no change to the hold, and a late copy would then release it. */
   private static boolean mayPassUnderItsRevision(Refusal reason) {
-    return reason == Refusal.RELEASE_UNAPPROVED
-        || reason == Refusal.COUNTERPARTY_REVOKED
-        ;
+    return reason == Refusal.RELEASE_UNAPPROVED || reason == Refusal.COUNTERPARTY_REVOKED;
   }
 
   /** For an approval. No copy of that can come as a release, so the reference stays free. */

@@ -14,7 +14,8 @@ record Departures(
       parties.oversight().ended(row.client(), row.reference());
     }
     retire(row, ending.status() == Status.SETTLED);
-    if ((ending.status() == Status.CANCELLED || ending.status() == Status.LOST) && !row.isShadowed()) {
+    if ((ending.status() == Status.CANCELLED || ending.status() == Status.LOST)
+        && !row.isShadowed()) {
       passTicketOn(row);
     }
     archive.add(
@@ -30,9 +31,9 @@ record Departures(
     row.become(PartyRow.Course.FINISHED);
     table.finish(row);
     parties.gate().ended(row, settled);
- if (row.predatesLoss()) {
- parties.lostWork().remove(row);
- }
+    if (row.predatesLoss()) {
+      parties.lostWork().remove(row);
+    }
     if (row.hasListing()) {
       if (!settled) {
         parties.naming().matching().endsUnsettled(row.number());
@@ -45,7 +46,8 @@ record Departures(
   }
 
   /**
-   * A ticket whose instruction is cancelled or lost may be used again, so it passes to the next in line.
+   * A ticket whose instruction is cancelled or lost may be used again, so it passes to the next in
+   * line.
    */
   private void passTicketOn(PartyRow row) {
     PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);

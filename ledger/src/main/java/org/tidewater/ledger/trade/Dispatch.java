@@ -51,7 +51,7 @@ record Dispatch(
     return switch (request) {
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> intake.instruct(claims.marked(instruct));
- case Command.Claim claim -> claims.claim(claim.request());
+      case Command.Claim claim -> claims.claim(claim.request());
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.TurnedAway refused -> remember(refused);
       case Command.Admit admit -> admit(admit.child());
@@ -62,12 +62,7 @@ record Dispatch(
       case Control control -> controls.apply(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
-      case 
-          Command.InEpoch _,
-          Access.Signed _,
-          Access.FromFile _,
-          Approving _,
-          Command.InOrder _ ->
+      case Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Clearing word -> rebuild.clear(word);

@@ -23,14 +23,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
   /** Snapshots store a hold's cause by its place here, from 1. */
   private static final List<Cause> CAUSES =
-      List.of(
-          Cause.HOLD,
-          Cause.APPROVAL,
-          
-          Cause.REJECTED,
-          Cause.APPROVAL_AND_HOLD);
-
-  
+      List.of(Cause.HOLD, Cause.APPROVAL, Cause.REJECTED, Cause.APPROVAL_AND_HOLD);
 
   static final HoldState NEVER_HELD = new HoldState(null, Revision.FIRST);
 
@@ -57,24 +50,12 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
     return new HoldState(Subtree.WHOLE, revision.next(), Cause.REJECTED);
   }
 
-
-
-
-
-
-
-
-
   /** It is counted, so no copy of it fits. */
   HoldState afterRefusalOf(Control.Hold release) {
     return release.revision().equals(revision)
         ? new HoldState(placedBy, revision.next(), cause)
         : this;
   }
-
-
-
-
 
   boolean outlastsAnApproval() {
     return isHeld() && cause != Cause.APPROVAL;
@@ -109,8 +90,6 @@ record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cause) {
         revision.next(),
         cause == Cause.REJECTED ? cause : next);
   }
-
-
 
   void write(ByteWriter out) {
     out.writeByte(placedBy == null ? 0 : CAUSES.indexOf(cause) + 1);

@@ -63,7 +63,6 @@ record Intake(
     Result result = judge(request);
     if (result instanceof Result.Refused refused) {
       refusals.note(request, refused);
-      
     }
     return result;
   }
@@ -96,12 +95,13 @@ record Intake(
     return new Result.Accepted(state, true);
   }
 
-  private Optional<Result.Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
-Optional<Result.Refused> repeated = claims.checkNew(request);
-return repeated.isPresent() ? repeated : vetting.check(request, drawn, nowMillis);
-}
+  private Optional<Result.Refused> check(
+      Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
+    Optional<Result.Refused> repeated = claims.checkNew(request);
+    return repeated.isPresent() ? repeated : vetting.check(request, drawn, nowMillis);
+  }
 
-private @Nullable HashLock hashOfSecret(Command.Instruct request) {
+  private @Nullable HashLock hashOfSecret(Command.Instruct request) {
     Secret secret = request.secret();
     return secret != null
             && request.order() instanceof Order.Settle settle
@@ -116,7 +116,7 @@ private @Nullable HashLock hashOfSecret(Command.Instruct request) {
     parties.allocator().pauses().stir(request.entropy());
     refusals.noteDate(request);
     PartyRow row = startParty(request, order, drawn);
-context.runErrands();
+    context.runErrands();
     return row.isFinished()
         ? requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE))
         : parties.views().of(row, request.reference(), order, parties.views().waitOf(row));
@@ -130,12 +130,12 @@ context.runErrands();
     }
     HoldState hold = HoldState.NEVER_HELD;
     if (order.held()) {
- hold = hold.heldBy(credentials.subtreeOf(request.client()));
- }
-if (stopped) {
+      hold = hold.heldBy(credentials.subtreeOf(request.client()));
+    }
+    if (stopped) {
       hold = hold.awaitingApproval(credentials.subtreeOf(request.client()));
     }
-    
+
     if (order.byName() != null) {
       return parties.arrivals().startByName(request, hold, 0);
     }
@@ -165,6 +165,4 @@ if (stopped) {
     }
     return archive.addDone(request.client(), request.reference(), request.order());
   }
-
-
 }

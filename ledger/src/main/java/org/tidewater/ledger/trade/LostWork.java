@@ -1,25 +1,26 @@
 package org.tidewater.ledger.trade;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.view.OldInstructions;
-import org.tidewater.ledger.suspense.SuspenseEntry;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.rebuild.Rebuild;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.command.Testimony;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Settlement;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Allocation;
-import org.tidewater.ledger.book.ResolvedLeg;
-import org.tidewater.ledger.archive.Archive;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.NavigableSet;
+
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.suspense.SuspenseEntry;
+import org.tidewater.ledger.view.OldInstructions;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 
 /**
  * Ends the instructions that were open in books that went back. Any of them may have been
@@ -135,7 +136,7 @@ public final class LostWork {
 
   /** The rebuild has put every settlement that it knows of in suspense. */
   public void restateAll() {
- forgetRecords(); // Books that were upgraded halfway through a rebuild have not done so.
+    forgetRecords(); // Books that were upgraded halfway through a rebuild have not done so.
     parties.oldestFirst().forEach(row -> parties.party(row).advance());
   }
 
@@ -191,7 +192,8 @@ public final class LostWork {
         switch (trace) {
           case Traces.Legs found ->
               !found.isItsOwn() && found.legs().stream().anyMatch(traces::isInSuspense);
-          case Traces.OtherVersion other -> row.isByName() && rebuild.suspense().holds(other.hash());
+          case Traces.OtherVersion other ->
+              row.isByName() && rebuild.suspense().holds(other.hash());
           case null, default -> false;
         });
     boolean waits =

@@ -97,9 +97,9 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
 
   boolean hasListing() {
     return isByName() && !predatesLoss();
- }
+  }
 
- abstract boolean predatesLoss();
+  abstract boolean predatesLoss();
 
   /** Its {@link Counterparty#number}, or 0 if it goes by ticket. */
   int pair() {

@@ -1,6 +1,4 @@
 package org.tidewater.ledger.trade;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.ledger.command.Settlement;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -16,6 +14,7 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
@@ -33,6 +32,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Tree;
 
 /**
  * Takes an instruction by name from its guess, through {@link Matching}, to a hash that it can
@@ -102,13 +102,13 @@ public final class Naming implements Principals {
   }
 
   Counterparty name(PartyRow row, Command.Instruct request, int original) {
-Order.Settle order = (Order.Settle) request.order();
-Counterparty other = requireNonNull(counterpartyOf(order));
-row.name(other.number(), requireNonNull(request.secret()), order, original);
-return other;
-}
+    Order.Settle order = (Order.Settle) request.order();
+    Counterparty other = requireNonNull(counterpartyOf(order));
+    row.name(other.number(), requireNonNull(request.secret()), order, original);
+    return other;
+  }
 
-private @Nullable HashLock tryGuess(
+  private @Nullable HashLock tryGuess(
       PartyRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
     if (isGuessable(order)
         && !other.mayBeInside()
@@ -135,12 +135,6 @@ private @Nullable HashLock tryGuess(
   HashLock offerOf(PartyRow row) {
     return context.hasher().hash(Mark.stem(row.ownSecret()));
   }
-
-
-
-
-
-
 
   /** As {@link Matching#bequeath}. */
   long bequeath(PartyRow amended, Command.Instruct next) {
@@ -169,21 +163,22 @@ private @Nullable HashLock tryGuess(
     return context.hasher().hash(row.secret());
   }
 
-
-
   private void enter(PartyRow row, Order.Settle order, MatchTerms terms, long age) {
     long allegement = requireNonNull(order.byName()).allegement();
     matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing(), allegement != 0, age);
     if (allegement != 0) {
-matching.allegements().keepFor(row.number(), row.pair(), allegement, terms);
+      matching.allegements().keepFor(row.number(), row.pair(), allegement, terms);
     }
-    }
+  }
 
   /** It settled these legs under this hash, in books that were lost. */
-void found(PartyRow row, HashLock hash, List<Settlement> legs) {
-parties.rehash(row, hash);
-legs.stream().filter(one -> one.isDebit() && one.leg().tree() == Tree.CASH).findFirst().ifPresent(price -> agreeOn(row, price.leg().amount().units()));
-row.become(Pairing.FOUND);
+  void found(PartyRow row, HashLock hash, List<Settlement> legs) {
+    parties.rehash(row, hash);
+    legs.stream()
+        .filter(one -> one.isDebit() && one.leg().tree() == Tree.CASH)
+        .findFirst()
+        .ifPresent(price -> agreeOn(row, price.leg().amount().units()));
+    row.become(Pairing.FOUND);
   }
 
   private void agreeOn(PartyRow row, long cashUnits) {
@@ -213,12 +208,10 @@ row.become(Pairing.FOUND);
         matching.hintIfPressed(row.number());
       }
     }
-    if (context.nowMillis() >= row.guessEndMillis() ) {
+    if (context.nowMillis() >= row.guessEndMillis()) {
       stopGuessing(row);
     }
   }
-
-
 
   void stopGuessing(PartyRow row) {
     row.become(Pairing.WAITING);

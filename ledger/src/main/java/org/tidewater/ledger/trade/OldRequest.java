@@ -1,24 +1,26 @@
 package org.tidewater.ledger.trade;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Hasher;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.ledger.command.Settlement;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.AccountPath;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import java.util.EnumMap;
+
 import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
 
 /**
  * What is known of an instruction from before a loss, whether the books have it open or its desk

@@ -125,8 +125,6 @@ public final class Parties {
     return new Party(this, context, row);
   }
 
-
-
   /** It is made after this, since a rebuild needs the parties. */
   void consult(LostWork afterRebuilds) {
     lostWork = afterRebuilds;
@@ -278,7 +276,7 @@ public final class Parties {
     wakeups.runTimers();
     rescaling.runTimers();
     revocations.runTimers();
-    
+
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();

@@ -65,7 +65,7 @@ final class Party implements Holder.Owner {
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
   Phase begin() {
     row.setDecoy(row.isShadowed());
-    
+
     readiness().begins(row);
     if (!row.has(IN)) {
       // A retry may get the same T, and a root takes each T once.
@@ -114,7 +114,7 @@ final class Party implements Holder.Owner {
   @Override
   public void tell(Message.Down message) {
     parties.revocations().placeHolds(row);
-    
+
     switch (message) {
       case Message.Ready ready -> onReady(ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(locked);
@@ -336,7 +336,7 @@ final class Party implements Holder.Owner {
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!row.isFinished() && !(paid && expecting)) {
-      if ( !parties.lostWork().mayEnd(row)) {
+      if (!parties.lostWork().mayEnd(row)) {
         return;
       }
       parties.heardDates().close(row, row.isBooked(IN));
@@ -350,8 +350,6 @@ final class Party implements Holder.Owner {
       parties.departures().forget(row);
     }
   }
-
-
 
   /** One that its client saw unmatched may be matched yet, so it is held too, and cannot settle. */
   void cancel(Subtree sender) {
@@ -411,8 +409,6 @@ final class Party implements Holder.Owner {
         ? new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE)
         : row.hold().change(change, sender, this::setHold);
   }
-
-
 
   void setHold(HoldState next) {
     row.setHold(next);

@@ -33,11 +33,10 @@ final class PartyCodec {
   private static final int DECOY = 0x40;
   private static final int TAGGED = 0x20;
   private static final int AWAITS_CLAIM = 0x04;
- private static final int PREDATES_LOSS = 0x02;
+  private static final int PREDATES_LOSS = 0x02;
 
-private PartyCodec() {}
+  private PartyCodec() {}
 
-  
   static void write(PartyRow row, Ladder ladder, ByteWriter out) {
     row.client().write(out.writeLong(row.number()));
     row.reference().write(out);
@@ -60,7 +59,9 @@ private PartyCodec() {}
     out.writeByte(
         (row.isDecoy() ? DECOY : 0)
             | (row.isTagged() ? TAGGED : 0)
-            | (row.awaitsClaim() ? AWAITS_CLAIM : 0) | (row.predatesLoss() ? PREDATES_LOSS : 0)| (row.isShadowed() ? 1 : 0));
+            | (row.awaitsClaim() ? AWAITS_CLAIM : 0)
+            | (row.predatesLoss() ? PREDATES_LOSS : 0)
+            | (row.isShadowed() ? 1 : 0));
     row.timeline(ladder.expiryMillis(row.deadline())).write(out.writeByte(row.priority()));
     row.priorityRevision().write(out);
     out.writeEnum(row.phase()).writeBoolean(row.isAnswered()).writeByte(row.refunds());
@@ -75,7 +76,6 @@ private PartyCodec() {}
     }
   }
 
-  
   static PartyRow read(ByteReader in, Maker maker, Book book) {
     long number = in.readLong();
     ClientId client = ClientId.read(in);
@@ -105,10 +105,10 @@ private PartyCodec() {}
     row.setDecoy((stops & DECOY) != 0);
     row.setTagged((stops & TAGGED) != 0);
     row.setAwaitsClaim((stops & AWAITS_CLAIM) != 0);
- if ((stops & PREDATES_LOSS) != 0) {
- row.markPredatesLoss();
- }
-row.setPriority(in.readByte());
+    if ((stops & PREDATES_LOSS) != 0) {
+      row.markPredatesLoss();
+    }
+    row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));
     row.become(in.readEnum(PHASES));

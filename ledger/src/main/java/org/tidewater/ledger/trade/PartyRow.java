@@ -45,7 +45,7 @@ final class PartyRow extends NamedRow {
   private static final Giving[] GIVINGS = Giving.values();
   private static final Getting[] GETTINGS = Getting.values();
   private static final Phase[] PHASES = Phase.values();
-  
+
   private static final Course[] COURSES = Course.values();
 
   private static final RowLayout LAYOUT = new RowLayout(NAMED_WORDS);
@@ -78,7 +78,7 @@ final class PartyRow extends NamedRow {
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
   private static final Field ATTEMPTS = LAYOUT.bits(30);
-  
+
   private static final Field RANK = LAYOUT.bits(32);
   private static final Field PLACE = LAYOUT.word();
   private static final Field LOCKED = LAYOUT.word();
@@ -159,18 +159,19 @@ final class PartyRow extends NamedRow {
   }
 
   boolean hasRecord() {
-return hasLock() || is(GETTING, Getting.EXPECTING);
-}
+    return hasLock() || is(GETTING, Getting.EXPECTING);
+  }
 
-boolean hasBookedALeg() {
-return isBooked(Direction.OUT) || isBooked(Direction.IN);
-}
+  boolean hasBookedALeg() {
+    return isBooked(Direction.OUT) || isBooked(Direction.IN);
+  }
 
-boolean lacksALeg() {
-return (has(Direction.OUT) && !isBooked(Direction.OUT)) || (has(Direction.IN) && !isBooked(Direction.IN));
-}
+  boolean lacksALeg() {
+    return (has(Direction.OUT) && !isBooked(Direction.OUT))
+        || (has(Direction.IN) && !isBooked(Direction.IN));
+  }
 
-/** Whether its client still wants it, and neither leg has been booked. */
+  /** Whether its client still wants it, and neither leg has been booked. */
   boolean isOpen() {
     return course() == Course.WANTED && !predatesLoss() && !hasBookedALeg();
   }
@@ -181,13 +182,11 @@ return (has(Direction.OUT) && !isBooked(Direction.OUT)) || (has(Direction.IN) &&
 
   @Override
   boolean isMatched() {
-    return pairing() == Pairing.MATCHED
-        || pairing() == Pairing.FOUND
-        || hasBookedALeg();
+    return pairing() == Pairing.MATCHED || pairing() == Pairing.FOUND || hasBookedALeg();
   }
 
   boolean isCancelRequested() {
-    return course() == Course.CANCELLING || asksToCancel() ;
+    return course() == Course.CANCELLING || asksToCancel();
   }
 
   boolean isFinished() {
@@ -266,29 +265,29 @@ return (has(Direction.OUT) && !isBooked(Direction.OUT)) || (has(Direction.IN) &&
   }
 
   boolean isHeld() {
-return is(HELD);
-}
+    return is(HELD);
+  }
 
-/** Whether it is from books that went back, and so can only end as {@link LostWork} finds. */
-@Override
-boolean predatesLoss() {
-return is(PREDATES_LOSS);
-}
+  /** Whether it is from books that went back, and so can only end as {@link LostWork} finds. */
+  @Override
+  boolean predatesLoss() {
+    return is(PREDATES_LOSS);
+  }
 
-void markPredatesLoss() {
-set(PREDATES_LOSS, true);
-}
+  void markPredatesLoss() {
+    set(PREDATES_LOSS, true);
+  }
 
-/** Whether a settlement in suspense fits it, and may be another's. */
-boolean awaitsClaim() {
-return is(AWAITS_CLAIM);
-}
+  /** Whether a settlement in suspense fits it, and may be another's. */
+  boolean awaitsClaim() {
+    return is(AWAITS_CLAIM);
+  }
 
-void setAwaitsClaim(boolean awaits) {
-set(AWAITS_CLAIM, awaits);
-}
+  void setAwaitsClaim(boolean awaits) {
+    set(AWAITS_CLAIM, awaits);
+  }
 
-/** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
+  /** Whether it goes to the roots, and starts on a date or a release and not as it arrives. */
   boolean isDeferred() {
     return !scope().isInternal() && (notBeforeMillis() > get(INSTRUCTED) || is(WAS_HELD));
   }
@@ -466,7 +465,7 @@ set(AWAITS_CLAIM, awaits);
   Ending ending(long expiryMillis) {
     boolean paid = isBooked(Direction.OUT);
     boolean received = isBooked(Direction.IN);
-    boolean cancelling = course() == Course.CANCELLING ;
+    boolean cancelling = course() == Course.CANCELLING;
     Status status;
     if (!paid && !received) {
       status = cancelling ? Status.CANCELLED : predatesLoss() ? Status.LOST : Status.EXPIRED;

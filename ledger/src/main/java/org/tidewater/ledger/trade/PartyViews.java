@@ -47,7 +47,7 @@ final class PartyViews {
   private static final Wait STRANDED = new Wait(Status.PENDING, Standing.Cause.NETWORK);
   private static final Wait SOUGHT = new Wait(Status.PENDING, Standing.Cause.REBUILD);
   private static final Wait UNCLAIMED = new Wait(Status.PENDING, Standing.Cause.UNCLAIMED);
- private static final Wait READY = new Wait(Status.PENDING, Standing.Cause.OTHER_SIDE);
+  private static final Wait READY = new Wait(Status.PENDING, Standing.Cause.OTHER_SIDE);
 
   private final Parties parties;
   private final Context context;
@@ -81,8 +81,8 @@ final class PartyViews {
     if (isPaidAhead(row)) {
       return LOCKED;
     } else if (row.predatesLoss() && !row.hasLock()) {
- return row.awaitsClaim() ? UNCLAIMED : SOUGHT;
-}
+      return row.awaitsClaim() ? UNCLAIMED : SOUGHT;
+    }
     return switch (row.phase()) {
       case LOCKED -> LOCKED;
       case HELD, SCHEDULED, UNMATCHED -> standingBy(row, nowMillis);
@@ -97,8 +97,8 @@ final class PartyViews {
 
   private static Wait standingBy(PartyRow row, long nowMillis) {
     if (row.isHeld()) {
- return new Wait(Status.HELD, row.hold().cause());
-}
+      return new Wait(Status.HELD, row.hold().cause());
+    }
     return nowMillis < row.notBeforeMillis() ? SCHEDULED : READY;
   }
 

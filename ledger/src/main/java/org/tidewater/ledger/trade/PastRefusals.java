@@ -45,11 +45,10 @@ final class PastRefusals {
           Refusal.CARD_RENAMED,
           Refusal.CARD_WAS_REFUSED);
 
-  
   private final Archive archive;
 
   PastRefusals(Archive archive) {
-    
+
     this.archive = archive;
   }
 
@@ -98,11 +97,7 @@ final class PastRefusals {
 
   private boolean isNewTry(Command.Instruct request, StoredRefusal latest) {
     return isNewTry(request.client(), request.afterRefusal(), latest);
-}
-
-
-
-
+  }
 
   /** A revocation of an unknown name must not act on a card that is added later. */
   Result guard(Carding.Revoke request, Supplier<Result> revoke) {
@@ -212,8 +207,6 @@ final class PastRefusals {
       keep(Subject.controlBy(sender, control), TOO_SOON);
     }
   }
-
-
 
   Result.@Nullable Refused binding(Control control, ClientId sender) {
     return sender.equals(control.client()) ? null : binding(Subject.controlBy(sender, control));

@@ -14,7 +14,7 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   /** Goes from phase to phase until it has to wait. */
   void advance() {
     parties.revocations().placeHolds(row);
-    
+
     parties.allocator().runTimer(row, row.phase() == Phase.ASKING);
     if (parties.rescaling().isAwaitedBy(row) && row.isOpen() && !row.hasLock()) {
       parties.rescaling().advance(row);
@@ -129,7 +129,6 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
   private Phase unmatched() {
     if (row.pairing() == NamedRow.Pairing.WAITING
         && row.getting() == Getting.OPEN
-        
         && parties.pacer().takeTurn(row)) {
       parties.allocator().leave(row);
       parties.naming().list(row);

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.trade;
-import org.tidewater.ledger.view.Loss;
-import org.tidewater.ledger.context.Context;
 
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.view.Loss;
 
 /**
  * What a ledger does once it has accepted that work was lost. A cancel, a hold or a revocation in
@@ -11,12 +11,12 @@ import org.tidewater.ledger.archive.Archive;
  */
 public final class Precautions {
   private final Context context;
- private final Parties parties;
+  private final Parties parties;
   private final Reception reception;
   private final Archive archive;
 
   public Precautions(Context context, Parties parties, Reception reception, Archive archive) {
- this.context = context;
+    this.context = context;
     this.parties = parties;
     this.reception = reception;
     this.archive = archive;

@@ -46,7 +46,7 @@ public final class Reception implements Clerk {
 
   private static final Result BOOKS_LOST = new Result.Refused(Refusal.BOOKS_LOST, Field.NONE);
 
- private final Context context;
+  private final Context context;
   private final Parties parties;
   private final Archive archive;
   private final Credentials credentials;
@@ -56,7 +56,7 @@ public final class Reception implements Clerk {
   private final Dispatch dispatch;
   private final References references;
   private final Claims claims;
- private final Intake intake;
+  private final Intake intake;
   private final Controls controls;
   private final Oversight oversight;
 
@@ -79,13 +79,11 @@ public final class Reception implements Clerk {
     Amendments amendments = new Amendments(parties, refusals);
     this.credentials = new Credentials(context, this::hasInstructed);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
-    this.oversight =
-        new Oversight(
-            context, journal, credentials, this::isSoAlready, this);
+    this.oversight = new Oversight(context, journal, credentials, this::isSoAlready, this);
     parties.consult(oversight);
     Vetting vetting = new Vetting(context, book, parties, archive, credentials);
     this.references = new References(context, parties, archive, refusals, amendments);
- this.claims = new Claims(context, parties, archive, references, vetting);
+    this.claims = new Claims(context, parties, archive, references, vetting);
     this.intake =
         new Intake(
             context,
@@ -93,12 +91,13 @@ public final class Reception implements Clerk {
             parties,
             archive,
             references,
-            vetting, claims, refusals,
+            vetting,
+            claims,
+            refusals,
             amendments,
             credentials,
             oversight);
-    this.controls =
-        new Controls(context, parties, references, refusals, oversight.proposals());
+    this.controls = new Controls(context, parties, references, refusals, oversight.proposals());
     this.dispatch =
         new Dispatch(
             context,
@@ -108,7 +107,9 @@ public final class Reception implements Clerk {
             restrictions,
             roster,
             publisher,
-            rebuild, claims, counterparties,
+            rebuild,
+            claims,
+            counterparties,
             credentials,
             refusals,
             new AccessChanges(credentials, refusals),
@@ -117,12 +118,12 @@ public final class Reception implements Clerk {
   }
 
   public Result serve(Command.Request sent) {
-MoveList list = oversight.list();
-boolean inList = list.next();
-Command.Request request = ifOfThisEpoch(sent);
-if (request == null) {
-return BOOKS_LOST;
-}
+    MoveList list = oversight.list();
+    boolean inList = list.next();
+    Command.Request request = ifOfThisEpoch(sent);
+    if (request == null) {
+      return BOOKS_LOST;
+    }
     Result result = isMisread(request) ? JUST_LISTED : oversee(request);
     boolean waits = inList && oversight.endTurn(request);
     if (inList && result instanceof Result.Refused refused) {
@@ -138,22 +139,25 @@ return BOOKS_LOST;
   }
 
   /** Null for one that was sent to other books, whose answer to it may be lost. */
-private Command.@Nullable Request ifOfThisEpoch(Command.Request sent) {
-long epoch = sent instanceof Command.InEpoch wrapped ? wrapped.epoch() : 0;
-Command.Request request = sent instanceof Command.InEpoch wrapped ? wrapped.request() : sent;
-return epoch == context.loss().epoch() || isTheServersOwn(request) ? request : null;
-}
+  private Command.@Nullable Request ifOfThisEpoch(Command.Request sent) {
+    long epoch = sent instanceof Command.InEpoch wrapped ? wrapped.epoch() : 0;
+    Command.Request request = sent instanceof Command.InEpoch wrapped ? wrapped.request() : sent;
+    return epoch == context.loss().epoch() || isTheServersOwn(request) ? request : null;
+  }
 
-private static boolean isTheServersOwn(Command.Request request) {
-return request instanceof Command.MemoryShare || request instanceof Command.Shipped || request instanceof Command.InOrder;
-}
+  private static boolean isTheServersOwn(Command.Request request) {
+    return request instanceof Command.MemoryShare
+        || request instanceof Command.Shipped
+        || request instanceof Command.InOrder;
+  }
 
-/** A fraction that was read before its ISIN was listed would not be known for a copy. */
+  /** A fraction that was read before its ISIN was listed would not be known for a copy. */
   private boolean isMisread(Command.Request request) {
     InstrumentList listed = context.rulebook().instruments();
-Command.Request asked = Access.unsigned(request);
-return listed.size() > 0
-&& (asked instanceof Command.Claim claim ? claim.request() : asked) instanceof Command.Instruct sent
+    Command.Request asked = Access.unsigned(request);
+    return listed.size() > 0
+        && (asked instanceof Command.Claim claim ? claim.request() : asked)
+            instanceof Command.Instruct sent
         && !sent.order()
             .equals(
                 sent.order()
@@ -230,7 +234,7 @@ return listed.size() > 0
   public void markRejected(ClientId client, Reference reference) {
     PartyRow row = requireNonNull(parties.table().find(client, reference));
     parties.party(row).setHold(row.hold().rejected());
-}
+  }
 
   @Override
   public Result markApproved(ClientId client, Reference reference, boolean lifts) {
@@ -297,28 +301,20 @@ return listed.size() > 0
   }
 
   /** What an instruction would be told if there were room for it, or DONE if it would be new. */
- public Result rehearseAsSent(Command.Request request, long nowMillis) {
+  public Result rehearseAsSent(Command.Request request, long nowMillis) {
     Command.Request current = ifOfThisEpoch(request);
-return current == null ? BOOKS_LOST : rehearse(current, nowMillis);
-}
+    return current == null ? BOOKS_LOST : rehearse(current, nowMillis);
+  }
 
-@Override
-public Result rehearse(Command.Request request, long nowMillis) {
-Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
-Command.Instruct instruct = claims.marked((Command.Instruct) Access.unsigned(request));
-if (answer == null) {
+  @Override
+  public Result rehearse(Command.Request request, long nowMillis) {
+    Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
+    Command.Instruct instruct = claims.marked((Command.Instruct) Access.unsigned(request));
+    if (answer == null) {
       answer = oversight.rehearse(instruct, nowMillis);
     }
     return answer != null ? answer : intake.rehearse(instruct, nowMillis);
   }
-
-
-
-
-
-
-
-
 
   /** Why it would refuse every new instruction, or null if it would not. */
   public @Nullable Refusal whyClosed() {

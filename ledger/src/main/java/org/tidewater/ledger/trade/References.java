@@ -19,7 +19,6 @@ record References(
     Context context,
     Parties parties,
     Archive archive,
-    
     PastRefusals refusals,
     Amendments amendments) {
   private static final Result CONFLICT =
@@ -41,8 +40,6 @@ record References(
     }
     return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
   }
-
-
 
   boolean isKnown(Command.Instruct request) {
     return parties.table().holdsAnySpelling(request.client(), request.reference())

@@ -1,20 +1,22 @@
 package org.tidewater.ledger.trade;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.message.Message.Seek.Knows;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.ledger.suspense.Suspense;
-import org.tidewater.ledger.seal.Mark;
-import org.tidewater.ledger.rebuild.Searches;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.command.Settlement;
-import org.tidewater.ledger.archive.Archive;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.List;
+
 import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.rebuild.Searches;
+import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.Message.Seek.Knows;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 
 /** Finds what an instruction had settled in books that were lost, in suspense here or above. */
 record Traces(
@@ -81,7 +83,8 @@ record Traces(
     if (!ownsHash && isTaken(hash, old.order().holdsSecret())) {
       return new Taken(hash);
     }
-    List<Settlement> legs = suspense.legsUnder(hash).stream().filter(old::lacks).distinct().toList();
+    List<Settlement> legs =
+        suspense.legsUnder(hash).stream().filter(old::lacks).distinct().toList();
     if (legs.isEmpty()) {
       return null;
     }
@@ -89,7 +92,10 @@ record Traces(
     boolean isItsOwn =
         ownsHash
             || legs.getFirst().attempt().cutoff().equals(old.lastCutoff())
-            || legs.stream().map(suspense::allocatedTo).filter(Objects::nonNull).anyMatch(old::books);
+            || legs.stream()
+                .map(suspense::allocatedTo)
+                .filter(Objects::nonNull)
+                .anyMatch(old::books);
     long sides = legs.stream().map(Settlement::direction).distinct().count();
     return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn);
   }

@@ -108,7 +108,7 @@ final class Vetting {
     } else if (parties.days().namesAClosedDay(order)
         && !parties.days().inheritsItsDay(request.client(), request.reference(), order)) {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
-}
+    }
     return checkTimes(parties.days().timed(order, nowMillis), nowMillis)
         .or(() ->
             unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE));
@@ -119,11 +119,19 @@ final class Vetting {
     boolean isByName = order.byName() != null;
     return checkAccounts(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
         .or(() -> checkAccounts(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT))
-        .or(() -> unless(
-            context.config().permits(order.scope())
-                && (order.needsSecret() ? request.secret() != null && order.ticket() == null : order.ticket() != null),
-            Refusal.NOTHING_TO_CLAIM, Field.NONE))
-        .or(() -> unless(!isByName || parties.naming().counterpartyOf(order) != null, Refusal.NO_CARD, Field.COUNTERPARTY));
+        .or(() ->
+            unless(
+                context.config().permits(order.scope())
+                    && (order.needsSecret()
+                        ? request.secret() != null && order.ticket() == null
+                        : order.ticket() != null),
+                Refusal.NOTHING_TO_CLAIM,
+                Field.NONE))
+        .or(() ->
+            unless(
+                !isByName || parties.naming().counterpartyOf(order) != null,
+                Refusal.NO_CARD,
+                Field.COUNTERPARTY));
   }
 
   /** Whether a taker would make its ticket's issuer wait for another day, and not know which. */
@@ -137,11 +145,12 @@ final class Vetting {
 
   private Optional<Refused> checkSplit(
       @Nullable Split split, Field assetField, Field accountField) {
-Optional<Refused> refused = checkAccounts(split, assetField, accountField);
-return split == null || refused.isPresent() ? refused : checkListed(split.asset(), assetField);
-}
+    Optional<Refused> refused = checkAccounts(split, assetField, accountField);
+    return split == null || refused.isPresent() ? refused : checkListed(split.asset(), assetField);
+  }
 
-private Optional<Refused> checkAccounts(@Nullable Split split, Field assetField, Field accountField) {
+  private Optional<Refused> checkAccounts(
+      @Nullable Split split, Field assetField, Field accountField) {
     if (split == null) {
       return PASSED;
     }
@@ -154,8 +163,8 @@ private Optional<Refused> checkAccounts(@Nullable Split split, Field assetField,
       if (reason != null) {
         return Optional.of(Refused.inSplit(reason, accountField, split, i));
       }
- }
- return PASSED;
+    }
+    return PASSED;
   }
 
   private Optional<Refused> checkAccount(AccountPath account, Field field) {
@@ -372,12 +381,7 @@ private Optional<Refused> checkAccounts(@Nullable Split split, Field assetField,
   /** A desk is told only of its own use of a ticket. */
   private boolean knowsIsTaken(ClientId client, HashLock hash) {
     boolean seesAll = credentials.subtreeOf(client).isWhole();
-    return parties
-                .table()
-                .firstPlayer(
-                    hash,
-                    false,
-                    row -> seesAll || row.client().equals(client))
+    return parties.table().firstPlayer(hash, false, row -> seesAll || row.client().equals(client))
             != null
         || (seesAll ? archive.hasPlayed(hash, false) : archive.hasPlayed(client, hash, false));
   }

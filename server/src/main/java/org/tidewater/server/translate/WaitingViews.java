@@ -192,8 +192,7 @@ final class WaitingViews {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL, APPROVAL_AND_HOLD, REJECTED -> Waiting.Cause.APPROVAL;
-      case REBUILD, UNCLAIMED ->
-          Waiting.Cause.REBUILD;
+      case REBUILD, UNCLAIMED -> Waiting.Cause.REBUILD;
       case HOLD -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
