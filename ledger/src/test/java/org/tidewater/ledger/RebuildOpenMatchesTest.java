@@ -1,4 +1,6 @@
 package org.tidewater.ledger;
+import org.tidewater.ledger.TestNetwork.Handle;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -12,13 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
-import org.tidewater.ledger.command.Control;
-import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
@@ -27,7 +26,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Until;
 import org.tidewater.ledger.fail.Fail;
@@ -37,7 +35,7 @@ import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
 
-/** A trade by name goes on after a rebuild, whatever has changed since it was first sent. */
+/** A match by name ends on both sides with a rebuild, unless it had settled. */
 class RebuildOpenMatchesTest extends RebuildFixture {
   private static final Reference TRADE = new Reference("trade");
 
@@ -51,329 +49,140 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     backUp();
   }
 
-  @Test
-  void anAcceptanceGetsItsMatchBack() {
-    send("alpha", held(side("alpha", deadline, 0, 0)));
-    backUp();
-    long allegement = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
-    Command.Instruct purchase = send("beta", side("beta", deadline, 0, allegement));
-    rebuildTogether(List.of("beta"));
-    net.pass(10_000);
 
-    assertThat(net.apply("beta", purchase)).isInstanceOf(Result.Accepted.class);
-    assertItSettlesOnceReleased("beta");
-  }
-
-  @Test
-  void evenIfAnotherAllegementWouldNowHaveItsId() {
-    Order sale = held(side("alpha", deadline, 0, 0));
-    TestNetwork.Handle withdrawn = net.instruct("alpha", sale);
-    net.pass(2_000);
-    withdrawn.cancel();
-    send("alpha", sale);
-    long allegement = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
-    net.instruct("alpha", side("alpha", deadline, 0, 0));
-    Command.Instruct purchase = send("beta", side("beta", deadline, 0, allegement));
-    rebuildTogether(List.of("beta"));
-    net.pass(10_000);
-
-    assertThat(net.ledgers.get("beta").allegements(0, 9))
-        .hasSize(2)
-        .noneMatch(one -> one.id() == allegement);
-    assertThat(net.apply("beta", purchase)).isInstanceOf(Result.Accepted.class);
-    assertItSettlesOnceReleased("beta");
-  }
-
-  @Test
-  void anAmendmentGetsItsMatchBackThoughItsFirstVersionIsTooLate() {
-    Command.Instruct first = send("alpha", side("alpha", net.in(30_000), 0, 0));
-    Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));
-    send("beta", held(side("beta", deadline, 0, 0)));
-    rebuildTogether(List.of("alpha"));
-    net.pass(30_000);
-
-    net.apply("alpha", first);
-    assertThat(net.apply("alpha", amended)).isInstanceOf(Result.Accepted.class);
-    assertItSettlesOnceReleased("alpha");
-  }
-
-  @Test
-  void anAmendmentDoesNotReviveWhatItsCancelHasOvertaken() {
-    send("alpha", side("alpha", deadline, 0, 0));
-    Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));
-    rebuildTogether(List.of("alpha"));
-    net.apply("alpha", new Command.Cancel(CLIENT, TRADE));
-
-    assertThat(net.apply("alpha", amended)).isInstanceOf(Result.Refused.class);
-  }
-
-  @Test
-  void anAcceptanceTakesItsOwnSaleThoughItsNumberNowMeansAnother() {
-    send("alpha", held(side("alpha", deadline, 0, 0)));
-    Command.Instruct purchase = send("beta", side("beta", deadline, 0, 0));
-    net.apply(
-        "alpha",
-        new Command.Instruct(
-            CLIENT, new Reference("twin"), side("alpha", deadline, 0, 0), net.drawSecret()));
-    rebuildTogether(List.of("beta"));
-    net.pass(10_000);
-    long twins = net.ledgers.get("beta").allegements(0, 2).getLast().id();
-
-    net.apply("beta", purchase.with(side("beta", deadline, 0, twins)));
-    assertItSettlesOnceReleased("beta");
-  }
-
-  @Test
-  void aCancelEndsWhatItsCounterpartyHasEndedLongAgo() {
-    send("alpha", held(side("alpha", deadline, 0, 0)));
-    send("beta", side("beta", deadline, 0, 0));
-    backUp();
-    List.of("alpha", "beta").forEach(one -> net.apply(one, new Command.Cancel(CLIENT, TRADE)));
-    net.pass(5_000);
-    rebuildTogether(List.of("beta"));
-    net.pass(10_000);
-
-    net.apply("beta", new Command.Cancel(CLIENT, TRADE));
-    goOn("beta");
-
-    assertThat(status("beta")).isEqualTo(Status.CANCELLED);
-  }
 
   @ParameterizedTest
-  @CsvSource({
-    "alpha, false, false", "alpha, false, true", "alpha, true, false", "alpha, true, true",
-    "beta, false, false", "beta, false, true", "beta, true, false", "beta, true, true"
-  })
-  void aCancelWaitsForTheSideThatLostTheMatch(
-      String lost, boolean isInTheBackup, boolean cancelsFirst) {
+  @CsvSource({"alpha, nothing", "alpha, its offer", "alpha, its match", "beta, nothing", "beta, its offer", "beta, its match"})
+  void bothSidesEndAndCanThenInstructAnew(String lost, String inTheBackup) {
     String other = otherThan(lost);
-    Command.Instruct own = send(lost, held(side(lost, deadline, 0, 0)));
-    if (isInTheBackup) {
+    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
+    if (inTheBackup.equals("its offer")) {
       backUp();
     }
-    send(other, side(other, deadline, 0, 0));
-    if (cancelsFirst) {
-      cancel(other);
+    send(other, held(side(other, deadline, 0, 0)));
+    if (inTheBackup.equals("its match")) {
+      backUp();
     }
     rebuildTogether(List.of(lost));
-    net.pass(10_000);
-    cancel(other);
-    assertThat(status(other)).isNotEqualTo(Status.CANCELLED);
-
-    net.apply(lost, own);
+    assertThat(net.applyAsSent(lost, own)).isEqualTo(refused(Refusal.BOOKS_LOST));
     net.restoreTwin(lost);
-    goOn(lost);
-    assertThat(status(other)).isNotEqualTo(Status.CANCELLED);
-    assertThat(net.ledgers.get(lost).lookUp(CLIENT, TRADE).match())
-        .matches(match -> match.isMatched() && match.counterpartyCancels());
-
-    cancel(lost);
-    assertThat(List.of(status(lost), status(other))).containsOnly(Status.CANCELLED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"alpha", "beta"})
-  void itEndsWithTheQuarantineIfThatSideIsNotSentAgain(String lost) {
-    String other = otherThan(lost);
-    send(lost, held(side(lost, deadline, 0, 0)));
-    send(other, side(other, deadline, 0, 0));
-    rebuildTogether(List.of(lost));
     net.pass(10_000);
-    cancel(other);
-    assertThat(status(other)).isNotEqualTo(Status.CANCELLED);
-    net.restoreTwin(lost);
-    goOn(lost);
+
     assertThat(status(other)).isEqualTo(Status.CANCELLED);
     assertThat(net.ledgers.get(lost).allegements(0, 1)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"alpha", "beta"})
-  void anAmendmentGetsItsMatchBackThoughTheBackupsVersionIsTooLate(String lost) {
-    send(lost, side(lost, net.in(30_000), 0, 0));
-    backUp();
-    Command.Instruct amended = send(lost, side(lost, deadline, 1, 0));
-    send(otherThan(lost), held(side(otherThan(lost), deadline, 0, 0)));
-    rebuildTogether(List.of(lost));
-    net.pass(30_000);
-    net.restoreTwin(lost);
-
-    assertThat(net.apply(lost, amended)).isInstanceOf(Result.Accepted.class);
-    assertItSettlesOnceReleased(lost);
-  }
-
-  @Test
-  void thatVersionExpiresWithTheQuarantineIfNoAmendmentComes() {
-    send("alpha", side("alpha", net.in(30_000), 0, 0));
-    backUp();
-    net.pass(30_000);
-    rebuildTogether(List.of("alpha"));
-    assertThat(net.ledgers.get("alpha").lookUp(CLIENT, TRADE))
-        .extracting("standing.cause")
-        .isEqualTo(Standing.Cause.REBUILD);
-    goOn("alpha");
-    assertThat(status("alpha")).isEqualTo(Status.EXPIRED);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"alpha, false", "alpha, true", "beta, false", "beta, true"})
-  void aCancelThatIsSentAgainStillNeedsTheOtherSide(String lost, boolean isOtherAway) {
-    String other = otherThan(lost);
-    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
-    send(other, held(side(other, deadline, 0, 0)));
-    cancel(lost);
-    net.hold(hop -> isOtherAway && hop.from().equals(other));
-    rebuildTogether(List.of(lost));
-    net.pass(10_000);
-    net.apply(lost, own);
-    cancel(lost);
-    net.restoreTwin(lost);
-    goOn(lost);
-    net.release();
-    net.pass(60_000);
-    assertItSettlesOnceReleased(lost);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"alpha", "beta"})
-  void oneThatHadNoMatchEndsOnceTheOtherSideIsHeardAndMatchesNothing(String lost) {
-    String other = otherThan(lost);
-    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
-    cancel(lost);
-    send(other, side(other, deadline, 0, 0));
-    net.hold(hop -> hop.from().equals(other));
-    rebuildTogether(List.of(lost));
-    net.apply(lost, own);
-    cancel(lost);
-    goOn(lost);
-    net.release();
-    net.pass(60_000);
-    assertThat(status(lost)).isEqualTo(Status.CANCELLED);
-    assertThat(net.ledgers.get(other).lookUp(CLIENT, TRADE).isUnmatched()).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"alpha", "beta"})
-  void anAmendmentOfAMatchedTradeIsRefusedAgain(String lost) {
-    String other = otherThan(lost);
-    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
-    send(other, held(side(other, deadline, 0, 0)));
-    Command.Instruct amended =
-        new Command.Instruct(CLIENT, TRADE, side(lost, deadline, 1, 0), net.drawSecret());
-    Result first = net.apply(lost, amended);
-    net.hold(hop -> hop.from().equals(other));
-    rebuildTogether(List.of(lost));
-    net.apply(lost, own);
-    assertThat(net.apply(lost, amended))
-        .matches(answer -> answer instanceof Result.Refused no && no.reason().putsOff());
-    net.release();
-    net.pass(10_000);
-    assertThat(net.apply(lost, amended)).isEqualTo(first);
-    assertItSettlesOnceReleased(lost);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"alpha, false", "alpha, true", "beta, false", "beta, true"})
-  void oneWhoseTradeHasExpiredSinceMatchesNothingUntilTheOperatorRules(
-      String lost, boolean wasTaken) {
-    String other = otherThan(lost);
-    Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
-    if (!wasTaken) {
-      send(other, held(side(other, net.in(30_000), 0, 0)));
+    if (inTheBackup.equals("nothing")) {
+      assertThat(claim(lost, own)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    } else {
+      assertThat(status(lost)).isEqualTo(Status.LOST);
     }
-    Command.Instruct amended =
-        new Command.Instruct(CLIENT, TRADE, side(lost, deadline, 1, 0), net.drawSecret());
-    assertThat(net.apply(lost, amended) instanceof Result.Accepted).isEqualTo(wasTaken);
-    net.pass(40_000);
+    List<Handle> anew = Stream.of(lost, other).map(one -> net.instruct(one, side(one, deadline, 0, 0))).toList();
+    net.pass(10_000);
+    assertThat(anew).extracting(Handle::status).containsOnly(Status.SETTLED);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alpha, false", "alpha, true", "beta, false", "beta, true"})
+  void anAmendmentThatDidNotSettleDoesNothing(String lost, boolean firstIsInTheBackup) {
+    String other = otherThan(lost);
+    send(lost, side(lost, net.in(30_000), 0, 0));
+    if (firstIsInTheBackup) {
+      backUp();
+    }
+    Command.Instruct amended = send(lost, side(lost, deadline, 1, 0));
     rebuildTogether(List.of(lost));
-    net.pass(10_000);
-    TestNetwork.Handle another = net.instruct(other, side(other, deadline, 0, 0));
+    Handle another = net.instruct(other, side(other, deadline, 0, 0));
 
-    List.of(own, amended, new Control.Hold(CLIENT, TRADE, false))
-        .forEach(request -> net.apply(lost, request));
-    net.restoreTwin(lost);
-    goOn(lost);
-    net.restoreTwin(lost);
+    assertThat(net.applyAsSent(lost, amended)).isEqualTo(refused(Refusal.BOOKS_LOST));
+    assertThat(claim(lost, amended)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    assertThat(net.apply(lost, amended)).extracting("reason").isEqualTo(Refusal.NOTHING_TO_AMEND);
+    net.pass(20_000);
     assertThat(another.now().isUnmatched()).isTrue();
-
-    net.apply(
-        lost,
-        wasTaken ? new Control.Hold(CLIENT, TRADE, false) : new Command.Cancel(CLIENT, TRADE));
-    net.pass(10_000);
-    assertThat(status(lost)).isEqualTo(wasTaken ? Status.SETTLED : Status.CANCELLED);
   }
 
   @Test
-  void theRulingOnAnAmendmentLeavesAHoldThatIsOlderThanTheBackup() {
-    send("alpha", held(side("alpha", deadline, 0, 0)));
-    backUp();
-    Command.Instruct amended = send("alpha", side("alpha", deadline, 1, 0));
-    rebuildTogether(List.of("alpha"));
-    net.pass(10_000);
-    net.apply("alpha", amended);
-    goOn("alpha");
-
-    net.apply("alpha", new Control.Hold(CLIENT, TRADE, false));
+  void anAmendmentWhoseLegsWereAboveReplacesTheOutcomeOfItsFirstVersion() {
     send("beta", side("beta", deadline, 0, 0));
-    assertThat(status("alpha")).isEqualTo(Status.HELD);
+    backUp();
+    Command.Instruct amended = send("beta", side("beta", deadline, 1, 0));
+    send("alpha", side("alpha", deadline, 0, 0));
+    rebuildTogether(List.of("beta", "bank2", "cust2"));
+    assertThat(status("beta")).isEqualTo(Status.LOST);
 
-    net.apply("alpha", new Control.Hold(CLIENT, TRADE, false));
-    net.pass(10_000);
-    assertThat(status("alpha")).isEqualTo(Status.SETTLED);
+    assertSettled(claim("beta", amended));
+    assertThat(status("beta")).isEqualTo(Status.SETTLED);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(40);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "newer-rules-refuse-confirmed-work",
-      withExceptions = AssertionError.class)
-  void theHeldFirstVersionOfAMatchedAmendmentOutlivesTheClosingOfItsDay() {
-    int day = (int) (net.nowMillis / SettlementDate.DAY_MILLIS) + 3;
-    SettlementDate date = SettlementDate.ofDay(day);
-    Command.Instruct first = send("alpha", held(onDay("alpha", date)));
-    send(
-        "alpha",
-        side("alpha", date.nominalDeadline(), 1, 0)
-            .deferred(date, false)
-            .ending(new Until.CutOff(date)));
-    send("beta", onDay("beta", date));
-    publish(closedOn(day));
-    rebuildTogether(List.of("alpha"));
-    net.pass(10_000);
+  void anAcceptanceThatSettledIsClaimedThoughItsAllegementIsGone() {
+    send("alpha", side("alpha", deadline, 0, 0));
+    long allegement = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
+    Command.Instruct purchase = send("beta", side("beta", deadline, 0, allegement));
+    rebuildTogether(List.of("beta"));
 
-    assertThat(net.apply("alpha", first)).isInstanceOf(Result.Accepted.class);
+    assertSettled(claim("beta", purchase));
   }
 
-  /** A quarantine keeps it waiting, as an overload does. */
+  @Test
+  void noNewAllegementHasTheIdOfOneThatWasLost() {
+    Order sale = side("alpha", deadline, 0, 0);
+    Handle withdrawn = net.instruct("alpha", sale);
+    net.pass(2_000);
+    long lost = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
+    withdrawn.cancel();
+    send("alpha", sale);
+    rebuildTogether(List.of("beta"));
+    net.pass(10_000);
+
+    assertThat(net.ledgers.get("beta").allegements(0, 9)).hasSize(1).noneMatch(one -> one.id() == lost);
+  }
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
   @ParameterizedTest
   @ValueSource(strings = {"alpha", "beta"})
-  void anAcceptanceThatWaitsForItsTurnKeepsItsAllegement(String lost) {
+  void aNewAcceptanceKeepsItsAllegement(String lost) {
     rebuildTogether(List.of(lost));
     send(otherThan(lost), side(otherThan(lost), deadline, 0, 0));
     net.pass(10_000);
     long allegement = net.ledgers.get(lost).allegements(0, 1).getFirst().id();
-    Command.Instruct first = send(lost, side(lost, deadline, 0, allegement));
+    Handle first = net.instruct(lost, side(lost, deadline, 0, allegement));
     net.restoreTwin(lost);
 
-    assertThat(net.submit(lost, first.order()))
+    assertThat(net.submit(lost, first.first.order()))
         .isEqualTo(new Result.Refused(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT));
-    assertItSettlesOnceReleased(lost);
+    net.pass(10_000);
+    assertThat(first.status()).isEqualTo(Status.SETTLED);
   }
 
-  @Test
-  void aSecondAcceptanceOfOneAllegementIsRefusedAgain() {
-    send("alpha", held(side("alpha", deadline, 0, 0)));
-    long allegement = net.ledgers.get("beta").allegements(0, 1).getFirst().id();
-    net.instruct("alpha", side("alpha", deadline, 0, 0));
-    Command.Instruct purchase = send("beta", side("beta", deadline, 0, allegement));
-    Command.Instruct second =
-        new Command.Instruct(CLIENT, new Reference("second"), purchase.order(), net.drawSecret());
-    Result first = net.apply("beta", second);
-    rebuildTogether(List.of("beta"));
-    net.pass(10_000);
-    net.apply("beta", purchase);
-    assertThat(net.apply("beta", second)).isInstanceOf(Result.Refused.class).isEqualTo(first);
-    assertItSettlesOnceReleased("beta");
-  }
+
 
   @Test
   void aVersionThatWasAmendedClaimsNoOtherTradesLegs() {
@@ -386,7 +195,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     net.instruct("beta", withAnId(side("beta", deadline, 0, 0)));
     net.pass(5_000);
     rebuild("alpha");
-    List.of(first, amended, namesake).forEach(again -> net.apply("alpha", again));
+    List.of(first, amended, namesake).forEach(again -> claim("alpha", again));
     goOn("alpha");
     assertThat(status("alpha")).isEqualTo(Status.SETTLED);
     assertThat(net.ledgers.get("alpha").rebuild().suspense().size()).isZero();
@@ -399,7 +208,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     rebuild("alpha");
     net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
 
-    assertThat(net.apply("alpha", sale)).isInstanceOf(Result.Accepted.class);
+    assertSettled(claim("alpha", sale));
     goOn("alpha");
 
     assertThat(status("alpha")).isEqualTo(Status.SETTLED);
@@ -410,11 +219,11 @@ class RebuildOpenMatchesTest extends RebuildFixture {
   @ValueSource(
       strings = {
         "settled, in the backup",
-        "settled, sent again",
+        "settled, claimed",
         "open, in the backup",
-        "open, sent again"
+        "open, claimed"
       })
-  void onlyATradeThatMissedItsCutOffIsAFail(String story) {
+  void noFailIsMadeUpForTheLostSpan(String story) {
     SettlementDate today = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS);
     Deadline none = today.nominalDeadline();
     Command.Instruct sale =
@@ -436,7 +245,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
             .ending(new Until.CutOff(today)));
     net.nowMillis = none.epochMillis() + 60_000;
     rebuild("alpha");
-    net.apply("alpha", sale);
+ claim("alpha", sale);
     goOn("alpha");
 
     assertThat(
@@ -445,12 +254,12 @@ class RebuildOpenMatchesTest extends RebuildFixture {
                 .postings()
                 .actions(0, Long.MAX_VALUE)
                 .filter(acted -> Fail.isIn(acted.action())))
-        .hasSize(story.startsWith("open") ? 1 : 0)
-        .allMatch(acted -> Fail.of(acted.action()).cause() == FailCause.LOST_WORK);
-  }
+        .isEmpty();
+assertThat(net.balance("alpha", EURO)).isEqualTo(story.startsWith("open") ? 0 : 400);
+}
 
   @Test
-  void norIsOneWhoseLegsAreStillInAParentsSuspense() {
+  void norForOneWhoseLegsAreStillInAParentsSuspense() {
     Cards.add(net, "fund1", Cards.of("beta", 1, NamedDesks.bicOf("beta")));
     Cards.add(net, "beta", Cards.of("fund1", 1, NamedDesks.bicOf("fund1")));
     net.fund("fund1", SHARE, 40);
@@ -463,7 +272,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     net.nowMillis = today.nominalDeadline().epochMillis() + 60_000;
     rebuildTogether(List.of("fund1", "alpha"));
 
-    net.apply("fund1", sale);
+    claim("fund1", sale);
     net.pass(5_000);
     List.of("alpha", "fund1").forEach(this::goOn);
 
@@ -478,22 +287,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
         .isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"alpha", "beta"})
-  void aMatchOutlivesTheClosingOfItsDayButNoOtherInstructionIsTakenForIt(String lost) {
-    int day = (int) (net.nowMillis / SettlementDate.DAY_MILLIS) + 3;
-    Command.Instruct own = send(lost, onDay(lost, SettlementDate.ofDay(day)));
-    send(otherThan(lost), onDay(otherThan(lost), SettlementDate.ofDay(day)));
-    publish(closedOn(day));
-    rebuildTogether(List.of(lost));
-    net.pass(10_000);
 
-    assertThat(net.apply(lost, own)).isInstanceOf(Result.Accepted.class);
-    assertThat(net.submit(lost, own.order()))
-        .isEqualTo(new Result.Refused(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE));
-    goOn(lost);
-    assertThat(net.ledgers.get(lost).lookUp(CLIENT, TRADE).match().isMatched()).isTrue();
-  }
 
   private static Order.Settle onDay(String ledger, SettlementDate day) {
     return side(ledger, day.nominalDeadline(), 0, 0)
@@ -501,17 +295,9 @@ class RebuildOpenMatchesTest extends RebuildFixture {
         .ending(new Until.CutOff(day));
   }
 
-  private void assertItSettlesOnceReleased(String lost) {
-    List.of("alpha", "beta").forEach(one -> net.apply(one, new Control.Hold(CLIENT, TRADE, false)));
-    goOn(lost);
-    net.pass(10_000);
-    assertThat(List.of(status("alpha"), status("beta"))).containsOnly(Status.SETTLED);
-  }
 
-  private void cancel(String ledger) {
-    net.apply(ledger, new Command.Cancel(CLIENT, TRADE));
-    net.pass(5_000);
-  }
+
+
 
   private static String otherThan(String ledger) {
     return ledger.equals("beta") ? "alpha" : "beta";

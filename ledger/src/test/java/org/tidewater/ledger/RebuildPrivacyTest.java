@@ -45,7 +45,6 @@ class RebuildPrivacyTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "rebuilt-together", withExceptions = AssertionError.class)
   void norDoesOneThatIsLostWithItsRoute() {
     trade("beta", 40, 400);
     rebuildTogether(List.of("beta", "cust2", "M"));

@@ -69,8 +69,7 @@ class RebuildTest extends RebuildFixture {
   void whatHasBeenSpentIsNotSpentAgainWhileItsDebitIsInSuspense() {
     Handle lost = trade("beta", 40, 400);
     rebuild("beta");
-    Handle early = trade("beta", 1, 1);
-    assertThat(early.now().standing().held()).as("its cancel may have been lost").isTrue();
+    
     goOn("beta");
     Handle next = trade("beta", 1, 100);
     assertThat(next.status()).isNotEqualTo(Status.SETTLED);

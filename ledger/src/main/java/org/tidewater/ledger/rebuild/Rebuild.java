@@ -1,4 +1,7 @@
 package org.tidewater.ledger.rebuild;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.ClientId;
 
 import static java.util.Objects.requireNonNull;
 
@@ -550,5 +553,10 @@ public final class Rebuild {
     looseEnds.searches.restore(in);
     looseEnds.toldOfLack.addAll(in.readList(LedgerName::read));
     spendCutoffs();
+  }
+
+  /** The secret that an issuer by ticket settles with, by which a rebuild knows its reference. */
+  public Secret marked(Secret own, ClientId client, Reference reference) {
+    return context.seals().marked(own, client, reference, context.hasher());
   }
 }
