@@ -1,6 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.TestNetwork.Handle;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -9,11 +7,13 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
@@ -49,10 +49,15 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     backUp();
   }
 
-
-
   @ParameterizedTest
-  @CsvSource({"alpha, nothing", "alpha, its offer", "alpha, its match", "beta, nothing", "beta, its offer", "beta, its match"})
+  @CsvSource({
+    "alpha, nothing",
+    "alpha, its offer",
+    "alpha, its match",
+    "beta, nothing",
+    "beta, its offer",
+    "beta, its match"
+  })
   void bothSidesEndAndCanThenInstructAnew(String lost, String inTheBackup) {
     String other = otherThan(lost);
     Command.Instruct own = send(lost, side(lost, deadline, 0, 0));
@@ -75,7 +80,8 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     } else {
       assertThat(status(lost)).isEqualTo(Status.LOST);
     }
-    List<Handle> anew = Stream.of(lost, other).map(one -> net.instruct(one, side(one, deadline, 0, 0))).toList();
+    List<Handle> anew =
+        Stream.of(lost, other).map(one -> net.instruct(one, side(one, deadline, 0, 0))).toList();
     net.pass(10_000);
     assertThat(anew).extracting(Handle::status).containsOnly(Status.SETTLED);
     assertThat(net.balance("beta", SHARE)).isEqualTo(40);
@@ -135,36 +141,10 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     rebuildTogether(List.of("beta"));
     net.pass(10_000);
 
-    assertThat(net.ledgers.get("beta").allegements(0, 9)).hasSize(1).noneMatch(one -> one.id() == lost);
+    assertThat(net.ledgers.get("beta").allegements(0, 9))
+        .hasSize(1)
+        .noneMatch(one -> one.id() == lost);
   }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
   @ParameterizedTest
   @ValueSource(strings = {"alpha", "beta"})
@@ -181,8 +161,6 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     net.pass(10_000);
     assertThat(first.status()).isEqualTo(Status.SETTLED);
   }
-
-
 
   @Test
   void aVersionThatWasAmendedClaimsNoOtherTradesLegs() {
@@ -245,7 +223,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
             .ending(new Until.CutOff(today)));
     net.nowMillis = none.epochMillis() + 60_000;
     rebuild("alpha");
- claim("alpha", sale);
+    claim("alpha", sale);
     goOn("alpha");
 
     assertThat(
@@ -255,8 +233,8 @@ class RebuildOpenMatchesTest extends RebuildFixture {
                 .actions(0, Long.MAX_VALUE)
                 .filter(acted -> Fail.isIn(acted.action())))
         .isEmpty();
-assertThat(net.balance("alpha", EURO)).isEqualTo(story.startsWith("open") ? 0 : 400);
-}
+    assertThat(net.balance("alpha", EURO)).isEqualTo(story.startsWith("open") ? 0 : 400);
+  }
 
   @Test
   void norForOneWhoseLegsAreStillInAParentsSuspense() {
@@ -287,17 +265,11 @@ assertThat(net.balance("alpha", EURO)).isEqualTo(story.startsWith("open") ? 0 : 
         .isEmpty();
   }
 
-
-
   private static Order.Settle onDay(String ledger, SettlementDate day) {
     return side(ledger, day.nominalDeadline(), 0, 0)
         .deferred(day, false)
         .ending(new Until.CutOff(day));
   }
-
-
-
-
 
   private static String otherThan(String ledger) {
     return ledger.equals("beta") ? "alpha" : "beta";

@@ -49,34 +49,34 @@ class RebuildSearchesTest extends RebuildFixture {
     net.pass(70_000);
     net.hold(hop -> hop.message() instanceof Message.Seek);
     claim(purchase);
-net.apply("fund1", new Command.Cancel(CLIENT, purchase.first.reference()));
-net.pass(10_000);
-assertThat(claim(purchase)).isEqualTo(refused(Refusal.STILL_SOUGHT));
-net.restoreTwin("fund1");
+    net.apply("fund1", new Command.Cancel(CLIENT, purchase.first.reference()));
+    net.pass(10_000);
+    assertThat(claim(purchase)).isEqualTo(refused(Refusal.STILL_SOUGHT));
+    net.restoreTwin("fund1");
     net.release();
- assertSettled(claim(purchase));
+    assertSettled(claim(purchase));
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
   }
 
   @Test
-void norIsOneThatTheBackupHasOpenLostWhileItIsSought() {
-Handle sale = net.sell("alpha", 5, 50);
- backups.put("alpha", net.ledgers.get("alpha").snapshot());
- net.run();
- net.buy("beta", sale);
- net.run();
-net.hold(hop -> hop.message() instanceof Message.Seek);
-rebuildTogether(List.of("alpha", "cust1", "bank1"));
-net.pass(70_000);
-assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
-net.restoreTwin("alpha");
+  void norIsOneThatTheBackupHasOpenLostWhileItIsSought() {
+    Handle sale = net.sell("alpha", 5, 50);
+    backups.put("alpha", net.ledgers.get("alpha").snapshot());
+    net.run();
+    net.buy("beta", sale);
+    net.run();
+    net.hold(hop -> hop.message() instanceof Message.Seek);
+    rebuildTogether(List.of("alpha", "cust1", "bank1"));
+    net.pass(70_000);
+    assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    net.restoreTwin("alpha");
 
-net.release();
-assertThat(sale.status()).isEqualTo(Status.SETTLED);
-}
+    net.release();
+    assertThat(sale.status()).isEqualTo(Status.SETTLED);
+  }
 
-@Test
-void norIsADatedOneTooLateAfterItsCutOff() {
+  @Test
+  void norIsADatedOneTooLateAfterItsCutOff() {
     BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
     int second = (int) (net.nowMillis % SettlementDate.DAY_MILLIS / 1_000) + 60;
     publish(

@@ -24,7 +24,11 @@ class RebuildSweepsTest extends RebuildFixture {
   void theyEndAFewAtATimeAndNoneSettlesMeanwhile() {
     crowd();
     Handle sale = net.sell("alpha", 40, 400);
-    Handle last = net.instruct("beta", TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0).deferred(net.nowMillis + 5_000, false));
+    Handle last =
+        net.instruct(
+            "beta",
+            TestNetwork.answer(sale.ticket(), Scope.NETWORK, 0)
+                .deferred(net.nowMillis + 5_000, false));
     backUp();
     net.nowMillis += 6_000;
     restore("beta");
@@ -37,8 +41,6 @@ class RebuildSweepsTest extends RebuildFixture {
     assertThat(net.health("beta").openInstructions()).isZero();
     net.restoreTwin("beta");
   }
-
-
 
   @Test
   @ExpectedToFail(value = "one-entry-walks-a-table", withExceptions = AssertionError.class)
@@ -63,7 +65,7 @@ class RebuildSweepsTest extends RebuildFixture {
           .neighbours()
           .forEach(one -> books.apply(net.nowMillis, new Command.Compared(one, 0, 0)));
       books.apply(net.nowMillis, new Command.Tick());
- bytes = threads.getCurrentThreadAllocatedBytes() - before;
+      bytes = threads.getCurrentThreadAllocatedBytes() - before;
     }
     return bytes;
   }

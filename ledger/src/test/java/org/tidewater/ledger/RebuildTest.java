@@ -69,7 +69,7 @@ class RebuildTest extends RebuildFixture {
   void whatHasBeenSpentIsNotSpentAgainWhileItsDebitIsInSuspense() {
     Handle lost = trade("beta", 40, 400);
     rebuild("beta");
-    
+
     goOn("beta");
     Handle next = trade("beta", 1, 100);
     assertThat(next.status()).isNotEqualTo(Status.SETTLED);

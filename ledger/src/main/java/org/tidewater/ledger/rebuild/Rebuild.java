@@ -1,7 +1,4 @@
 package org.tidewater.ledger.rebuild;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.ClientId;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rebuilding;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Testimony;
@@ -37,6 +36,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
