@@ -34,7 +34,7 @@ class RebuildSearchesTest extends RebuildFixture {
   @Test
   void aFundThatIsLostWithItsInstitutionFindsItsLegsUnaided() {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
-    sendAgain(purchase);
+    claim(purchase);
     goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
@@ -48,15 +48,31 @@ class RebuildSearchesTest extends RebuildFixture {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
     net.pass(70_000);
     net.hold(hop -> hop.message() instanceof Message.Seek);
-    sendAgain(purchase);
+    claim(purchase);
     net.apply("fund1", new Command.Cancel(CLIENT, purchase.first.reference()));
     net.pass(10_000);
-
-    assertThat(purchase.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    assertThat(claim(purchase)).isEqualTo(refused(Refusal.STILL_SOUGHT));
     net.restoreTwin("fund1");
     net.release();
-    goOn("fund1");
+    assertSettled(claim(purchase));
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void norIsOneThatTheBackupHasOpenLostWhileItIsSought() {
+    Handle sale = net.sell("alpha", 5, 50);
+    backups.put("alpha", net.ledgers.get("alpha").snapshot());
+    net.run();
+    net.buy("beta", sale);
+    net.run();
+    net.hold(hop -> hop.message() instanceof Message.Seek);
+    rebuildTogether(List.of("alpha", "cust1", "bank1"));
+    net.pass(70_000);
+    assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    net.restoreTwin("alpha");
+
+    net.release();
+    assertThat(sale.status()).isEqualTo(Status.SETTLED);
   }
 
   @Test
@@ -85,7 +101,7 @@ class RebuildSearchesTest extends RebuildFixture {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution(() -> net.instruct("beta", sale));
     net.pass(70_000);
 
-    sendAgain(purchase);
+    claim(purchase);
     goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
@@ -103,7 +119,7 @@ class RebuildSearchesTest extends RebuildFixture {
   @Test
   void theInstitutionsOperatorCanPassThemDown() {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
-    sendAgain(purchase);
+    claim(purchase);
     net.hold(hop -> hop.message() instanceof Message.Seek);
 
     net.apply(
@@ -161,7 +177,7 @@ class RebuildSearchesTest extends RebuildFixture {
     Handle purchase = loseAPurchaseWithAFundAndItsInstitution();
     net.apply("fund1", new Command.Cancel(TestNetwork.CLIENT, purchase.first.reference()));
 
-    assertThat(sendAgain(purchase)).isInstanceOf(Result.Accepted.class);
+    assertThat(claim(purchase)).isInstanceOf(Result.Accepted.class);
     goOn("fund1");
 
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
