@@ -39,7 +39,6 @@ public final class Allegements {
       int pair, long allegement, MatchTerms terms, long party) {
     Listing theirs = allegement(pair, allegement);
     return theirs == null
-            || theirs.isReserved()
             || (theirs.acceptor() != party && listings.seeksAMatch(theirs.acceptor()))
         ? null
         : fit.differences(terms, theirs.terms());

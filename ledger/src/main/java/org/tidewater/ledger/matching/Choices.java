@@ -23,9 +23,6 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
   private static final long MARGINS_OF_PATIENCE = 20;
 
   boolean mayTake(Listing taker, Listing ticket) {
-    if (ticket.isReserved()) {
-      return ticket.taker() == taker.offer().word0() && fitButForIds(taker, ticket);
-    }
     return (isOrphan(taker) && isOrphan(ticket))
         ? fitButForIds(taker, ticket)
         : fit.matches(ticket.terms(), taker.terms(), context.nowMillis());

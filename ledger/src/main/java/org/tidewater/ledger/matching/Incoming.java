@@ -50,13 +50,9 @@ final class Incoming implements Counterparties.Listener {
   }
 
   private void hear(Counterparty from, Note note) {
-    matching.lostMatches.askIfInDoubt(from.number());
-    matching.unanswered.forget(from.number(), note);
     Listing known = listings.find(from.number(), note.hash());
     if (note instanceof Note.Confirm confirm && !isFor(known, confirm)) {
       onStrayConfirm(from.number(), known, confirm);
-    } else if (note instanceof Note.Answer && note.hash().equals(Note.NO_HASH)) {
-      matching.lostMatches.noteHeard(from.number());
     } else if (note instanceof Note.Hint hint) {
       endGuesses(matching.choices.guessesThatMiss(from.number(), matching.asListed(hint.terms())));
     } else if (note instanceof Note.Invite invite) {
@@ -98,21 +94,13 @@ final class Incoming implements Counterparties.Listener {
     if (known != null && known.state() == State.TAKING) {
       matching.release(known);
     } else if (known != null && known.state() == State.ALLEGED) {
-      if (principals.hasUsed(confirm.settling())
-          || !matching.unanswered.mayYetOpen(pair, confirm.taker())) {
-        listings.remove(known);
-      } else {
-        listings.reserve(known, confirm.taker());
-      }
+      listings.remove(known);
     }
-    if (!matching.unanswered.putsOff(pair, confirm)) {
-      outgoing.answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
-    }
+    outgoing.answerStray(pair, confirm.hash(), Owed.RETRACT, confirm.taker());
   }
 
   /** A taker waits for an answer, and the first may have been lost in a restart. */
   private void onUnknown(Counterparty from, Note note) {
-
     if (note instanceof Note.Offer offer) {
       if (!Room.isWithinReason(listings, from.number())) {
         context.raise(Alarm.ALLEGEMENT_FLOOD);
@@ -121,7 +109,7 @@ final class Incoming implements Counterparties.Listener {
       } else {
         allege(from, offer);
       }
-    } else if (note instanceof Note.Take && !matching.unanswered.putsOff(from.number(), note)) {
+    } else if (note instanceof Note.Take) {
       outgoing.answerStray(from.number(), note.hash(), Owed.WITHDRAW, 0);
     }
   }
@@ -168,17 +156,12 @@ final class Incoming implements Counterparties.Listener {
     guesses.stream().map(Listing::party).toList().forEach(principals::endGuess);
   }
 
-  /** Only an issuer that thinks itself matched cancels, and this ledger has no such trade now. */
   private void whileAlleged(Listing theirs, Note note) {
     if (note instanceof Note.Withdraw) {
       listings.remove(theirs);
     } else if (note instanceof Note.Replace replace) {
       matching.heirs.expect(theirs, replace.heir());
       listings.remove(theirs);
-    } else if (note instanceof Note.Cancel
-        && !matching.unanswered.mayYetOpen(theirs.pair(), theirs.taker())) {
-      listings.change(theirs, State.CLOSED, theirs.hash());
-      outgoing.owe(theirs, Owed.CANCEL);
     }
   }
 
@@ -318,7 +301,6 @@ final class Incoming implements Counterparties.Listener {
     if (context.loss().epoch() != 0) {
       listings.skipLostNumbers();
     }
-    matching.lostMatches.restarted(with.number());
     matching.epochs.begin(with.number());
   }
 

@@ -324,11 +324,6 @@ final class Listing extends Row {
     setMark(engagement.mark());
   }
 
-  /** Of an allegement: its issuer is matched already, with a {@link #taker} that is not here. */
-  boolean isReserved() {
-    return state() == State.ALLEGED && is(TAKER);
-  }
-
   private void setAgreed(Match.Agreed agreed) {
     set(AGREED_AMOUNT, agreed.cashUnits());
     set(AGREED_DEADLINE, agreed.deadline().epochMillis());

@@ -33,7 +33,6 @@ final class Listings {
   private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
   private final Index byHash = new Index();
   private final Index byParty = new Index();
-  private final Index reserved = new Index();
   private final TermsIndex guessing;
   private final TermsIndex waiting;
   private final TermsIndex open;
@@ -73,7 +72,7 @@ final class Listings {
     return listing;
   }
 
-  /** An acceptance that is sent again must not find another allegement under its id. */
+  /** An id that a desk read before a loss must not come to mean another allegement. */
   void skipLostNumbers() {
     lastNumber = Math.max(lastNumber, MOST_A_MILLISECOND * context.nowMillis());
   }
@@ -100,25 +99,6 @@ final class Listings {
     fileByState(listing);
   }
 
-  /** From now on no search by terms finds this allegement. */
-  void reserve(Listing ticket, long taker) {
-    unfileByState(ticket);
-    ticket.setTaker(taker);
-    ticket.setSecondLook(0);
-    fileByState(ticket);
-  }
-
-  /** The ticket that was matched with this taker in books that have been lost. */
-  @Nullable Listing reservedFor(Listing taker) {
-    return reservedFor(taker.pair(), taker.offer());
-  }
-
-  @Nullable Listing reservedFor(int pair, HashLock offer) {
-    long word = offer.word0();
-    return youngest(
-        reserved, digestOfTaker(pair, word), one -> one.pair() == pair && one.taker() == word);
-  }
-
   void remove(Listing listing) {
     unfile(listing);
     rows.remove(listing.slot());
@@ -140,10 +120,8 @@ final class Listings {
     if (index != null) {
       index.add(listing);
       likenesses.count(listing, 1);
-    } else if (listing.isReserved()) {
-      reserved.add(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
-    if (listing.state().hasHash() || isAboutToOpen(listing)) {
+    if (listing.state().hasHash()) {
       byHash.add(digestOf(listing), listing.slot());
     }
     if (listing.state() == State.ALLEGED) {
@@ -157,7 +135,7 @@ final class Listings {
       case GUESSING -> guessing;
       case WAITING -> waiting;
       case OPEN -> listing.isReturned() && listing.isIssuer() ? returnedTickets : open;
-      case ALLEGED -> listing.isReserved() ? null : alleged;
+      case ALLEGED -> alleged;
       case TAKING, CONFIRMING, MATCHED, CLOSED -> null;
     };
   }
@@ -194,10 +172,8 @@ final class Listings {
     if (index != null) {
       index.remove(listing);
       likenesses.count(listing, -1);
-    } else if (listing.isReserved()) {
-      reserved.remove(digestOfTaker(listing.pair(), listing.taker()), listing.slot());
     }
-    if (listing.state().hasHash() || isAboutToOpen(listing)) {
+    if (listing.state().hasHash()) {
       byHash.remove(digestOf(listing), listing.slot());
     }
     if (listing.state() == State.ALLEGED) {
@@ -220,7 +196,7 @@ final class Listings {
   }
 
   private long digestOf(Listing listing) {
-    return isOpenTaker(listing) || isAboutToOpen(listing)
+    return isOpenTaker(listing)
         ? digestOfTaker(listing.pair(), listing.hash().word0())
         : context.salt().of(listing.hash(), listing.pair());
   }
@@ -251,19 +227,6 @@ final class Listings {
         byHash,
         digestOfTaker(pair, firstWord),
         one -> one.pair() == pair && one.hash().word0() == firstWord && isOpenTaker(one));
-  }
-
-  /** Only one that came in a quarantine has its offer's hash before it is open. */
-  private static boolean isAboutToOpen(Listing listing) {
-    return !listing.state().hasHash() && !listing.has(Note.NO_HASH);
-  }
-
-  boolean isAboutToOpen(int pair, long firstWord) {
-    return youngest(
-            byHash,
-            digestOfTaker(pair, firstWord),
-            one -> one.pair() == pair && one.hash().word0() == firstWord && isAboutToOpen(one))
-        != null;
   }
 
   /** Whether it is open, or waits for its turn to be. */
@@ -359,7 +322,7 @@ final class Listings {
       frozen
           .slots()
           .mapToObj(slot -> new Listing(frozen, slot))
-          .filter(one -> one.state() == State.ALLEGED && !one.isReserved())
+          .filter(one -> one.state() == State.ALLEGED)
           .forEach(index::add);
       return index;
     };

@@ -38,8 +38,6 @@ public final class Matching {
   final Choices choices;
   final Room room;
   final Epochs epochs;
-  final Unanswered unanswered;
-  final LostMatches lostMatches;
   final Crossings crossings;
   final Heirs heirs = new Heirs();
 
@@ -63,10 +61,6 @@ public final class Matching {
     epochs =
         new Epochs(
             context, this, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
-    unanswered =
-        new Unanswered(
-            context, listings, (note, pair) -> incoming.hearLate(counterparties.get(pair), note));
-    lostMatches = new LostMatches(counterparties, listings, outgoing, unanswered);
     allegements = new Allegements(counterparties, listings, fit, epochs);
     counterparties.listen(incoming);
     context.whenTheTolerancesChange(this::lookAgainSoon);
@@ -85,10 +79,6 @@ public final class Matching {
     own.setAge(age == NEW ? own.number() : age);
     own.setOrphan(crossings.isOrphan(own));
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
-  }
-
-  public LostMatches lostMatches() {
-    return lostMatches;
   }
 
   public boolean knows(long party) {
@@ -138,9 +128,7 @@ public final class Matching {
     int pair = own.pair();
     own.setOffer(hash);
     listings.change(own, State.OPEN, hash);
-    // After a loss its number may mean another, but its own ticket has been kept for it.
-    Listing accepted =
-        listings.reservedFor(own) == null ? allegements.allegement(pair, allegement) : null;
+    Listing accepted = allegements.allegement(pair, allegement);
     if (accepted != null && !own.isIssuer() && choices.mayTake(own, accepted)) {
       take(own, accepted);
     } else {
@@ -155,13 +143,8 @@ public final class Matching {
 
   /** A taker's offer is only advice, and is not needed if its ticket is on the way. */
   private void takeOrOffer(Listing own) {
-    Listing reserved = listings.reservedFor(own);
     if (own.isIssuer()) {
-      if (!unanswered.hasTakeOf(own.pair(), own.hash())) {
-        outgoing.owe(own, Owed.OFFER);
-      }
-    } else if (reserved != null && choices.mayTake(own, reserved)) {
-      take(own, reserved);
+      outgoing.owe(own, Owed.OFFER);
     } else if (own.cancels()) {
       lookAt(own, context.nowMillis());
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
@@ -329,11 +312,6 @@ public final class Matching {
     return state == State.CONFIRMING || state == State.MATCHED;
   }
 
-  /** For one that is about to open, and to find the match that it lost. */
-  public void cancelOnceMatched(long party) {
-    listings.ofParty(party).noteCancel();
-  }
-
   /** One that has confirmed a taker first hears whether it is matched. */
   public void cancel(long party) {
     Listing own = listings.ofParty(party);
@@ -431,7 +409,6 @@ public final class Matching {
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
     epochs.runTimers();
-    unanswered.runTimers();
     room.runTimers();
     sweep();
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
@@ -448,15 +425,14 @@ public final class Matching {
     return Math.min(
         Math.min(
             Math.min(room.nextTimerMillis(), epochs.nextTimerMillis()),
-            Math.min(unanswered.nextTimerMillis(), listings.sweep().nextMillis())),
+            listings.sweep().nextMillis()),
         pace.nextMillis(listings.timers().nextMillis(), context.nowMillis()));
   }
 
   public long heapBytes() {
     return listings.heapBytes()
         + crossings.heapBytes()
-        + heirs.heapBytes()
-        + unanswered.heapBytes();
+        + heirs.heapBytes();
   }
 
   /** How long a new instruction's first note would wait for those before it. */
@@ -476,8 +452,6 @@ public final class Matching {
         crossings.section(),
         heirs.section(),
         epochs.section(),
-        unanswered.section(),
-        lostMatches.section(),
         Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }
 

@@ -62,7 +62,7 @@ final class OldQuarantine {
               "askedUntilMillis", isInQuarantine ? Long.MAX_VALUE : Math.max(1, movesUntilMillis)));
     }
     dropItsSweep();
-    List.of("quarantine-sweep", "doubtful-moves", "mutual-moves", "new-rules")
+    List.of("quarantine-sweep", "doubtful-moves", "mutual-moves", "new-rules", "unanswered", "lost-matches")
         .forEach(sections::remove);
   }
 
