@@ -41,7 +41,6 @@ class DeniedMatchTest extends RebuildFixture {
     assertThat(survivor.now().match().isMatched()).isTrue();
 
     rebuildTogether(List.of(lost));
-    goOn(lost);
     net.pass(10_000);
 
     assertThat(survivor.now().status()).isEqualTo(Status.CANCELLED);

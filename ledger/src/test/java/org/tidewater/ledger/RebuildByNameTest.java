@@ -99,18 +99,20 @@ class RebuildByNameTest extends RebuildFixture {
   }
 
   @Test
-  void aSaleThatIsAllegedAgainToItsRebuiltBuyerIsWithdrawnWhenItEnds() {
+  void aSaleThatIsOfferedAgainToItsRebuiltBuyerIsNotAllegedAndSettlesByItsLock() {
     net.hold(hop -> hop.from().equals("bank1") && hop.message() instanceof Message.Settled);
     List.of("alpha", "beta").forEach(one -> net.apply(one, order(one, "first", 40, 400, 0)));
     net.pass(3_000);
     rebuildTogether(List.of("beta"));
     net.pass(10_000);
-    assertThat(net.ledgers.get("beta").allegements(0, 1)).hasSize(1);
+    assertThat(net.ledgers.get("beta").allegements(0, 1)).isEmpty();
     net.restoreTwin("alpha");
 
     net.release();
-    goOn("beta");
+    net.pass(3_000);
 
+    assertThat(net.ledgers.get("alpha").lookUp(CLIENT, new Reference("first")).status())
+        .isEqualTo(Status.SETTLED);
     assertThat(net.ledgers.get("beta").allegements(0, 1)).isEmpty();
   }
 
