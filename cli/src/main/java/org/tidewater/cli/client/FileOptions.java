@@ -98,7 +98,7 @@ final class FileOptions {
       order = AFTER_ONE_INSTRUCTION,
       split = ",",
       paramLabel = "NAME",
-      description = "Likewise, elements in the wrapper of a sese.023.")
+      description = "Likewise, elements in a sese.023's wrapper, or its terms agreed elsewhere.")
   private List<String> ignoredElements = new ArrayList<>();
 
   @Option(

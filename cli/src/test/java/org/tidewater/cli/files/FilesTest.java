@@ -234,6 +234,16 @@ class FilesTest {
   }
 
   @Test
+  void aRepoIsTakenOnlyFromASenderThatHasAgreedItsTypeElsewhere() throws IOException {
+    String repo =
+        write("repo.xml", sese023("repo", today.plusDays(2), FUNDED, null).replace("TRAD", "REPU"));
+
+    assertThat(live.fail("instruct --ledger alder", repo)).contains("SctiesTxTp", "REPU");
+    assertThat(live.fail("lookup --ledger alder repo")).contains("unknown_reference");
+    live.succeed("instruct --ledger alder --ignore-elements SctiesTxTp", repo);
+  }
+
+  @Test
   void eachPartyHearsOnlyOfItsOwnShortfall() {
     FileClient seller = live.client(ALDER).files();
     FileClient buyer = live.client(BIRCH).files();
@@ -396,7 +406,7 @@ class FilesTest {
         <SttlmQty><Qty><Unit>7</Unit></Qty></SttlmQty>
         <SfkpgAcct><Id>%s</Id></SfkpgAcct><CshAcct><Prtry>%s</Prtry></CshAcct>
       </QtyAndAcctDtls>
-      <SttlmParams><SctiesTxTp><Cd>REPU</Cd></SctiesTxTp></SttlmParams>
+      <SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp></SttlmParams>
       <SttlmAmt><Amt Ccy="USD">70.5</Amt></SttlmAmt>
     </SctiesSttlmTxInstr></Document></Envelope>
     """

@@ -12,7 +12,7 @@ import org.tidewater.files.Problems;
  *
  * @param zone of times that state none
  * @param ignoredColumns titles that the user says have no bearing on settlement
- * @param ignoredElements the same, for the wrapper of an XML file
+ * @param ignoredElements the same, for the wrapper of an XML file and for terms agreed elsewhere
  * @param byName whether trades go by name where the file does not say
  */
 public record Conventions(

@@ -33,6 +33,7 @@ final class Sese023 {
   private static final String UNITS = "QtyAndAcctDtls/SttlmQty/Qty/Unit";
   private static final String FACE_AMOUNT = "QtyAndAcctDtls/SttlmQty/Qty/FaceAmt";
   private static final String INTEREST = "OthrAmts/AcrdIntrstAmt";
+  private static final String CONDITION = "SttlmParams/SttlmTxCond";
   private static final String NOTES = "TradDtls/SttlmInstrPrcgAddtlDtls";
 
   /** Where each field is. The first path is the usual one, and the rest are other versions'. */
@@ -109,11 +110,11 @@ final class Sese023 {
         ignored,
         problems,
         (number, message) ->
-            action.accept(message.size(), () -> new Sese023(number, message).draft()),
+            action.accept(message.size(), () -> new Sese023(number, message).draft(ignored)),
         claims);
   }
 
-  private InstructionDraft draft() {
+  private InstructionDraft draft(List<String> ignored) {
     set(Column.REFERENCE, Sese023::id);
     set(Column.SIDE, Sese023::side);
     set(Column.ISIN, UnaryOperator.identity());
@@ -149,7 +150,7 @@ final class Sese023 {
     });
     refuseLinks();
     checkValueDate();
-    Sese023Elements.ALL.check(message, draft::refuse);
+    Sese023Elements.check(message, ignored, draft::refuse);
     if (message.all("SttlmParams").isEmpty()) {
       draft.refuse("parameters", "SttlmParams is missing, and every version requires it");
     }
@@ -171,6 +172,8 @@ final class Sese023 {
       draft.refuse("payment", PAYMENT + " must be there once, as APMT or FREE");
     } else if (!message.texts("SttlmAmt/Amt").stream().allMatch(text -> text.matches("[0.]+"))) {
       draft.refuse(Column.AMOUNT, "is given, but " + PAYMENT + " says that it is FREE of payment");
+    } else if (message.texts(CONDITION + "/Cd").contains("UNEX")) {
+      draft.refuse(CONDITION, "'UNEX': a delivery that is FREE of payment waits for no money");
     }
   }
 

@@ -1,15 +1,50 @@
 package org.tidewater.files.instruct;
 
+import org.tidewater.files.iso.Element;
+import org.tidewater.files.Problems;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.Set;
+import java.util.List;
 import org.tidewater.files.iso.Checklist;
 
 /**
  * Every element that a sese.023 may hold. One is passed over only if the same securities and cash
- * move between the same accounts at the same time whatever it says, and it asks for nothing more.
+ * move between the same accounts at the same time whatever it says, it asks for nothing more, and
+ * the other side need not agree with it.
  */
 final class Sese023Elements {
   private static final String CASH_PARTIES = "CshPties/Dbtr,DbtrAgt,Cdtr,CdtrAgt,Intrmy";
 
-  static final Checklist ALL =
+  /** Whether a dividend, a coupon, a bonus, a right or a warrant goes with the securities. */
+  private static final String CUM_OR_EX =
+      "CBNS XBNS CCPN XCPN CDIV XDIV CRTS XRTS CWAR XWAR SPCU SPEX";
+
+  /** Repos, loans and collateral, whose securities are to come back. */
+  private static final String FINANCING = "REPU RVPO BSBK SBBK SECB SECL COLI COLO CNCB";
+
+  private static final String TAX_STATUS = "CLEN DIRT";
+
+  /**
+   * An element that, with some codes, makes the trade another one than a plain sale on the same
+   * figures. Ledgers do not compare it, so sides that disagreed on it would settle.
+   */
+  private record Uncompared(String group, String name, Predicate<String> isTerm) {
+    Uncompared(String group, String name, String codes) {
+      this(group, name, Set.of(codes.split(" "))::contains);
+    }
+  }
+
+  private static final List<Uncompared> UNCOMPARED =
+      List.of(
+          new Uncompared("TradDtls", "TradTxCond", CUM_OR_EX),
+          new Uncompared("SttlmParams", "SctiesTxTp", FINANCING),
+          new Uncompared("SttlmParams", "SttlmTxCond", TAX_STATUS),
+          // It names the exposure that the securities are collateral for.
+          new Uncompared("SttlmParams", "XpsrTp", code -> !code.isEmpty()));
+
+  private static final Checklist ALL =
       new Checklist()
           .read(
               """
@@ -66,18 +101,39 @@ final class Sese023Elements {
           .only(
               "SttlmParams/SctiesTxTp/Cd",
               """
-              TRAD PORT OWNE OWNI REPU RVPO BSBK SBBK SECB SECL COLI COLO CNCB SUBS REDM SWIF SWIT
-              PLAC SYND NSYN NETT TURN BYIY CLAI CORP FCTA RODE ETFT
-              """)
+              TRAD PORT OWNE OWNI SUBS REDM SWIF SWIT PLAC SYND NSYN NETT TURN BYIY CLAI CORP FCTA
+              RODE ETFT
+              """
+                  + FINANCING)
           .only(
               "SttlmParams/SttlmTxCond/Cd",
-              "NOMC CLEN DIRT ASGN EXER EXPI KNOC DRAW BUTC SHOR FRCL NACT PENS RESI UNEX")
+              "NOMC ASGN EXER EXPI KNOC DRAW BUTC SHOR FRCL NACT PENS RESI UNEX " + TAX_STATUS)
           .only(
               "TradDtls/TradTxCond/Cd",
-              """
-              CBNS XBNS CCPN XCPN CDIV XDIV CRTS XRTS CWAR XWAR SPCU SPEX MAPR NEGO NMPR
-              BCRO BCRP BCFD BCBL BCBN BCPD
-              """);
+              "MAPR NEGO NMPR BCRO BCRP BCFD BCBL BCBN BCPD " + CUM_OR_EX);
 
   private Sese023Elements() {}
+
+  /**
+   * Gives {@code faults} the path of each element that cannot be honoured, and the reason.
+   *
+   * @param waived elements whose terms the sender says that the parties have agreed elsewhere
+   */
+  static void check(Element message, List<String> waived, BiConsumer<String, String> faults) {
+    ALL.check(message, faults);
+    for (Uncompared term : UNCOMPARED) {
+      String path = term.group() + "/" + term.name();
+      for (Element stated : waived.contains(term.name()) ? List.<Element>of() : message.all(path)) {
+        Stream.concat(stated.texts("Cd").stream(), stated.texts("Prtry/Id").stream())
+            .filter(term.isTerm())
+            .forEach(code -> faults.accept(path, whyUncompared(code, term.name())));
+      }
+    }
+  }
+
+  private static String whyUncompared(String code, String name) {
+    return ("%s: a ledger cannot check that the other side agrees with this term; if you have"
+            + " agreed it elsewhere, give --ignore-elements '%s' (ignore_elements in the API)")
+        .formatted(Problems.quote(code), name);
+  }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import java.time.ZoneOffset;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -189,7 +190,9 @@ class Sese023Test {
         "TradDtls/TradId=T-1",
         "TradDtls/DealPric/Val/Amt=187.5",
         "TradDtls/PlcOfTrad/MktTpAndId/Tp/Cd=EXCH",
-        "TradDtls/TradTxCond/Cd=XDIV",
+        "TradDtls/TradTxCond/Cd=NEGO",
+        "SttlmParams/SctiesTxTp/Cd=PORT",
+        "SttlmParams/SttlmTxCond/Cd=UNEX",
         "TradDtls/MtchgSts/Cd=MACH",
         "FinInstrmId/Desc=Shares",
         "FinInstrmAttrbts/DnmtnCcy=USD",
@@ -209,6 +212,52 @@ class Sese023Test {
       })
   void passesOverWhatOnlyDescribes(String element) {
     assertThat(instruction(with(SALE, element))).isEqualTo(instruction(SALE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TradDtls, TradTxCond, CDIV XDIV CCPN XCPN CBNS XBNS CRTS XRTS CWAR XWAR SPCU SPEX",
+    "SttlmParams, SctiesTxTp, REPU RVPO BSBK SBBK SECB SECL COLI COLO CNCB",
+    "SttlmParams, SttlmTxCond, CLEN DIRT",
+    "SttlmParams, XpsrTp, REPO SLOA OTCD"
+  })
+  void aTermThatNoLedgerComparesIsRefusedUnlessItsSenderWaivesIt(
+      String group, String name, String codes) {
+    for (String code : codes.split(" ", -1)) {
+      String message = with(SALE, group + "/" + name + "/Cd=" + code);
+
+      assertThatThrownBy(() -> read(message))
+          .hasMessageContainingAll(group + "/" + name, code, "--ignore-elements '" + name + "'");
+      assertThatThrownBy(() -> ignoring("Other", message)).hasMessageContaining(code);
+      assertThat(ignoring(name, message)).isEqualTo(instruction(SALE));
+    }
+  }
+
+  @Test
+  void whatALedgerCannotDoIsNotWaived() {
+    assertThatThrownBy(() -> ignoring("SctiesTxTp", with(SALE, "SttlmParams/SctiesTxTp/Cd=PAIR")))
+        .hasMessageContaining("PAIR");
+  }
+
+  @Test
+  void aFreeDeliveryCannotWaitForItsMoney() {
+    String free = SALE.replace("APMT", "FREE").replaceAll("<SttlmAmt>.*</SttlmAmt>", "");
+
+    assertThat(instruction(free).amount()).isNull();
+    assertThatThrownBy(() -> read(with(free, "SttlmParams/SttlmTxCond/Cd=UNEX")))
+        .hasMessageContainingAll("SttlmParams/SttlmTxCond", "UNEX");
+  }
+
+  private static InstructionRequest ignoring(String element, String message) {
+    return InstructionFile.read(
+            "trades.xml",
+            message.getBytes(UTF_8),
+            new Conventions(null, null, ZoneOffset.UTC, List.of(), List.of(element)),
+            Declared.NOTHING,
+            new FileRules(),
+            1)
+        .getFirst()
+        .instruction();
   }
 
   @ParameterizedTest
