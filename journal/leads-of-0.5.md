@@ -19,7 +19,6 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 | Rebuilds | Since a refund of a booked trade is refused, one whose amount is lost and which neither party sends again may have no way out of suspense |
 | Rebuilds | A file that is sent again after a loss, with an `after_refusal` from the lost span, may stay refused. `recover` may bring back a withdrawn spare token |
 | Cards | Revoking one ledger may block a cousin with the same ledger name. A mistyped generation in a revocation cannot be undone. `exchange` after a rotation was seen to drop aliases |
-| Files | A copy of a refused file with another `Content-Type` may escape its refusal. A worksheet drops the common id `NONE` |
 | Tests | `planted/check` counts a seed that only meets the limit of 120 s as having caught its bug |
 | Simulator | Seen in seed 7000712 at `9287920c`: leaders fail in turn all along the route, a buyer's guess is withdrawn at 9.5 s, and no match by notes follows. Both sides expire at 20.8 s, in time. The cause is unknown |
 | Simulator | Seen in seed 7000916 at `9287920c`: a funded trade gets `overloaded` 1.3 s after its custodian, which had been out for seconds, has a leader again. The cause is unknown |

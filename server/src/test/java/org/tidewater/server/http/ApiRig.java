@@ -145,7 +145,8 @@ final class ApiRig implements AutoCloseable {
   }
 
   /** A path is under the ledger "csd" unless it starts with a slash. */
-  HttpResponse<String> send(String token, String method, String path, String body)
+  /** {@code headers} are names and values in turn. */
+  HttpResponse<String> send(String token, String method, String path, String body, String... headers)
       throws IOException, InterruptedException {
     URI uri =
         URI.create(
@@ -157,6 +158,9 @@ final class ApiRig implements AutoCloseable {
         HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofString(body));
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
+    }
+    if (headers.length > 0) {
+      request.headers(headers);
     }
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }

@@ -1,5 +1,7 @@
 package org.tidewater.server.http;
 
+import org.tidewater.protocol.wire.Sha256;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -368,6 +370,39 @@ class RefusedMeansNotDoneTest extends WithClient {
         .contains("after_refusal");
     assertThat(code(client.lookUp("f"))).isEqualTo(ErrorCode.UNKNOWN_REFERENCE);
     assertThat(client.files().upload(file.getBytes(UTF_8), Map.of()).join().accepted()).isOne();
+  }
+
+  @Test
+  void norOneThatComesUnderAnotherContentType() throws Exception {
+    String file = HEADER + row("f", "a", "").replace(ApiRig.ISIN + ",1,", "IE00B4L5Y983,1.5,");
+    assertThat(rig.send(OPERATOR, "POST", "files", file, "Content-Type", "text/csv").statusCode())
+        .isEqualTo(400);
+    client
+        .rulebook()
+        .list(List.of(new ListedInstrument("IE00B4L5Y983", ListedInstrument.Kind.UNITS, 1)))
+        .join();
+
+    for (String type : List.of("application/octet-stream", "text/csv; charset=utf-8")) {
+      assertThat(rig.send(OPERATOR, "POST", "files", file, "Content-Type", type).body())
+          .contains("after_refusal");
+    }
+    assertThat(code(client.lookUp("f"))).isEqualTo(ErrorCode.UNKNOWN_REFERENCE);
+  }
+
+  @Test
+  void norOneWhoseRefusalWasStoredWithItsContentType() throws Exception {
+    String file = HEADER + row("f", "a", "");
+    byte[] digest = Sha256.newDigest().digest(("files{}text/csv\n" + file).getBytes(UTF_8));
+    ScriptedReplica replica = rig.replicas.getFirst();
+    replica.missed.add(
+        new Command.TurnedAway(
+            new ClientId(client.credentials().whoAmI().join().client()),
+            HexFormat.of().formatHex(digest),
+            replica.inspect().grounds()));
+    client.open("c").join();
+
+    assertThat(rig.send(OPERATOR, "POST", "files", file, "Content-Type", "text/csv").body())
+        .contains("after_refusal");
   }
 
   @Test

@@ -26,8 +26,10 @@ import org.tidewater.server.translate.Refusals;
  *
  * @param grounds as the books were before the request was judged
  * @param digest of what all its copies have in common
+ * @param typedDigest also of its Content-Type, under which 0.5.0 stored its refusals
  */
-public record Screening(Caller caller, SideJob job, long afterRefusal, int grounds, String digest) {
+public record Screening(
+    Caller caller, SideJob job, long afterRefusal, int grounds, String digest, String typedDigest) {
   private static final Set<String> NO_TERMS = Set.of(Wire.AFTER_REFUSAL, "dry_run", "format");
 
   /** A request that is yet to be judged. */
@@ -37,10 +39,15 @@ public record Screening(Caller caller, SideJob job, long afterRefusal, int groun
       Map<String, List<String>> terms = new TreeMap<>(request.query());
       terms.keySet().removeAll(NO_TERMS);
       String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-      MessageDigest all = Sha256.newDigest();
-      all.update((request.endpoint().path() + terms + type + "\n").getBytes(UTF_8));
+      String head = request.endpoint().path() + terms;
       return new Screening(
-          request.caller(), job, afterRefusal, grounds, HexFormat.of().formatHex(all.digest(body)));
+          request.caller(), job, afterRefusal, grounds, digest(head, body), digest(head + type, body));
+    }
+
+    private static String digest(String head, byte[] body) {
+      MessageDigest all = Sha256.newDigest();
+      all.update((head + "\n").getBytes(UTF_8));
+      return HexFormat.of().formatHex(all.digest(body));
     }
   }
 
@@ -59,7 +66,9 @@ public record Screening(Caller caller, SideJob job, long afterRefusal, int groun
         job.<Boolean>visit(done ->
                 done.accept(
                     caller.read(
-                        books -> books.wasTurnedAway(caller.client(), digest, afterRefusal))))
+                        books ->
+                            books.wasTurnedAway(caller.client(), digest, afterRefusal)
+                                || books.wasTurnedAway(caller.client(), typedDigest, afterRefusal))))
             .join());
   }
 
