@@ -124,7 +124,8 @@ class LookUpTest extends WithClient {
     replica.turn();
     replica.turn();
     assertThat(replies(channel))
-        .containsSubsequence("200 OK", "settled", "200 OK")
+        .containsSubsequence("200 OK", "settled", "200 OK", "connection: close")
+        .containsOnlyOnce("connection: close")
         .endsWith("\r\n\r\n");
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.connection;
 
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -44,6 +46,7 @@ public final class HeadRequests extends ChannelDuplexHandler {
       isAnswered = true;
       HttpResponse head =
           new DefaultHttpResponse(reply.protocolVersion(), reply.status(), reply.headers());
+      head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
       ReferenceCountUtil.release(part);
       var _ =
           context.writeAndFlush(head, promise.unvoid()).addListener(ChannelFutureListener.CLOSE);
