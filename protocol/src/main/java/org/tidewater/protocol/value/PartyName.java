@@ -59,11 +59,17 @@ public record PartyName(String value) {
     int kept = 0;
     for (char c : chars) {
       if (isSignificant(c)) {
-        chars[kept++] = c;
+        chars[kept++] = c < 0xc0 ? c : unstruck(c);
       }
     }
     String letters = new String(chars, 0, kept).toUpperCase(Locale.ROOT);
     return letters.endsWith("XXX") ? HEAD_OFFICE.matcher(letters).replaceFirst("") : letters;
+  }
+
+  /** Unicode splits no stroke off its letter, as it does an accent. */
+  private static char unstruck(char letter) {
+    int at = "ØøĐđÐðŁłĦħŦŧ".indexOf(letter);
+    return at < 0 ? letter : "ODDLHT".charAt(at / 2);
   }
 
   private static boolean isAscii(String name) {
