@@ -1,5 +1,7 @@
 package org.tidewater.api.disk;
 
+import java.time.Duration;
+import java.io.File;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +33,7 @@ public final class WholeFile {
   private static final int MAX_LINKS = 40;
   private static final String DRAFT_PREFIX = ".tidewater-";
   private static final String DRAFT_SUFFIX = ".part";
+  private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
 
   /** A signal ends the process without running any {@code finally}. */
   private static final Set<Path> DRAFTS = ConcurrentHashMap.newKeySet();
@@ -48,6 +51,23 @@ public final class WholeFile {
         Files.newDirectoryStream(folder, DRAFT_PREFIX + "*" + DRAFT_SUFFIX)) {
       for (Path draft : drafts) {
         Files.delete(draft);
+      }
+    }
+  }
+
+  /**
+   * The same for a folder that others may be saving in, as far as it is allowed. A save that has
+   * stalled for so long fails, and leaves its file as it was.
+   */
+  private static void sweepAbandoned(Path folder) {
+    long beforeMillis = System.currentTimeMillis() - ABANDONED_AFTER.toMillis();
+    File[] drafts =
+        folder
+            .toFile()
+            .listFiles((_, name) -> name.startsWith(DRAFT_PREFIX) && name.endsWith(DRAFT_SUFFIX));
+    for (File draft : drafts == null ? new File[0] : drafts) {
+      if (draft.lastModified() < beforeMillis) {
+        var _ = draft.delete();
       }
     }
   }
@@ -81,7 +101,7 @@ public final class WholeFile {
   }
 
   public static void save(Path file, String text) throws IOException {
-    save(file, out -> out.write(text.getBytes(UTF_8)));
+    replace(targetOf(file), out -> out.write(text.getBytes(UTF_8)), _ -> {});
   }
 
   /** Returns its size. */
@@ -92,6 +112,11 @@ public final class WholeFile {
   /** Returns its size. The new contents replace the old only once they have passed the check. */
   public static long save(Path file, Contents contents, Check check) throws IOException {
     Path target = targetOf(file);
+    sweepAbandoned(requireNonNull(target.getParent()));
+    return replace(target, contents, check);
+  }
+
+  private static long replace(Path target, Contents contents, Check check) throws IOException {
     Path folder = requireNonNull(target.getParent());
     Path draft = Files.createTempFile(folder, DRAFT_PREFIX, DRAFT_SUFFIX);
     DRAFTS.add(draft);

@@ -1,5 +1,9 @@
 package org.tidewater.api.disk;
 
+import java.util.List;
+import java.time.Instant;
+import java.time.Duration;
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +36,20 @@ class WholeFileTest {
     assertThat(folder.toFile().list()).containsExactly("backup");
     assertThat(Files.getPosixFilePermissions(file))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void aSaveRemovesTheDraftsOfKilledSavesButNoneThatMayBeInUse() throws IOException {
+    FileTime yesterday = FileTime.from(Instant.now().minus(Duration.ofDays(1)));
+    for (String name : List.of(".tidewater-1.part", "other.part")) {
+      Files.setLastModifiedTime(Files.writeString(folder.resolve(name), "half"), yesterday);
+    }
+    Files.writeString(folder.resolve(".tidewater-2.part"), "growing");
+
+    WholeFile.save(folder.resolve("backup"), out -> out.write(1));
+
+    assertThat(folder.toFile().list())
+        .containsExactlyInAnyOrder("backup", "other.part", ".tidewater-2.part");
   }
 
   /** Saves its input, which never ends. */
