@@ -54,6 +54,7 @@ final class Call<T> implements Exchange {
   private int failedAttempts;
   private int frozenAnswers;
   private int proxyRefusals;
+  private int gatewayDelays;
   private boolean inFlight;
   private boolean inDoubt;
   private boolean replied;
@@ -198,8 +199,21 @@ final class Call<T> implements Exchange {
       inDoubt |= body != null;
       fail(ApiError.of(ErrorCode.UNAVAILABLE, null, address() + ": " + foreign.getMessage()));
     } else {
-      onLost(foreign, true);
+      onLost(foreign, true, waitAskedBy(answer));
     }
+  }
+
+  /** A rate limit may span all addresses, but an outage says nothing of those not yet tried. */
+  private long waitAskedBy(ReplyBuffer gateway) {
+    boolean waits =
+        gateway.headers().contains(HttpHeaderNames.RETRY_AFTER)
+            && (gateway.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+                || !session.hasMoreReplicasThan(++gatewayDelays));
+    if (!waits) {
+      return 0;
+    }
+    gatewayDelays = 0;
+    return gateway.retryAfterMillis();
   }
 
   /** The ledger's own 413 has ended the call by now, unless it was cut short. */
@@ -229,6 +243,10 @@ final class Call<T> implements Exchange {
 
   @Override
   public void onLost(Throwable cause, boolean sent) {
+    onLost(cause, sent, 0);
+  }
+
+  private void onLost(Throwable cause, boolean sent, long leastWaitMillis) {
     inFlight = false;
     if (isTooLarge()) {
       fail(
@@ -243,7 +261,7 @@ final class Call<T> implements Exchange {
     inDoubt |= sent && body != null;
     requireNonNull(overtime).lost(cause, sent);
     String reason = address() + ": " + Objects.requireNonNullElse(cause.getMessage(), cause);
-    failOver(ApiError.of(ErrorCode.UNAVAILABLE, null, reason));
+    failOver(ApiError.of(ErrorCode.UNAVAILABLE, null, reason), leastWaitMillis);
     // An allowance is for the work of a replica, and not for finding one.
     if (sent) {
       reachedNanos = session.nanoTime();
@@ -301,15 +319,15 @@ final class Call<T> implements Exchange {
         && (error.code() != ErrorCode.FROZEN || session.hasMoreReplicasThan(++frozenAnswers))
         && error.code() != ErrorCode.DRAINING
         && error.code() != ErrorCode.TOO_MANY_ACCOUNTS) {
-      failOver(error);
+      failOver(error, 0);
     } else {
       fail(error);
     }
   }
 
-  private void failOver(ApiError error) {
+  private void failOver(ApiError error, long leastWaitMillis) {
     session.failed(replica);
-    retry(error, session.backoffMillis(++failedAttempts));
+    retry(error, Math.max(leastWaitMillis, session.backoffMillis(++failedAttempts)));
   }
 
   private void retry(ApiError error, long delayMillis) {

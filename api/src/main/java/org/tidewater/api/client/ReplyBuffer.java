@@ -1,5 +1,7 @@
 package org.tidewater.api.client;
 
+import java.util.Optional;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -59,9 +61,19 @@ final class ReplyBuffer {
     return head.headers();
   }
 
+  /** A second at least. A gateway may give a date, which is by its own clock. */
   long retryAfterMillis() {
-    return TimeUnit.SECONDS.toMillis(
-        Math.max(1, head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 1)));
+    long nowMillis = time(HttpHeaderNames.DATE).orElseGet(System::currentTimeMillis);
+    long millis =
+        time(HttpHeaderNames.RETRY_AFTER)
+            .map(atMillis -> atMillis - nowMillis)
+            .orElse(TimeUnit.SECONDS.toMillis(headers().getInt(HttpHeaderNames.RETRY_AFTER, 1)));
+    return Math.max(TimeUnit.SECONDS.toMillis(1), millis);
+  }
+
+  private Optional<Long> time(CharSequence header) {
+    return Optional.ofNullable(DateFormatter.parseHttpDate(headers().get(header, "")))
+        .map(date -> date.toInstant().toEpochMilli());
   }
 
   byte[] bytes() {

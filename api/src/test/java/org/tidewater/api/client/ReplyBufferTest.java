@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import io.netty.handler.codec.http.HttpResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +12,15 @@ import org.junit.jupiter.api.Test;
 
 class ReplyBufferTest {
   private static final int MOST_ROWS = 200_000;
+
+  @Test
+  void retryAfterMayBeADate() {
+    HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    head.headers().set("Date", "Thu, 31 Jan 2030 17:00:00 GMT");
+    head.headers().set("Retry-After", "Thu, 31 Jan 2030 17:00:08 GMT");
+
+    assertThat(new ReplyBuffer(head).retryAfterMillis()).isEqualTo(8_000);
+  }
 
   @Test
   void holdsALongAdviceForEachRowOfTheLargestFile() {

@@ -158,6 +158,30 @@ class ClientPatienceTest {
     }
   }
 
+  /** An address that is only down says nothing of the others, so each is tried first. */
+  @ParameterizedTest
+  @CsvSource({"429 Too Many Requests, 1", "503 Service Unavailable, 3"})
+  void aGatewaysRetryAfterIsWaitedOut(String status, int triesAtOnce) throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    String later = "HTTP/1.1 %s\r\nretry-after: 8\r\ncontent-length: 6\r\n\r\n<html>";
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT,
+            (_, path, channel) ->
+                say(
+                    channel,
+                    0,
+                    path.contains("events") && tries.incrementAndGet() <= triesAtOnce
+                        ? later.formatted(status)
+                        : OK + NO_EVENTS));
+
+    CompletableFuture<?> read = client.events(0, 1);
+
+    assertThat(loop.within(ofSeconds(7), read)).isNotDone();
+    assertThat(tries).hasValue(triesAtOnce);
+    assertThat(loop.within(ofSeconds(7), read)).isCompleted();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "413 Request Entity Too Large, 6, request_too_large, 1",
