@@ -1,5 +1,7 @@
 package org.tidewater.files.instruct;
 
+import java.time.LocalDate;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
@@ -45,6 +47,9 @@ public interface ApiRules {
 
   /** Whether a longer account starts with this one, and its sender could use both. */
   boolean startsAnotherAccount(String account);
+
+  /** The day that it is in the calendar's zone. */
+  LocalDate dayAt(Instant moment);
 
   /** Null if the ticket ends on that business day, and otherwise the deadline that the day has. */
   @Nullable Deadline endOfDayUnless(Ticket ticket, SettlementDate date);

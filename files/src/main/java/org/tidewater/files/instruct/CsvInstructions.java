@@ -219,10 +219,9 @@ final class CsvInstructions {
         !layout.text(row, Column.AMENDMENT).isEmpty()
             || !layout.text(row, Column.ALLEGEMENT).isEmpty();
     for (Column column : Column.values()) {
-      String text = layout.text(row, column);
       draft.set(
           column,
-          isOfWorksheet ? Cells.unguarded(text) : text,
+          meant(column, layout.text(row, column), isOfWorksheet),
           spelling(layout, row, column, draft, reader));
     }
     draft.counts(layout.statesUnits(row), layout.statesFaceAmount(row));
@@ -235,12 +234,19 @@ final class CsvInstructions {
     if (layout.has(Column.COMMON_ID) && draft.get(Column.COUNTERPARTY) != null) {
       draft.goByName();
     }
-    draft.readIfByName(() ->
+    draft.readIfByName(_ ->
         draft.set(
             Column.TRADE_DATE,
             layout.tradeDate(row),
             spelling(layout, row, Column.TRADE_DATE, draft, reader)));
     return draft;
+  }
+
+  private static String meant(Column column, String cell, boolean isOfWorksheet) {
+    if (column == Column.COMMON_ID) {
+      return isOfWorksheet ? CommonIds.fromWorksheet(cell) : CommonIds.read(cell);
+    }
+    return isOfWorksheet ? Cells.unguarded(cell) : cell;
   }
 
   private UnaryOperator<String> spelling(
@@ -262,7 +268,11 @@ final class CsvInstructions {
       case DEADLINE -> this::deadline;
       case SETTLEMENT_DATE -> text -> times.parseDayOrMoment(text, draft.get(Column.DEADLINE));
       case TRADE_DATE ->
-          text -> Words.day(times.parseDayOrMoment(text, draft.get(Column.DEADLINE)));
+          text -> 
+              Words.tradeDay(
+                  times.parseDayOrMoment(text, draft.get(Column.DEADLINE)),
+                  times.hasZone(text),
+                  rules);
       case PARTY, COUNTERPARTY -> Words::name;
       case PRIORITY, INTERNAL -> Words::digit;
       case AMENDMENT -> Words::count;

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
@@ -30,16 +29,13 @@ import org.tidewater.protocol.value.Ticket;
 
 /** One row or message on its way to being an instruction, with the first fault of each field. */
 final class InstructionDraft {
-  /** What senders put where they have no id. */
-  private static final Pattern NO_ID = Pattern.compile("(?i)-+|N/?A|NONE|NULL|NONREF|NOTPROVIDED");
-
   private final long number;
   private final Function<Column, String> places;
   private final Map<Column, String> values = new EnumMap<>(Column.class);
   private final Map<Column, String> faults = new EnumMap<>(Column.class);
   private final List<Problem> otherFaults = new ArrayList<>();
   private List<String> firmNames = List.of();
-  private Runnable whenByName = () -> {};
+  private Consumer<ApiRules> whenByName = _ -> {};
 
   private List<String> otherNames = List.of();
   private List<String> codesBeside = List.of();
@@ -61,7 +57,7 @@ final class InstructionDraft {
   /** Sets a field, unless its text is empty. {@code plain} spells it as the API does. */
   void set(Column column, String text, UnaryOperator<String> plain) {
     try {
-      if (!text.isEmpty() && !(column == Column.COMMON_ID && NO_ID.matcher(text).matches())) {
+      if (!text.isEmpty()) {
         values.put(column, plain.apply(text));
       }
     } catch (IllegalArgumentException e) {
@@ -163,7 +159,7 @@ final class InstructionDraft {
   }
 
   /** For what is a term of a trade by name, and only describes a trade by ticket. */
-  void readIfByName(Runnable reading) {
+  void readIfByName(Consumer<ApiRules> reading) {
     whenByName = reading;
   }
 
@@ -187,7 +183,7 @@ final class InstructionDraft {
       require(Column.SECURITIES_ACCOUNT);
     }
     if (faults.isEmpty() && has(Column.COUNTERPARTY) && request().goesByName()) {
-      whenByName.run();
+      whenByName.accept(rules);
       preferTheNameOnACard(rules);
     }
     if (!faults.isEmpty() || !otherFaults.isEmpty()) {

@@ -84,6 +84,7 @@ final class Sese023 {
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
   private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 
+  private static final Pattern TIME_WITH_OFFSET = Pattern.compile("[^T]*T[^Z+-]*[Z+-].*");
   private static final Pattern DECIMAL =
       Pattern.compile("\\+?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})");
 
@@ -144,9 +145,9 @@ final class Sese023 {
     readMark(Column.BY_NAME, BY_NAME, _ -> "true");
     readMark(Column.AMENDMENT, AMENDMENT, Words::count);
     readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
-    draft.readIfByName(() -> {
-      set(Column.COMMON_ID, Sese023::id);
-      set(Column.TRADE_DATE, text -> date(Words.day(text)));
+    draft.readIfByName(rules -> {
+      draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);
+      set(Column.TRADE_DATE, text -> tradeDay(text, rules));
     });
     refuseLinks();
     checkValueDate();
@@ -292,13 +293,15 @@ final class Sese023 {
   }
 
   private void set(Column column, UnaryOperator<String> plain) {
+    draft.set(column, text(column), plain);
+  }
+
+  private String text(Column column) {
     List<String> texts = texts(PATHS.getOrDefault(column, List.of()));
     if (texts.size() > 1) {
       draft.refuse(column, "is there more than once");
     }
-    if (!texts.isEmpty()) {
-      draft.set(column, texts.getFirst(), plain);
-    }
+    return texts.isEmpty() ? "" : texts.getFirst();
   }
 
   /** All but the empty ones. */
@@ -367,6 +370,11 @@ final class Sese023 {
           "expected a date such as 2030-01-31, or a time with an offset such as 2030-01-31T09:00:00Z",
           e);
     }
+  }
+
+  private static String tradeDay(String text, ApiRules rules) {
+    boolean hasZone = TIME_WITH_OFFSET.matcher(text).matches();
+    return date(Words.tradeDay(hasZone ? date(text) : text, hasZone, rules));
   }
 
   /** ISO 20022 counts down in urgency from 0001, and a ledger counts up from 0. */

@@ -103,6 +103,13 @@ final class TimeSpelling {
     }
   }
 
+  /** Whether this time, or the file's sender, names the zone that it is in. */
+  boolean hasZone(String text) {
+    Matcher moment = moment(text);
+    return moment.matches()
+        && (moment.group("zone") != null || !zone.normalized().equals(ZoneOffset.UTC));
+  }
+
   /**
    * Spreadsheets put the year of 31-Mar-18 last. If its writer did not, it would settle at once.
    */

@@ -1,5 +1,7 @@
 package org.tidewater.files.instruct;
 
+import java.time.OffsetDateTime;
+import java.time.LocalTime;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,8 +51,17 @@ public final class Words {
     return text.substring(0, 1);
   }
 
-  /** The day as it is written, of a date or a time in the API's spelling. */
-  static String day(String dateOrTime) {
+  /**
+   * The day of a date or a time in the API's spelling. Two desks may write one execution in two
+   * zones, so a time counts for the calendar's day. Midnight is how databases spell a plain date.
+   */
+  static String tradeDay(String dateOrTime, boolean hasZone, ApiRules rules) {
+    if (hasZone) {
+      OffsetDateTime time = OffsetDateTime.parse(dateOrTime);
+      if (!time.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+        return rules.dayAt(time.toInstant()).toString();
+      }
+    }
     return dateOrTime.split("T", -1)[0];
   }
 

@@ -59,10 +59,13 @@ public final class Worksheets {
 
   private static List<String> cells(InstructionRequest request, String differences) {
     return Stream.concat(
-            fields().map(field -> Objects.toString(field.textOf(request), "")),
-            Stream.of(differences))
-        .map(Cells::text)
+            fields().map(field -> cell(field, Objects.toString(field.textOf(request), ""))),
+            Stream.of(Cells.text(differences)))
         .toList();
+  }
+
+  private static String cell(InstructionField field, String text) {
+    return field == InstructionField.COMMON_ID ? CommonIds.toWorksheet(text) : Cells.text(text);
   }
 
   private static Stream<InstructionField> fields() {

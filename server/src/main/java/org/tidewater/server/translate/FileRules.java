@@ -1,5 +1,7 @@
 package org.tidewater.server.translate;
 
+import java.time.LocalDate;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -107,6 +109,11 @@ public final class FileRules implements ApiRules {
   @Override
   public void checkAccount(String text) {
     var _ = new AccountPath(text);
+  }
+
+  @Override
+  public LocalDate dayAt(Instant moment) {
+    return LocalDate.ofEpochDay(calendar.dayAt(moment.toEpochMilli()));
   }
 
   @Override

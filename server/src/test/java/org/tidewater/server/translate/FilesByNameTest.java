@@ -1,5 +1,14 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.files.instruct.Worksheets;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionRequest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.time.Instant;
+import java.io.IOException;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -106,6 +115,65 @@ class FilesByNameTest {
     String day = csv(HEADER, SALE + "\n" + SALE.replace("a,sell", "b,buy"));
     assertThatThrownBy(() -> read(day, false)).hasMessageContaining("give --by-name");
     assertThat(read(day, true)).containsEntry("by_name", "true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NA", "n/a", "NONE", "null", "NONREF", "NOTPROVIDED", "--", "'NA", "=NA"})
+  void aWorksheetKeepsAnIdThatAFileWouldTakeForNone(String id) throws IOException {
+    InstructionRequest sale =
+        InstructionRequest.deliver("a", Instant.parse("2030-01-31T17:00:00Z"))
+            .leg(Asset.of("US0378331005"), 10, "f/a")
+            .byName("birch")
+            .commonId(id)
+            .build();
+    InstructionState state =
+        Json.MAPPER.convertValue(
+            Map.of(
+                "reference", "a",
+                "client", "desk",
+                "status", "pending",
+                "cancel_requested", false,
+                "held", false,
+                "instruction", sale),
+            InstructionState.class);
+    ByteArrayOutputStream sheet = new ByteArrayOutputStream();
+
+    Worksheets.writeUnmatched(List.of(state), sheet);
+
+    assertThat(read(sheet.toString(UTF_8), false)).containsEntry("common_id", id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2030-01-29T20:41:07-05:00, 2030-01-29",
+    "2030-01-30T01:41:07Z, 2030-01-29",
+    "2030-01-30T10:41:07+09:00, 2030-01-29",
+    "2030-01-30T05:00:00Z, 2030-01-30",
+    // With no offset, or at midnight, it only spells a day.
+    "2030-01-30T01:41:07, 2030-01-30",
+    "2030-01-30T00:00:00Z, 2030-01-30"
+  })
+  void aTradesTimeCountsForItsDayInTheCalendarsZone(String time, String day) {
+    BusinessCalendar open = BusinessCalendar.ALWAYS_OPEN;
+    BusinessCalendar newYork =
+        new BusinessCalendar(
+            "America/New_York",
+            List.of(new BusinessCalendar.Offset(0, -5 * 3_600)),
+            open.weekdays(),
+            List.of(),
+            open.hours());
+    FileRules rules =
+        new FileRules(InstrumentList.NONE, newYork, _ -> false, () -> new Directory(0, 0, List.of()));
+    Conventions byName = new Conventions(null, null, ZoneOffset.UTC, List.of(), List.of(), true);
+
+    for (String file :
+        List.of(
+            csv(HEADER, SALE.replace("29-Jan-2030", time)),
+            MESSAGE.replace("2030-01-29T23:30:00", time))) {
+      assertThat(InstructionFile.read("day", file.getBytes(UTF_8), byName, Declared.NOTHING, rules, 1))
+          .map(row -> row.instruction().tradeDate())
+          .containsExactly(day);
+    }
   }
 
   @Test
