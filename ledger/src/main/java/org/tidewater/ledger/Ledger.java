@@ -60,7 +60,9 @@ import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.OldInstructions;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
@@ -207,6 +209,16 @@ public final class Ledger implements StateMachine {
   @Override
   public Recovery recovery() {
     return parts.recovery;
+  }
+
+  @Override
+  public Loss loss() {
+    return parts.context.loss();
+  }
+
+  @Override
+  public OldInstructions oldInstructions() {
+    return parts.reception.lostWork().count();
   }
 
   @Override
@@ -407,7 +419,7 @@ public final class Ledger implements StateMachine {
   public List<Result> rehearse(List<? extends Command.Request> instructions, long wallMillis) {
     long nowMillis = Math.max(wallMillis, nowMillis());
     return instructions.stream()
-        .map(request -> parts.reception.rehearse(request, nowMillis))
+        .map(request -> parts.reception.rehearseAsSent(request, nowMillis))
         .toList();
   }
 

@@ -20,6 +20,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
@@ -166,7 +167,8 @@ public final class Journal {
    */
   private void forgetOld() {
     while (!readings.isEmpty()
-        && !context.isInQuarantine()
+        && !context.isRaised(Alarm.REBUILT)
+        && !context.isRaised(Alarm.RESTORED)
         && clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
       droppedUnderMillis = keepMillis();
       readings.removeFirst();

@@ -53,6 +53,9 @@ import org.tidewater.protocol.wire.ByteWriter;
  * A child that answers later goes through the last two while the ledger serves.
  */
 public final class Rebuild {
+  /** Old books that serve are found out as soon as any other neighbour compares its link. */
+  private static final long JUST_MENDED_MILLIS = 3_600_000;
+
   /**
    * A child's record that waits for a neighbour's answer or an operator's word.
    *
@@ -327,7 +330,8 @@ public final class Rebuild {
    * gives up. Both ends may then have forgotten the same settlements.
    */
   private boolean wasMendedByTheseBooks(Testimony.Request request, Link link) {
-    return context.isInQuarantine()
+    return context.loss().epoch() != 0
+        && context.nowMillis() - context.loss().untilMillis() < JUST_MENDED_MILLIS
         && !context.config().role().isRoot()
         && context.config().trusts(link.neighbour())
         && link.state() == Link.State.OPEN
@@ -527,8 +531,7 @@ public final class Rebuild {
         recollection().section(),
         looseEnds.booking.section(),
         lastHeard.section(),
-        agreement.section(),
-        suspense.moves().section());
+        agreement.section());
   }
 
   private void write(ByteWriter out) {
