@@ -244,7 +244,7 @@ final class CsvInstructions {
 
   private static String meant(Column column, String cell, boolean isOfWorksheet) {
     if (column == Column.COMMON_ID) {
-      return isOfWorksheet ? CommonIds.fromWorksheet(cell) : CommonIds.read(cell);
+      return CommonIds.fromCell(cell);
     }
     return isOfWorksheet ? Cells.unguarded(cell) : cell;
   }

@@ -10,14 +10,12 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
-import org.tidewater.files.csv.Cells;
 
 /** A CSV file that instructs anew what a ledger has ended as lost. */
 public final class LostRows {
@@ -123,9 +121,8 @@ public final class LostRows {
 
   private static List<String> cells(InstructionRequest row, String block, String note) {
     return Stream.concat(
-            FIELDS.stream().map(field -> Objects.toString(field.textOf(row), "")),
+            FIELDS.stream().map(field -> Worksheets.cell(field, row)),
             Stream.of(block, note))
-        .map(Cells::text)
         .toList();
   }
 }

@@ -59,13 +59,14 @@ public final class Worksheets {
 
   private static List<String> cells(InstructionRequest request, String differences) {
     return Stream.concat(
-            fields().map(field -> cell(field, Objects.toString(field.textOf(request), ""))),
+            fields().map(field -> cell(field, request)),
             Stream.of(Cells.text(differences)))
         .toList();
   }
 
-  private static String cell(InstructionField field, String text) {
-    return field == InstructionField.COMMON_ID ? CommonIds.toWorksheet(text) : Cells.text(text);
+  static String cell(InstructionField field, InstructionRequest request) {
+    String text = Objects.toString(field.textOf(request), "");
+    return field == InstructionField.COMMON_ID ? CommonIds.toCell(text) : Cells.text(text);
   }
 
   private static Stream<InstructionField> fields() {

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.files.instruct.LostRows;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.files.instruct.Worksheets;
 import org.tidewater.api.json.Json;
@@ -140,6 +141,9 @@ class FilesByNameTest {
 
     Worksheets.writeUnmatched(List.of(state), sheet);
 
+    assertThat(read(sheet.toString(UTF_8), false)).containsEntry("common_id", id);
+    sheet.reset();
+    LostRows.write(List.of(sale), sheet);
     assertThat(read(sheet.toString(UTF_8), false)).containsEntry("common_id", id);
   }
 
