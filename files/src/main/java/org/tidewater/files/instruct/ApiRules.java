@@ -1,7 +1,7 @@
 package org.tidewater.files.instruct;
 
-import java.time.LocalDate;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;

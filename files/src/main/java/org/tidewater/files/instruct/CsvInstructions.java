@@ -268,7 +268,7 @@ final class CsvInstructions {
       case DEADLINE -> this::deadline;
       case SETTLEMENT_DATE -> text -> times.parseDayOrMoment(text, draft.get(Column.DEADLINE));
       case TRADE_DATE ->
-          text -> 
+          text ->
               Words.tradeDay(
                   times.parseDayOrMoment(text, draft.get(Column.DEADLINE)),
                   times.hasZone(text),

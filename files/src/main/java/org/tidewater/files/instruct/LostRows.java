@@ -121,8 +121,7 @@ public final class LostRows {
 
   private static List<String> cells(InstructionRequest row, String block, String note) {
     return Stream.concat(
-            FIELDS.stream().map(field -> Worksheets.cell(field, row)),
-            Stream.of(block, note))
+            FIELDS.stream().map(field -> Worksheets.cell(field, row)), Stream.of(block, note))
         .toList();
   }
 }

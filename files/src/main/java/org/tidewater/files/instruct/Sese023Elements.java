@@ -1,13 +1,13 @@
 package org.tidewater.files.instruct;
 
-import org.tidewater.files.iso.Element;
-import org.tidewater.files.Problems;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.tidewater.files.Problems;
 import org.tidewater.files.iso.Checklist;
+import org.tidewater.files.iso.Element;
 
 /**
  * Every element that a sese.023 may hold. One is passed over only if the same securities and cash

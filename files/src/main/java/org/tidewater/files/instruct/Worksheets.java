@@ -59,8 +59,7 @@ public final class Worksheets {
 
   private static List<String> cells(InstructionRequest request, String differences) {
     return Stream.concat(
-            fields().map(field -> cell(field, request)),
-            Stream.of(Cells.text(differences)))
+            fields().map(field -> cell(field, request)), Stream.of(Cells.text(differences)))
         .toList();
   }
 

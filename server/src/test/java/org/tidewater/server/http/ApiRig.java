@@ -146,7 +146,8 @@ final class ApiRig implements AutoCloseable {
 
   /** A path is under the ledger "csd" unless it starts with a slash. */
   /** {@code headers} are names and values in turn. */
-  HttpResponse<String> send(String token, String method, String path, String body, String... headers)
+  HttpResponse<String> send(
+      String token, String method, String path, String body, String... headers)
       throws IOException, InterruptedException {
     URI uri =
         URI.create(

@@ -1,7 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.protocol.wire.Sha256;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import java.net.ServerSocket;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +51,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.translate.Orders;

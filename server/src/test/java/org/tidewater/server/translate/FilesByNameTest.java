@@ -1,20 +1,13 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.files.instruct.LostRows;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.files.instruct.Worksheets;
-import org.tidewater.api.json.Json;
-import org.tidewater.api.json.InstructionState;
-import org.tidewater.api.json.InstructionRequest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Instant;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +15,20 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.Json;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.files.instruct.LostRows;
+import org.tidewater.files.instruct.Worksheets;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
 
@@ -130,12 +130,18 @@ class FilesByNameTest {
     InstructionState state =
         Json.MAPPER.convertValue(
             Map.of(
-                "reference", "a",
-                "client", "desk",
-                "status", "pending",
-                "cancel_requested", false,
-                "held", false,
-                "instruction", sale),
+                "reference",
+                "a",
+                "client",
+                "desk",
+                "status",
+                "pending",
+                "cancel_requested",
+                false,
+                "held",
+                false,
+                "instruction",
+                sale),
             InstructionState.class);
     ByteArrayOutputStream sheet = new ByteArrayOutputStream();
 
@@ -167,14 +173,16 @@ class FilesByNameTest {
             List.of(),
             open.hours());
     FileRules rules =
-        new FileRules(InstrumentList.NONE, newYork, _ -> false, () -> new Directory(0, 0, List.of()));
+        new FileRules(
+            InstrumentList.NONE, newYork, _ -> false, () -> new Directory(0, 0, List.of()));
     Conventions byName = new Conventions(null, null, ZoneOffset.UTC, List.of(), List.of(), true);
 
     for (String file :
         List.of(
             csv(HEADER, SALE.replace("29-Jan-2030", time)),
             MESSAGE.replace("2030-01-29T23:30:00", time))) {
-      assertThat(InstructionFile.read("day", file.getBytes(UTF_8), byName, Declared.NOTHING, rules, 1))
+      assertThat(
+              InstructionFile.read("day", file.getBytes(UTF_8), byName, Declared.NOTHING, rules, 1))
           .map(row -> row.instruction().tradeDate())
           .containsExactly(day);
     }

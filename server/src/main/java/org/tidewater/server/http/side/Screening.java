@@ -40,7 +40,12 @@ public record Screening(
       String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
       String head = request.endpoint().path() + terms;
       return new Screening(
-          request.caller(), job, afterRefusal, grounds, digest(head, body), digest(head + type, body));
+          request.caller(),
+          job,
+          afterRefusal,
+          grounds,
+          digest(head, body),
+          digest(head + type, body));
     }
 
     private static String digest(String head, byte[] body) {
@@ -64,10 +69,9 @@ public record Screening(
     return valueOf(
         job.<Boolean>visit(done ->
                 done.accept(
-                    caller.read(
-                        books ->
-                            books.wasTurnedAway(caller.client(), digest, afterRefusal)
-                                || books.wasTurnedAway(caller.client(), typedDigest, afterRefusal))))
+                    caller.read(books ->
+                        books.wasTurnedAway(caller.client(), digest, afterRefusal)
+                            || books.wasTurnedAway(caller.client(), typedDigest, afterRefusal))))
             .join());
   }
 
