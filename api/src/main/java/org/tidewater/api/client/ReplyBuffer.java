@@ -2,6 +2,7 @@ package org.tidewater.api.client;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
@@ -9,6 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Json;
@@ -59,9 +61,19 @@ final class ReplyBuffer {
     return head.headers();
   }
 
+  /** A second at least. A gateway may give a date, which is by its own clock. */
   long retryAfterMillis() {
-    return TimeUnit.SECONDS.toMillis(
-        Math.max(1, head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 1)));
+    long nowMillis = time(HttpHeaderNames.DATE).orElseGet(System::currentTimeMillis);
+    long millis =
+        time(HttpHeaderNames.RETRY_AFTER)
+            .map(atMillis -> atMillis - nowMillis)
+            .orElse(TimeUnit.SECONDS.toMillis(headers().getInt(HttpHeaderNames.RETRY_AFTER, 1)));
+    return Math.max(TimeUnit.SECONDS.toMillis(1), millis);
+  }
+
+  private Optional<Long> time(CharSequence header) {
+    return Optional.ofNullable(DateFormatter.parseHttpDate(headers().get(header, "")))
+        .map(date -> date.toInstant().toEpochMilli());
   }
 
   byte[] bytes() {
