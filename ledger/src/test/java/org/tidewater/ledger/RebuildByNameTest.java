@@ -27,6 +27,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.protocol.message.Message;

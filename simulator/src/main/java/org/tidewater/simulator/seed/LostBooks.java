@@ -158,11 +158,19 @@ public final class LostBooks {
   private boolean hasANewEpoch(LedgerName ledger) {
     boolean isNew = oldRequests.cameBack(ledger, cluster.books(ledger).loss().epoch());
     Remains remains = struck.get(ledger);
-    if (isNew ? remains == null : remains == Remains.BACKUP) {
+    if (isNew ? remains == null && !wasMendedByLostBooks(ledger) : remains == Remains.BACKUP) {
       throw Promise.AT_MOST_ONCE.broken(
           ledger + (isNew ? " lost nothing, but has a new epoch" : " is restored, in its old epoch"));
     }
     return isNew;
+  }
+
+  /** One that has just come back on its parent's word is rebuilt again if that parent is lost. */
+  private boolean wasMendedByLostBooks(LedgerName ledger) {
+    return trail.epochOf(ledger) != 0
+        && neighboursOf(ledger).stream()
+            .filter(cluster.layout().config(ledger)::trusts)
+            .anyMatch(parent -> cluster.books(parent).loss().epoch() != trail.epochOf(parent));
   }
 
   private void judgeTheEnd() {
