@@ -38,8 +38,7 @@ public final class Allegements {
   public @Nullable List<Field> differences(
       int pair, long allegement, MatchTerms terms, long party) {
     Listing theirs = allegement(pair, allegement);
-    return theirs == null
-            || (theirs.acceptor() != party && listings.seeksAMatch(theirs.acceptor()))
+    return theirs == null || (theirs.acceptor() != party && listings.seeksAMatch(theirs.acceptor()))
         ? null
         : fit.differences(terms, theirs.terms());
   }

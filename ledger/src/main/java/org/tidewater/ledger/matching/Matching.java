@@ -430,9 +430,7 @@ public final class Matching {
   }
 
   public long heapBytes() {
-    return listings.heapBytes()
-        + crossings.heapBytes()
-        + heirs.heapBytes();
+    return listings.heapBytes() + crossings.heapBytes() + heirs.heapBytes();
   }
 
   /** How long a new instruction's first note would wait for those before it. */

@@ -62,7 +62,13 @@ final class OldQuarantine {
               "askedUntilMillis", isInQuarantine ? Long.MAX_VALUE : Math.max(1, movesUntilMillis)));
     }
     dropItsSweep();
-    List.of("quarantine-sweep", "doubtful-moves", "mutual-moves", "new-rules", "unanswered", "lost-matches")
+    List.of(
+            "quarantine-sweep",
+            "doubtful-moves",
+            "mutual-moves",
+            "new-rules",
+            "unanswered",
+            "lost-matches")
         .forEach(sections::remove);
   }
 

@@ -1,15 +1,11 @@
 package org.tidewater.simulator.seed;
 
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.tidewater.simulator.fault.FaultKind;
-import org.tidewater.simulator.oracle.RebuildJudge.Paper;
-import org.tidewater.simulator.world.Violation.Promise;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
@@ -18,8 +14,11 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * What desks do after a loss. They claim what they were told had settled, then what has no outcome,

@@ -1,16 +1,12 @@
 package org.tidewater.simulator.seed;
 
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.tidewater.simulator.fault.FaultKind;
-import org.tidewater.simulator.oracle.RebuildJudge.Paper;
-import org.tidewater.simulator.world.Violation.Promise;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
@@ -30,9 +26,12 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Funded trades that wait on hold through a disaster. Desks instruct anew each side that it ends,
@@ -107,7 +106,10 @@ final class HeldTrades {
 
   private void buy(Trade trade, Instruction sale) {
     Order.Settle order = trade.purchase().order();
-    send(trade.purchase(), order.byName() == null ? order.withTicket(sale.ticket()) : order, _ -> {});
+    send(
+        trade.purchase(),
+        order.byName() == null ? order.withTicket(sale.ticket()) : order,
+        _ -> {});
   }
 
   /** A desk may use a reference again that the books have lost, and so get the same ticket. */

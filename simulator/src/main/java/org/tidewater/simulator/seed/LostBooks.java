@@ -12,17 +12,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.simulator.fault.FaultKind;
-import org.tidewater.simulator.world.Violation.Promise;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.fault.KeeperFaults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
@@ -31,6 +30,7 @@ import org.tidewater.simulator.oracle.RebuildJudge;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Drive;
 import org.tidewater.simulator.world.SimulatedMachine;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Ledgers of any role, alone or with their neighbours, lose work that others have seen, and are
@@ -160,7 +160,8 @@ public final class LostBooks {
     Remains remains = struck.get(ledger);
     if (isNew ? remains == null && !wasMendedByLostBooks(ledger) : remains == Remains.BACKUP) {
       throw Promise.AT_MOST_ONCE.broken(
-          ledger + (isNew ? " lost nothing, but has a new epoch" : " is restored, in its old epoch"));
+          ledger
+              + (isNew ? " lost nothing, but has a new epoch" : " is restored, in its old epoch"));
     }
     return isNew;
   }

@@ -83,7 +83,8 @@ final class NightShift {
         throw Promise.PROGRESS.broken(
             leader.name() + " is drained, though nothing was ever forbidden there");
       }
-      Command.Request resume = new Command.Restrict(null, false, books.closures().of(null).revision());
+      Command.Request resume =
+          new Command.Restrict(null, false, books.closures().of(null).revision());
       leader.submit(List.of(Command.InEpoch.of(books.loss().epoch(), resume)), _ -> {});
     }
     if (recovery.stage() == Recovery.Stage.BEHIND

@@ -1,19 +1,18 @@
 package org.tidewater.simulator.seed;
 
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.tidewater.simulator.fault.FaultKind;
-import org.tidewater.simulator.world.Violation.Promise;
 import java.util.function.Consumer;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Sends the desks' requests again, unchanged and in any order, all through a disaster and after it.

@@ -1,11 +1,9 @@
 package org.tidewater.simulator.seed;
 
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -20,9 +18,12 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import org.tidewater.simulator.world.Dice;
 
-/** The desks' own records: every request that they have sent, and what they know of each outcome. */
+/**
+ * The desks' own records: every request that they have sent, and what they know of each outcome.
+ */
 final class PaperTrail {
   /** A request with the epoch of the profile that sent it. */
   record Letter(LedgerName ledger, long epoch, Command.Request request) {}

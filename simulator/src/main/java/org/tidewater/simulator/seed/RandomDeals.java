@@ -1,6 +1,5 @@
 package org.tidewater.simulator.seed;
 
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
