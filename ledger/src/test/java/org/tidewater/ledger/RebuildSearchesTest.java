@@ -66,7 +66,8 @@ class RebuildSearchesTest extends RebuildFixture {
     net.buy("beta", sale);
     net.run();
     net.hold(hop -> hop.message() instanceof Message.Seek);
-    rebuildTogether(List.of("alpha", "cust1", "bank1"));
+    List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
+ rebuildTogether(List.of("alpha", "cust1", "bank1"));
     net.pass(70_000);
     assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
     net.restoreTwin("alpha");
