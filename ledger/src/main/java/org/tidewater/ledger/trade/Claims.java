@@ -80,7 +80,13 @@ record Claims(
       return refuse(Refusal.FROZEN);
     }
     OldRequest old = OldRequest.of(request, order, context.hasher());
-    Traces.Trace trace = hasBeenSought ? traces().findHere(old) : traces().seek(old);
+    Traces.Trace trace = traces().findHere(old);
+if (!hasBeenSought && !traces().isAll(trace, old)) {
+if (!traces().searches().makeRoom()) {
+return refuse(Refusal.OVERLOADED);
+}
+trace = traces().seek(old);
+}
     if (trace instanceof Traces.Legs found && found.isWhole()) {
       archive.seed(request.entropy());
       if (replaced != null) {

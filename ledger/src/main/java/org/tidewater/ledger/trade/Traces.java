@@ -48,16 +48,26 @@ record Traces(
   /** Looks here, and asks the parents if they may have more. Null if it did not settle. */
   @Nullable Trace seek(OldRequest old) {
     Trace here = findHere(old);
-    Legs own = here instanceof Legs found && found.isItsOwn() ? found : null;
-    if (!searches.areNeeded() || here instanceof OtherVersion || (own != null && own.isWhole())) {
-      return here;
-    }
-    List<Message.Seek> unanswered =
+    if (isAll(here, old)) {
+return here;
+}
+Legs own = here instanceof Legs found && found.isItsOwn() ? found : null;
+List<Message.Seek> unanswered =
         seeksOf(old, own).stream().filter(seek -> !searches.seek(seek)).toList();
     return unanswered.isEmpty() ? here : new Sought(unanswered.getFirst().hash());
   }
 
-  /** It needs their answers no more. */
+  /** Whether no parent's answer could add to what is here. */
+boolean isAll(@Nullable Trace here, OldRequest old) {
+return !searches.areNeeded() || switch (here) {
+case null -> false;
+case Legs found -> found.isWhole() && (found.isItsOwn() || old.hash() != null);
+case OtherVersion _ -> true;
+case Taken _, Sought _ -> old.hash() != null;
+};
+}
+
+/** It needs their answers no more. */
   void forgetSeeks(OldRequest old) {
     seeksOf(old, null).forEach(searches::forget);
   }
