@@ -86,8 +86,8 @@ abstract class LostSpanFixture extends RebuildFixture {
 
   /** Rebuilds those ledgers. Then every old request comes again, and none may do anything. */
   void lose(String ledgers) {
-// A parent that is lost too then cannot tell whose a leg is, so it has to be sought.
-List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
+    // A parent that is lost too then cannot tell whose a leg is, so it has to be sought.
+    List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
     rebuildTogether(List.of(ledgers.split(" ", -1)));
     net.restoreTwin("beta");
     assertThat(sent.reversed())

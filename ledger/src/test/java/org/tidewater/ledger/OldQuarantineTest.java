@@ -1,27 +1,29 @@
 package org.tidewater.ledger;
-import java.util.LinkedHashMap;
-import java.nio.file.Path;
-import java.nio.file.Files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Result;
-import java.util.Map;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.view.OldInstructions;
-import org.tidewater.ledger.command.Standing;
-import org.tidewater.ledger.command.Instruction;
-import static org.tidewater.ledger.TestNetwork.EURO;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.protocol.wire.ByteReader;
-import static org.tidewater.ledger.TestNetwork.CLIENT;
-import org.tidewater.ledger.view.Loss;
-import java.util.List;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.CommandCodec;
-import static org.tidewater.ledger.TestNetwork.SHARE;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.Loss;
+import org.tidewater.ledger.view.OldInstructions;
+import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * Books that 0.5.0 stored after a rebuild, with every kind of doubt. The program in
@@ -30,7 +32,8 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
  */
 class OldQuarantineTest {
   private static final Path SAMPLES = Path.of("src/test/samples/0.5.0");
-  private static final List<String> DOUBTED = List.of("in-backup", "amended", "internal", "dated", "move");
+  private static final List<String> DOUBTED =
+      List.of("in-backup", "amended", "internal", "dated", "move");
   private static final Result BOOKS_LOST = RebuildFixture.refused(Refusal.BOOKS_LOST);
 
   private final TestNetwork net = TestNetwork.standard();
@@ -86,14 +89,19 @@ class OldQuarantineTest {
     net.restoreTwin("beta");
 
     assertThat(beta().rebuild().suspense().size()).isZero();
-    assertThat(List.of(net.balance("beta", SHARE), net.holding("beta", LostSpanFixture.OTHER, SHARE).balance().units(), net.balance("beta", EURO)))
+    assertThat(
+            List.of(
+                net.balance("beta", SHARE),
+                net.holding("beta", LostSpanFixture.OTHER, SHARE).balance().units(),
+                net.balance("beta", EURO)))
         .containsExactly(1L, 40L, 590L);
   }
 
   private void open(String sample) throws IOException {
     ByteReader in = new ByteReader(Files.readAllBytes(SAMPLES.resolve(sample)));
     net.goBack("beta", in.readList(ByteReader::readBytes));
-    in.readList(from -> (Command.Instruct) CommandCodec.read(from)).forEach(one -> sent.put(one.reference().value(), one));
+    in.readList(from -> (Command.Instruct) CommandCodec.read(from))
+        .forEach(one -> sent.put(one.reference().value(), one));
     net.nowMillis = beta().nowMillis();
     net.restoreTwin("beta");
   }

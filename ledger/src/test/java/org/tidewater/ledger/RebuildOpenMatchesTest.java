@@ -113,7 +113,7 @@ class RebuildOpenMatchesTest extends RebuildFixture {
     Command.Instruct amended = send("beta", side("beta", deadline, 1, 0));
     send("alpha", side("alpha", deadline, 0, 0));
     List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
- rebuildTogether(List.of("beta", "bank2", "cust2"));
+    rebuildTogether(List.of("beta", "bank2", "cust2"));
     assertThat(status("beta")).isEqualTo(Status.LOST);
 
     assertSettled(claim("beta", amended));

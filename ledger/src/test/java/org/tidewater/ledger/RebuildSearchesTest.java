@@ -67,7 +67,7 @@ class RebuildSearchesTest extends RebuildFixture {
     net.run();
     net.hold(hop -> hop.message() instanceof Message.Seek);
     List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
- rebuildTogether(List.of("alpha", "cust1", "bank1"));
+    rebuildTogether(List.of("alpha", "cust1", "bank1"));
     net.pass(70_000);
     assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
     net.restoreTwin("alpha");

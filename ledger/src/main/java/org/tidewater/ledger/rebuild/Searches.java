@@ -53,8 +53,8 @@ public final class Searches {
   /** Two parties have four legs, and each may be asked for in two ways. The rest is slack. */
   private static final int MOST_UNDER_A_HASH = 64;
 
-/** Two under its guess, and two under its offer. */
-private static final int LEGS_OF_A_CLAIM = 4;
+  /** Two under its guess, and two under its offer. */
+  private static final int LEGS_OF_A_CLAIM = 4;
 
   private final Context context;
   private final Links links;
@@ -110,14 +110,14 @@ private static final int LEGS_OF_A_CLAIM = 4;
   }
 
   /** Whether a claim may begin more. An answer that is dropped here is only asked for again. */
-public boolean makeRoom() {
-if (answered.size() / LEGS_OF_A_CLAIM >= context.memory().mostExpects()) {
-answered.clear();
-}
-return open.size() < context.memory().mostExpects();
-}
+  public boolean makeRoom() {
+    if (answered.size() / LEGS_OF_A_CLAIM >= context.memory().mostExpects()) {
+      answered.clear();
+    }
+    return open.size() < context.memory().mostExpects();
+  }
 
-/** Seeks a leg that a child has shown. */
+  /** Seeks a leg that a child has shown. */
   void seekForChild(HashLock hash, Direction direction, Leg leg, @Nullable Scope scope) {
     if (doubted.contains(leg.tree()) && !Scopes.HERE.equals(scope)) {
       var _ =

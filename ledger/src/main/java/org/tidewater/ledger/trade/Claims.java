@@ -81,12 +81,12 @@ record Claims(
     }
     OldRequest old = OldRequest.of(request, order, context.hasher());
     Traces.Trace trace = traces().findHere(old);
-if (!hasBeenSought && !traces().isAll(trace, old)) {
-if (!traces().searches().makeRoom()) {
-return refuse(Refusal.OVERLOADED);
-}
-trace = traces().seek(old);
-}
+    if (!hasBeenSought && !traces().isAll(trace, old)) {
+      if (!traces().searches().makeRoom()) {
+        return refuse(Refusal.OVERLOADED);
+      }
+      trace = traces().seek(old);
+    }
     if (trace instanceof Traces.Legs found && found.isWhole()) {
       archive.seed(request.entropy());
       if (replaced != null) {

@@ -49,25 +49,26 @@ record Traces(
   @Nullable Trace seek(OldRequest old) {
     Trace here = findHere(old);
     if (isAll(here, old)) {
-return here;
-}
-Legs own = here instanceof Legs found && found.isItsOwn() ? found : null;
-List<Message.Seek> unanswered =
+      return here;
+    }
+    Legs own = here instanceof Legs found && found.isItsOwn() ? found : null;
+    List<Message.Seek> unanswered =
         seeksOf(old, own).stream().filter(seek -> !searches.seek(seek)).toList();
     return unanswered.isEmpty() ? here : new Sought(unanswered.getFirst().hash());
   }
 
   /** Whether no parent's answer could add to what is here. */
-boolean isAll(@Nullable Trace here, OldRequest old) {
-return !searches.areNeeded() || switch (here) {
-case null -> false;
-case Legs found -> found.isWhole() && (found.isItsOwn() || old.hash() != null);
-case OtherVersion _ -> true;
-case Taken _, Sought _ -> old.hash() != null;
-};
-}
+  boolean isAll(@Nullable Trace here, OldRequest old) {
+    return !searches.areNeeded()
+        || switch (here) {
+          case null -> false;
+          case Legs found -> found.isWhole() && (found.isItsOwn() || old.hash() != null);
+          case OtherVersion _ -> true;
+          case Taken _, Sought _ -> old.hash() != null;
+        };
+  }
 
-/** It needs their answers no more. */
+  /** It needs their answers no more. */
   void forgetSeeks(OldRequest old) {
     seeksOf(old, null).forEach(searches::forget);
   }
