@@ -27,6 +27,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Rebuilding](rebuilding.md) | How can a ledger that has forgotten its last work learn it from its neighbours? |
 | [Wide disasters](wide-disasters.md) | How do both ends of a link compare their balances, and what did losing any set of ledgers show? |
 | [Lost matches](lost-matches.md) | How does a rebuilt ledger know which instructions were matched? |
+| [Epochs](epochs.md) | What may a request from before a loss still do? |
 | [Quarantine](quarantine.md) | How can desks send their lost requests again, with nothing done twice or to the wrong account? |
 | **The system** | |
 | [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |

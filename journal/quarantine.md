@@ -1,5 +1,7 @@
 # Requests that are sent again after a rebuild
 
+This was the design of 0.5.0. [Epochs](epochs.md) have replaced it.
+
 ## The problem
 
 A rebuilt ledger has lost its desks' latest requests, and the desks send them again. They then meet another world: the counterparty has instructed since, and the settlements are already in suspense.

@@ -19,3 +19,5 @@ An allocation whose debit the account cannot pay is refused as `insufficient_bal
 ## Test
 
 `QuarantineTest.anAllocationToAnAccountThatCannotPayBooksNeitherLeg`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

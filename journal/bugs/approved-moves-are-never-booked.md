@@ -19,3 +19,5 @@ The last approval is refused as `insufficient_balance` if no other waiting move 
 ## Test
 
 `DoubtfulMovesTest.theLastApprovalOfARingThatDoesNotFitIsRefused`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

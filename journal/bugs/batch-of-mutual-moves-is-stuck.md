@@ -19,3 +19,5 @@ The approval of a short move is also kept if that move bars the rest of its batc
 ## Test
 
 `DoubtfulMovesTest.aBatchCanBeApprovedThoughAnotherMoveStandsInItsRing` and `soCanOneWhoseFirstMoveIsNowFundedOnlyByItsLast`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

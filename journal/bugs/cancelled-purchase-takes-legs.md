@@ -19,3 +19,5 @@ Whoever claims legs by a ticket waits until the [quarantine](../quarantine.md) e
 ## Test
 
 `QuarantineTest.oneThatWasNeverReleasedLeavesTheLegsToItsSuccessor`, `theOperatorChoosesBetweenRivals` and `aCancelThatCameTooLateIsTooLateAgain`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ A guess is treated as [a ticket is](cancelled-purchase-takes-legs.md). To leave 
 ## Test
 
 `QuarantineTest.oneThatWasNeverReleasedLeavesTheLegsToItsSuccessor`, `theOperatorChoosesBetweenRivals` and `aCancelThatCameTooLateIsTooLateAgain`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ It also goes by the cash, among the settlements that have no shares here (`Trace
 ## Test
 
 `QuarantineTest.aSaleIsHeldAsACopyThoughOnlyItsCashHasBeenFound`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,6 +19,10 @@ To let in every old number would have let a copy act after its own try had been 
 
 One case is left. If a backup is taken between the two, while they are being sent again, and is itself restored, the correction needs a fresh `after_refusal`.
 
+## How it ended
+
+Since 0.6.0 [no request from before a loss is judged again](../epochs.md), and the fix above is gone. A claim heeds no refusal of its reference.
+
 ## Test
 
-`RebuildNewTriesTest`.
+`ClaimTest.aCorrectionTakesItsLegsThoughItsReferenceWasFirstRefused`.

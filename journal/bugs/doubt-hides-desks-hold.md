@@ -19,3 +19,5 @@ In the quarantine such an instruction shows its hold. After `clear-alarms` it sh
 ## Test
 
 `LostRefusalsTest.theRulingLeavesTheHoldOfItsDesk`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

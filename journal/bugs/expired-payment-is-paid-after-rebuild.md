@@ -19,3 +19,5 @@ A hold's revision leaps at a loss, and a release that names an earlier one lifts
 ## Test
 
 `QuarantineTest.anOldReleaseLiftsNoHoldSinceItsInstructionMayHaveExpired`, and `OLD_RELEASE` in `resend.pml`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

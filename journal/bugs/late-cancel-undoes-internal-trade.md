@@ -25,3 +25,5 @@ That covers every internal instruction, since a parent and its child may both be
 ## Test
 
 `DoubtfulCancelsTest` runs both histories. The simulator's operator gives the ruling too. The tester's script releases everything before `clear-alarms`, which must not settle a cancelled trade, so it needs one more release afterwards.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

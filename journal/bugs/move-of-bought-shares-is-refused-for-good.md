@@ -19,3 +19,5 @@ The move [waits for an operator](../quarantine.md#moves), who can approve it onc
 ## Test
 
 `QuarantineTest.aMoveThatASettlementHasOvertakenIsBookedOnTheOperatorsWord`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

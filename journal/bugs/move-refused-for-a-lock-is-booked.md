@@ -19,3 +19,5 @@ An instruction that is refused during a quarantine counts too. A few more moves 
 ## Test
 
 `DoubtfulMovesTest.oneWaitsIfAPurchaseThatIsNowTooLateMayHaveHadItsFundsLocked`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -20,3 +20,5 @@ The approval is answered as done, since a refusal must not act later. A move tha
 ## Test
 
 `DoubtfulMovesTest.twoThatFundEachOtherCanBeApproved` and `neitherIsBookedIfTheOtherIsRejected`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

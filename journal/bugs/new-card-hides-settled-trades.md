@@ -19,3 +19,5 @@ It tries every pair that the ledger still trusts. A guess under a card that has 
 ## Test
 
 `QuarantineTest.aGuessUnderAnEarlierCardTakesItsLegs`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -18,12 +18,14 @@ What is sent again is judged by the newest rulebook.
 
 An instruction for a closed day is taken again if its counterparty repeats their match. Until that one has been heard, the answer is `overloaded`.
 
-**The rest is open.** To let in every instruction for a closed day would let a refused one displace its correction too. So a correction must first be able to replace a try that is in doubt, and that was not built.
+**The rest was open in 0.5.0.** To let in every instruction for a closed day would let a refused one displace its correction too. So a correction must first be able to replace a try that is in doubt, and that was not built.
 A tester of this fix also found that only the version that matched is let in. A held first version is refused, so its amendment comes back with the rebuild's hold and not the desk's.
 Cancel the mistake, and have both sides instruct the trade anew.
 
+## How it ended
+
+Since 0.6.0 [no request from before a loss is judged again](../epochs.md), and the fix above is gone. A claim is held to no rule, so whatever had settled is booked. What had not settled ends, and is instructed anew under the rules of the day.
+
 ## Test
 
-`RebuildOpenMatchesTest.aMatchOutlivesTheClosingOfItsDayButNoOtherInstructionIsTakenForIt` shows the fix.
-`LostRefusalsTest.oneThatWasTakenIsTakenAgainThoughItsDayHasBeenClosed` and `aMistakeThatIsNowSoundLeavesItsReferenceToItsCorrection` are expected to fail.
-So is `RebuildOpenMatchesTest.theHeldFirstVersionOfAMatchedAmendmentOutlivesTheClosingOfItsDay`.
+`ClaimTest.noRuleOrRefusalStopsIt` and `aCorrectionTakesItsLegsThoughItsReferenceWasFirstRefused`.

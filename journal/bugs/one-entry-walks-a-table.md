@@ -14,17 +14,16 @@ Several changes concern every open instruction, and each had a loop of its own.
 
 ## Fix
 
-A `Sweep` visits 2,000 rows a millisecond, and its place is stored. Slots differ between replicas, so it keeps the rows in order of age, for eight bytes a row. A wider margin, a new calendar, a new tolerance and the end of a quarantine simply use it. Four changes must seem to act at once:
+A `Sweep` visits 2,000 rows a millisecond, and its place is stored. Slots differ between replicas, so it keeps the rows in order of age, for eight bytes a row. A wider margin, a new calendar and a new tolerance simply use it. Three changes must seem to act at once:
 
 | Change | Until the sweep reaches a row |
 |---|---|
 | A revoked card | The party takes its hold before it does anything, and reads show the hold already |
 | A channel's new epoch | That pair sends, hears and matches nothing, and its allegements are hidden. Its notes are kept for the end |
 | A listing with decimals | The party compares its decimals with the list whenever it moves |
-| An allocation of suspense | A look-alike takes its hold before it does anything |
 
-**Part is open.** A restore, a rebuild, and each late word or ruling after one still visit every open instruction in one entry.
+**Part is open.** A restore marks every open instruction in one entry, and a rebuild also ends them there. Since [epochs](../epochs.md), a late word or a ruling visits only those from before the loss that have no outcome yet.
 
 ## Test
 
-`SweepTest`, one case of `FullTablesTest` for each of the first three, and `RebuildSweepsTest`, whose case of a restore is expected to fail.
+`SweepTest`, one case of `FullTablesTest` for each of the three, and `RebuildSweepsTest`, whose case of a restore is expected to fail.

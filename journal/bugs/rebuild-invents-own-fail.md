@@ -16,6 +16,10 @@ The cause was judged from the restored books, which had lost how the sale stood 
 
 Nobody else knows that either, so such a fail has the cause `lost_work`, and is not the desk's own. The tester's script demands the first cause, and cannot pass. An instruction that is sent again only after `clear-alarms` is still called late.
 
+## How it ended
+
+Since 0.6.0 [no request from before a loss is judged again](../epochs.md), and the fix above is gone. No instruction from before a loss records a fail.
+
 ## Test
 
-`RebuildOpenMatchesTest.onlyATradeThatMissedItsCutOffIsAFail`.
+`RebuildOpenMatchesTest.noFailIsMadeUpForTheLostSpan`.

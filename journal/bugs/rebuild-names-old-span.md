@@ -19,3 +19,5 @@ Each loss takes down the alarm of the one before. `suspense list` still gives th
 ## Test
 
 `QuarantineTest.aRestoreIsNotTakenForTheRebuildBeforeIt`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

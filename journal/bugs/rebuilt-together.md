@@ -36,9 +36,9 @@ Open. Both leaks need the institution and the ledgers above it to lose their boo
 
 | It sees | What would hide it | Why that is not built |
 |---|---|---|
-| The hash, asset and amount of each open instruction, started or not, while it or an ancestor has a leg that it cannot place | The parent sends down a padded filter of its unplaced hashes, and the child seeks only what hits | An absent child or a held attempt can add a leg at any time, so each hop would have to keep the filter current, and an instruction could end on a stale one. That trades a leak for a half-done trade |
+| The hash, asset and amount of each instruction from before the loss that is open or is claimed, started or not, while it or an ancestor has a leg that it cannot place | The parent sends down a padded filter of its unplaced hashes, and the child seeks only what hits | An absent child or a held attempt can add a leg at any time, so each hop would have to keep the filter current, and an instruction could end on a stale one. That trades a leak for a half-done trade |
 | Which lost settlements a fund remembers, if the root is lost too | The institution keeps its funds' word to itself | That was seed 260: the root refunded a transfer that a fund had booked. No noise can stand in for the institution's own settlements, which it has forgotten |
 
 ## Test
 
-`RebuildSearchesTest`. `LostBooks` now draws any set of ledgers. Two cases of `RebuildPrivacyTest` show the leaks, and are expected to fail.
+`RebuildSearchesTest`. `LostBooks` now draws any set of ledgers. Two cases of `RebuildPrivacyTest` show the leaks, and are expected to fail. Another shows that since [epochs](../epochs.md) a new instruction seeks nothing.

@@ -16,8 +16,12 @@ A rebuilt ledger hears the newest rulebook before anything is sent again.
 
 The ledger keeps which ISINs it has heard of in its quarantine, and whether it has heard a calendar. A move, an issue or a redemption of such an ISIN waits for an operator. An instruction of one, or with a date after a new calendar, or with a deadline that was too far at the backup, neither matches nor settles until it is released after `clear-alarms`, and says why. Its legs or its match end that doubt.
 
-**Still open:** an instruction that was refused for a card or an account, which the operator has entered again ahead of it, is on hold like any other. The runbook has the operator cancel what a desk had been told was refused. Nothing marks it as one to ask about. Marking all that use a new account or card was not tried.
+**Open in 0.5.0:** an instruction that was refused for a card or an account, which the operator has entered again ahead of it, is on hold like any other. The runbook has the operator cancel what a desk had been told was refused. Nothing marks it as one to ask about. Marking all that use a new account or card was not tried.
+
+## How it ended
+
+Since 0.6.0 [no request from before a loss is judged again](../epochs.md), and the fix above is gone. An old instruction can only claim legs, and one that was refused has none.
 
 ## Test
 
-`LostRefusalsTest`. Its case of an account is expected to fail. The tester's script for the issue demands the right balance with no operator. It passes once the operator has decided both issues.
+`EpochTest.norOneWhoseAccountIsOpenedAheadOfIt` and `norAnIssueThatOlderRulesHadRefused`.

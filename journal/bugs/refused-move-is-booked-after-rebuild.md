@@ -18,7 +18,7 @@ The ledger cannot work out the first answer. "Refused, then the purchase settles
 
 The tester's script demands the right balance with no operator, and so cannot pass in both histories. Its replacement sends the same requests, demands that nothing is booked meanwhile, has the operator decide, and demands the same balance.
 
-**Still open:** a refused move is booked if it is sent again ahead of the request that had taken its funds, or only after `clear-alarms`. Both depart from the runbook.
+**Open in 0.5.0:** a refused move is booked if it is sent again ahead of the request that had taken its funds, or only after `clear-alarms`. Both depart from the runbook.
 When the first comes, the ledger has seen just what it would if that move had been the only one, and booked. The second looks like any new move, and has no fix.
 
 **An attempt at the first** is in `experiments/moves`. Every move waits, and `clear-alarms` books those that are funded in any order. With it the expected failure passes. It is not shipped, for these reasons:
@@ -29,6 +29,10 @@ When the first comes, the ledger has seen just what it would if that move had be
 
 The last two would lose or stop right work when the runbook is followed, to guard against a departure from it. Each could be mended, but that was not done.
 
+## How it ended
+
+Since 0.6.0 [no request from before a loss is judged again](../epochs.md), and the fix above is gone. An old move gets `books_lost` in any order, and its desk enters it anew if it still wants it.
+
 ## Test
 
-`DoubtfulMovesTest` runs both histories. Its case of a move that is sent out of order is expected to fail.
+`EpochTest.aRefusedMoveIsNotBookedInAnyOrder` and `norOneWhoseAccountIsOpenedAheadOfIt`.

@@ -20,3 +20,5 @@ A tester of this fix then had such a refused purchase pay, where nothing had set
 ## Test
 
 `QuarantineTest.aTicketsSecondUseIsLetInThoughAnothersCancelOfTheFirstComesLater`, `aTicketsSecondUseThatHadBeenRefusedNeverPays` and `norDoesARefusedSecondUseKeepTheFirstFromItsLegs`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

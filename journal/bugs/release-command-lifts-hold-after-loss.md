@@ -16,6 +16,10 @@ The command looks the revision up, so its release looked new. And the hold was i
 
 In a quarantine, an instruction starts on a hold that only a credential for the whole ledger can lift. A script that has such a credential can still lift it, so the runbook says not to run its releases again.
 
+## How it ended
+
+Since 0.6.0 [no request from before a loss is judged again](../epochs.md), and the fix above is gone. No old instruction is open to be released, whatever the credential.
+
 ## Test
 
-`QuarantineTest.norCanADeskLiftItByLookingTheRevisionUp`.
+`ClaimTest.aPaymentThatExpiredIsNotPaid` and `LostInstructionsTest`.

@@ -21,3 +21,5 @@ A ledger that 0.4.0 began [marks no tickets](resent-sale-gets-another-ticket.md)
 ## Test
 
 `QuarantineTest.aSaleThatSettledIsNotTakenAgainWithALaterDeadline` and `aGuessThatComesAgainWithALaterDeadlineIsHeldAsACopy`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ A [quarantine](../quarantine.md), which stops matching too, and which only `clea
 ## Test
 
 `QuarantineTest.anOldReleaseDoesNotLetACancelledPurchaseMatch` and `anOfferInTheBackupMatchesOnlyOnceItsCancelHasHadItsChance`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ A move that is short before the alarms are cleared is not refused. It [waits for
 ## Test
 
 `QuarantineTest.aMoveThatASettlementHasOvertakenIsBookedOnTheOperatorsWord`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ The [quarantine](../quarantine.md) has no revision, and no release lifts it.
 ## Test
 
 `QuarantineTest.anOldReleaseDoesNotLetACancelledPurchaseMatch` and `onlyTheClearingOfThisRebuildsAlarmsLetsAReleasedPurchaseSettle`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

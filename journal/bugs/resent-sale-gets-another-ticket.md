@@ -19,3 +19,5 @@ Only a ledger whose seal key was drawn under 0.5.0 marks its tickets. Any other 
 ## Test
 
 `QuarantineTest.booksThatAnEarlierReleaseBeganKeepTheirTicketsAndHoldSuchACopy`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ A restore has the same [quarantine](../quarantine.md). Nothing of a restored led
 ## Test
 
 `QuarantineTest.aRestoreThatNeedsNoRebuildStopsWhatIsSentAgainToo`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ A waiting move reserves nothing.
 ## Test
 
 `DoubtfulMovesTest.noReleasedInstructionTakesTheFundsOfOneThatWaits`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ It leaps to a number taken from the clock. That costs nothing. The entry that co
 ## Test
 
 In `QuarantineTest`: `norDoesTheReleaseThatFollowedAnEarlierLossOfTheSameBooks` and `aReleaseFromBetweenTwoRestoresOfOneBackupLiftsNoHold`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ That is now judged only when the quarantine ends, and only if another instructio
 ## Test
 
 `QuarantineTest.aCancelThatIsSentAgainAheadOfTheReleaseIsTooLateAsWell`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ A rejection needs one too.
 ## Test
 
 `DoubtfulMovesTest.noTraderCanDecideIt`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -19,3 +19,5 @@ It also needs a flag that only a loss under this release sets. That costs nothin
 ## Test
 
 `QuarantineTest.theAlarmOfARestoreUnderTheLastReleaseIsNoQuarantine`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

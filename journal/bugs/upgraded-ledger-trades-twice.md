@@ -19,3 +19,5 @@ A sale with no mark, or a guess, is also compared when it arrives later, and whe
 ## Test
 
 `QuarantineTest.anUnmarkedCopyIsHeldThoughItComesAfterTheQuarantine`. A tester of the fix found that it missed a copy that was still guessing: `aGuessIsHeldAsACopyThoughItComesAfterTheQuarantine`.
+
+The quarantine and its tests have since given way to [epochs](../epochs.md), with `EpochTest`, `ClaimTest` and `LostInstructionsTest`.

@@ -45,7 +45,7 @@ class RebuildPrivacyTest extends RebuildFixture {
   }
 
   @Test
-  void norDoesOneThatIsLostWithItsRoute() {
+  void oneThatIsLostWithItsRouteShowsNoNewOne() {
     trade("beta", 40, 400);
     rebuildTogether(List.of("beta", "cust2", "M"));
     HashLock neverStarted = net.sell("beta", 7, 70).first.hash();
@@ -57,7 +57,18 @@ class RebuildPrivacyTest extends RebuildFixture {
   }
 
   @Test
-  void aCustodianThatIsLostWithAnInstitutionCannotTellAFundsTrade() {
+@ExpectedToFail(value = "rebuilt-together", withExceptions = AssertionError.class)
+void norOneFromBeforeTheLossThatNeverStarted() {
+HashLock neverStarted = net.sell("beta", 7, 70).first.hash();
+backUp();
+trade("beta", 40, 400);
+rebuildTogether(List.of("beta", "cust2", "M"));
+
+assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Seek seek && seek.hash().equals(neverStarted));
+}
+
+@Test
+void aCustodianThatIsLostWithAnInstitutionCannotTellAFundsTrade() {
     assertAFundsTradeLooksLikeItsInstitutions("alpha", "cust1");
   }
 

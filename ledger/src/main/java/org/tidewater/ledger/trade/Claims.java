@@ -39,11 +39,10 @@ record Claims(
                 ? known.status() == Status.LOST && (isSame || isLater)
                 : open.predatesLoss() && !open.hasRecord() && isLater);
     if (mayHaveSettled && order instanceof Order.Settle settle) {
-      Result result = claimNew(request, settle, open, isSame);
-      return known != null && isSame && !(result instanceof Result.Accepted)
-          ? new Result.Accepted(known, false)
-          : result;
-    } else if (known == null || isLater) {
+      Result result = claimNew(request, settle, open);
+boolean staysLost = isSame && result instanceof Result.Refused no && !no.reason().putsOff() && no.reason() != Refusal.HALF_FOUND;
+return known != null && staysLost ? new Result.Accepted(known, false) : result;
+} else if (known == null || isLater) {
       return refuse(Refusal.NOTHING_TO_CLAIM);
     }
     return isSame || order.amendment() < known.order().amendment()
@@ -64,15 +63,11 @@ record Claims(
         : refuse(whyNot(trace));
   }
 
-  /**
-   * @param replaced the version that the books have open, if this is a later one
-   * @param hasBeenSought whether it has ended as lost already
-   */
-  private Result claimNew(
+  /** {@code replaced} is the version that the books have open, if this is a later one. */
+private Result claimNew(
       Command.Instruct request,
       Order.Settle order,
-      @Nullable PartyRow replaced,
-      boolean hasBeenSought) {
+      @Nullable PartyRow replaced) {
     Optional<Result.Refused> unfit = vetting.checkClaim(request, order);
     if (unfit.isPresent()) {
       return unfit.get();
@@ -81,7 +76,7 @@ record Claims(
     }
     OldRequest old = OldRequest.of(request, order, context.hasher());
     Traces.Trace trace = traces().findHere(old);
-    if (!hasBeenSought && !traces().isAll(trace, old)) {
+    if ( !traces().isAll(trace, old)) {
       if (!traces().searches().makeRoom()) {
         return refuse(Refusal.OVERLOADED);
       }

@@ -36,7 +36,9 @@ public final class Requests {
   private void note(Command.Request request) {
     if (request instanceof Control control) {
       controls.add(control);
-    } else if (request instanceof Command.Instruct instruct && instruct.order().weight() > 1) {
+    } else if (request instanceof Command.Claim claim) {
+ note(claim.request());
+ } else if (request instanceof Command.Instruct instruct && instruct.order().weight() > 1) {
       blockWeight += instruct.order().weight();
     }
   }
