@@ -52,9 +52,8 @@ record Amendments(Parties parties, PastRefusals refusals) {
   }
 
   private static boolean namesTheSame(Order.Settle before, Order after) {
-    return after instanceof Order.Settle settle
-        && settle.names().counterparty() instanceof PartyName name
-        && name.key().equals(requireNonNull(before.names().counterparty()).key());
+    PartyName name = after instanceof Order.Settle settle ? settle.names().counterparty() : null;
+ return name != null && name.key().equals(requireNonNull(before.names().counterparty()).key());
   }
 
   private boolean isBound(PartyRow row) {
