@@ -1,6 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.command.Rebuilding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -25,6 +23,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
@@ -33,6 +32,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.view.OldInstructions;
 import org.tidewater.protocol.message.Message;
@@ -291,27 +291,28 @@ class LostInstructionsTest extends LostSpanFixture {
   }
 
   @Test
-void aChildThatOldBooksHadConfirmedIsRebuiltWithThemAndClaimsWhatItHadLost() {
-Command.Instruct purchase = instruct("one", held(order(Side.RECEIVE, MAIN).withTicket(alphasTicket())));
-backUp();
-send(new Control.Hold(CLIENT, purchase.reference(), false));
-List.of("bank2", "cust2").forEach(parent -> net.goBack(parent, backups.get(parent)));
-restore("beta");
-net.idle("beta", 10);
-assertThat(statusOf(purchase)).isEqualTo(Status.LOST);
-net.apply("beta", new Command.ClearAlarms(beta().alarmRevision()));
+  void aChildThatOldBooksHadConfirmedIsRebuiltWithThemAndClaimsWhatItHadLost() {
+    Command.Instruct purchase =
+        instruct("one", held(order(Side.RECEIVE, MAIN).withTicket(alphasTicket())));
+    backUp();
+    send(new Control.Hold(CLIENT, purchase.reference(), false));
+    List.of("bank2", "cust2").forEach(parent -> net.goBack(parent, backups.get(parent)));
+    restore("beta");
+    net.idle("beta", 10);
+    assertThat(statusOf(purchase)).isEqualTo(Status.LOST);
+    net.apply("beta", new Command.ClearAlarms(beta().alarmRevision()));
 
-List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
-rebuildAsFarAsPossible(List.of("bank2", "cust2"));
-assertThat(beta().recovery().stage()).isEqualTo(Recovery.Stage.BEHIND);
-net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
-askAgain(List.of("beta", "bank2", "cust2"));
+    List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
+    rebuildAsFarAsPossible(List.of("bank2", "cust2"));
+    assertThat(beta().recovery().stage()).isEqualTo(Recovery.Stage.BEHIND);
+    net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
+    askAgain(List.of("beta", "bank2", "cust2"));
 
-assertSettled(claim(purchase));
-assertThat(holdings()).containsExactly(40L, 0L, 600L);
-}
+    assertSettled(claim(purchase));
+    assertThat(holdings()).containsExactly(40L, 0L, 600L);
+  }
 
-private List<String> lostList() {
+  private List<String> lostList() {
     FinishedListing finished =
         beta()
             .finished(new FinishedListing.Query(null, beta().loss().fromMillis(), Long.MAX_VALUE));

@@ -57,18 +57,20 @@ class RebuildPrivacyTest extends RebuildFixture {
   }
 
   @Test
-@ExpectedToFail(value = "rebuilt-together", withExceptions = AssertionError.class)
-void norOneFromBeforeTheLossThatNeverStarted() {
-HashLock neverStarted = net.sell("beta", 7, 70).first.hash();
-backUp();
-trade("beta", 40, 400);
-rebuildTogether(List.of("beta", "cust2", "M"));
+  @ExpectedToFail(value = "rebuilt-together", withExceptions = AssertionError.class)
+  void norOneFromBeforeTheLossThatNeverStarted() {
+    HashLock neverStarted = net.sell("beta", 7, 70).first.hash();
+    backUp();
+    trade("beta", 40, 400);
+    rebuildTogether(List.of("beta", "cust2", "M"));
 
-assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Seek seek && seek.hash().equals(neverStarted));
-}
+    assertThat(net.hops)
+        .noneMatch(
+            hop -> hop.message() instanceof Message.Seek seek && seek.hash().equals(neverStarted));
+  }
 
-@Test
-void aCustodianThatIsLostWithAnInstitutionCannotTellAFundsTrade() {
+  @Test
+  void aCustodianThatIsLostWithAnInstitutionCannotTellAFundsTrade() {
     assertAFundsTradeLooksLikeItsInstitutions("alpha", "cust1");
   }
 

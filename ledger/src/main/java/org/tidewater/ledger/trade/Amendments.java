@@ -53,7 +53,7 @@ record Amendments(Parties parties, PastRefusals refusals) {
 
   private static boolean namesTheSame(Order.Settle before, Order after) {
     PartyName name = after instanceof Order.Settle settle ? settle.names().counterparty() : null;
- return name != null && name.key().equals(requireNonNull(before.names().counterparty()).key());
+    return name != null && name.key().equals(requireNonNull(before.names().counterparty()).key());
   }
 
   private boolean isBound(PartyRow row) {

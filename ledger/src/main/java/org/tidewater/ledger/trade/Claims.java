@@ -40,9 +40,13 @@ record Claims(
                 : open.predatesLoss() && !open.hasRecord() && isLater);
     if (mayHaveSettled && order instanceof Order.Settle settle) {
       Result result = claimNew(request, settle, open);
-boolean staysLost = isSame && result instanceof Result.Refused no && !no.reason().putsOff() && no.reason() != Refusal.HALF_FOUND;
-return known != null && staysLost ? new Result.Accepted(known, false) : result;
-} else if (known == null || isLater) {
+      boolean staysLost =
+          isSame
+              && result instanceof Result.Refused no
+              && !no.reason().putsOff()
+              && no.reason() != Refusal.HALF_FOUND;
+      return known != null && staysLost ? new Result.Accepted(known, false) : result;
+    } else if (known == null || isLater) {
       return refuse(Refusal.NOTHING_TO_CLAIM);
     }
     return isSame || order.amendment() < known.order().amendment()
@@ -64,10 +68,8 @@ return known != null && staysLost ? new Result.Accepted(known, false) : result;
   }
 
   /** {@code replaced} is the version that the books have open, if this is a later one. */
-private Result claimNew(
-      Command.Instruct request,
-      Order.Settle order,
-      @Nullable PartyRow replaced) {
+  private Result claimNew(
+      Command.Instruct request, Order.Settle order, @Nullable PartyRow replaced) {
     Optional<Result.Refused> unfit = vetting.checkClaim(request, order);
     if (unfit.isPresent()) {
       return unfit.get();
@@ -76,7 +78,7 @@ private Result claimNew(
     }
     OldRequest old = OldRequest.of(request, order, context.hasher());
     Traces.Trace trace = traces().findHere(old);
-    if ( !traces().isAll(trace, old)) {
+    if (!traces().isAll(trace, old)) {
       if (!traces().searches().makeRoom()) {
         return refuse(Refusal.OVERLOADED);
       }

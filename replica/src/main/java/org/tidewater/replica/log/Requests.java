@@ -37,8 +37,8 @@ public final class Requests {
     if (request instanceof Control control) {
       controls.add(control);
     } else if (request instanceof Command.Claim claim) {
- note(claim.request());
- } else if (request instanceof Command.Instruct instruct && instruct.order().weight() > 1) {
+      note(claim.request());
+    } else if (request instanceof Command.Instruct instruct && instruct.order().weight() > 1) {
       blockWeight += instruct.order().weight();
     }
   }
