@@ -33,6 +33,7 @@ final class Sese023 {
   private static final String UNITS = "QtyAndAcctDtls/SttlmQty/Qty/Unit";
   private static final String FACE_AMOUNT = "QtyAndAcctDtls/SttlmQty/Qty/FaceAmt";
   private static final String INTEREST = "OthrAmts/AcrdIntrstAmt";
+  private static final String CONDITION = "SttlmParams/SttlmTxCond";
   private static final String NOTES = "TradDtls/SttlmInstrPrcgAddtlDtls";
 
   /** Where each field is. The first path is the usual one, and the rest are other versions'. */
@@ -83,6 +84,7 @@ final class Sese023 {
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
   private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 
+  private static final Pattern TIME_WITH_OFFSET = Pattern.compile("[^T]*T[^Z+-]*[Z+-].*");
   private static final Pattern DECIMAL =
       Pattern.compile("\\+?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})");
 
@@ -109,11 +111,11 @@ final class Sese023 {
         ignored,
         problems,
         (number, message) ->
-            action.accept(message.size(), () -> new Sese023(number, message).draft()),
+            action.accept(message.size(), () -> new Sese023(number, message).draft(ignored)),
         claims);
   }
 
-  private InstructionDraft draft() {
+  private InstructionDraft draft(List<String> ignored) {
     set(Column.REFERENCE, Sese023::id);
     set(Column.SIDE, Sese023::side);
     set(Column.ISIN, UnaryOperator.identity());
@@ -143,13 +145,13 @@ final class Sese023 {
     readMark(Column.BY_NAME, BY_NAME, _ -> "true");
     readMark(Column.AMENDMENT, AMENDMENT, Words::count);
     readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
-    draft.readIfByName(() -> {
-      set(Column.COMMON_ID, Sese023::id);
-      set(Column.TRADE_DATE, text -> date(Words.day(text)));
+    draft.readIfByName(rules -> {
+      draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);
+      set(Column.TRADE_DATE, text -> tradeDay(text, rules));
     });
     refuseLinks();
     checkValueDate();
-    Sese023Elements.ALL.check(message, draft::refuse);
+    Sese023Elements.check(message, ignored, draft::refuse);
     if (message.all("SttlmParams").isEmpty()) {
       draft.refuse("parameters", "SttlmParams is missing, and every version requires it");
     }
@@ -171,6 +173,8 @@ final class Sese023 {
       draft.refuse("payment", PAYMENT + " must be there once, as APMT or FREE");
     } else if (!message.texts("SttlmAmt/Amt").stream().allMatch(text -> text.matches("[0.]+"))) {
       draft.refuse(Column.AMOUNT, "is given, but " + PAYMENT + " says that it is FREE of payment");
+    } else if (message.texts(CONDITION + "/Cd").contains("UNEX")) {
+      draft.refuse(CONDITION, "'UNEX': a delivery that is FREE of payment waits for no money");
     }
   }
 
@@ -289,13 +293,15 @@ final class Sese023 {
   }
 
   private void set(Column column, UnaryOperator<String> plain) {
+    draft.set(column, text(column), plain);
+  }
+
+  private String text(Column column) {
     List<String> texts = texts(PATHS.getOrDefault(column, List.of()));
     if (texts.size() > 1) {
       draft.refuse(column, "is there more than once");
     }
-    if (!texts.isEmpty()) {
-      draft.set(column, texts.getFirst(), plain);
-    }
+    return texts.isEmpty() ? "" : texts.getFirst();
   }
 
   /** All but the empty ones. */
@@ -364,6 +370,11 @@ final class Sese023 {
           "expected a date such as 2030-01-31, or a time with an offset such as 2030-01-31T09:00:00Z",
           e);
     }
+  }
+
+  private static String tradeDay(String text, ApiRules rules) {
+    boolean hasZone = TIME_WITH_OFFSET.matcher(text).matches();
+    return date(Words.tradeDay(hasZone ? date(text) : text, hasZone, rules));
   }
 
   /** ISO 20022 counts down in urgency from 0001, and a ledger counts up from 0. */

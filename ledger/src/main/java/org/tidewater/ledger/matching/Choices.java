@@ -23,9 +23,6 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
   private static final long MARGINS_OF_PATIENCE = 20;
 
   boolean mayTake(Listing taker, Listing ticket) {
-    if (ticket.isReserved()) {
-      return ticket.taker() == taker.offer().word0() && fitButForIds(taker, ticket);
-    }
     return (isOrphan(taker) && isOrphan(ticket))
         ? fitButForIds(taker, ticket)
         : fit.matches(ticket.terms(), taker.terms(), context.nowMillis());
@@ -62,7 +59,9 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
 
   private boolean areFree(Listing taker, Listing ticket) {
     return !taker.isStrangerTo(ticket)
-        || !(hasKin(listings.alleged(), taker) || hasKinHere(ticket));
+        || !(hasKin(listings.alleged(), taker)
+            || hasKinHere(ticket)
+            || crossings.mustWait(taker, ticket));
   }
 
   /** Whether an unmatched instruction here has a better right to an allegement than a stranger. */

@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
-import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Direction;
@@ -15,10 +14,8 @@ record Departures(
       parties.oversight().ended(row.client(), row.reference());
     }
     retire(row, ending.status() == Status.SETTLED);
-    if (!row.holdsSecret() && !row.isShadowed()) {
-      parties.dateNotes().end(row, ending.status());
-    }
-    if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
+    if ((ending.status() == Status.CANCELLED || ending.status() == Status.LOST)
+        && !row.isShadowed()) {
       passTicketOn(row);
     }
     archive.add(
@@ -34,6 +31,9 @@ record Departures(
     row.become(PartyRow.Course.FINISHED);
     table.finish(row);
     parties.gate().ended(row, settled);
+    if (row.predatesLoss()) {
+      parties.lostWork().remove(row);
+    }
     if (row.hasListing()) {
       if (!settled) {
         parties.naming().matching().endsUnsettled(row.number());
@@ -46,13 +46,13 @@ record Departures(
   }
 
   /**
-   * A ticket whose instruction is cancelled may be used again, so it passes to the next in line.
+   * A ticket whose instruction is cancelled or lost may be used again, so it passes to the next in
+   * line.
    */
   private void passTicketOn(PartyRow row) {
     PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);
     if (next != null) {
       next.setShadowed(false);
-      parties.dateNotes().begin(next.order(Abridgement.BRIEF));
       long number = table.enrol(next);
       context.later(() -> advance(number));
     }

@@ -4,18 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.link.Lag;
@@ -48,8 +45,7 @@ public final class Parties {
   private final Naming naming;
   private final Proofs proofs;
   private final Days days;
-  private final DateDoors dateDoors;
-  private final DateNotes dateNotes;
+  private final HeardDates heardDates;
   private final Rescaling rescaling;
   private final Revocations revocations;
 
@@ -79,14 +75,7 @@ public final class Parties {
     this.timers = new PartyTimers(context, table);
     this.days = new Days(context, this, journal);
     this.wakeups = new Wakeups(context, table, timers, days);
-    this.dateDoors = new DateDoors(context, table, counterparties.replies());
-    this.dateNotes =
-        new DateNotes(
-            context,
-            table,
-            counterparties.replies(),
-            dateDoors,
-            () -> parents.relay(Tree.SECURITIES).isParentCongested());
+    this.heardDates = new HeardDates(context, table);
     this.rescaling = new Rescaling(context, this, wakeups.newSweep());
     this.revocations = new Revocations(context, this, wakeups.newSweep());
     this.dues = new Dues(table, book);
@@ -136,18 +125,6 @@ public final class Parties {
     return new Party(this, context, row);
   }
 
-  /** No desk may release these holds. The oldest is first, and its errands run before the next. */
-  void holdAll(Stream<PartyRow> rows, BiFunction<HoldState, Subtree, HoldState> hold) {
-    long[] numbers = rows.mapToLong(table::enrol).sorted().toArray();
-    for (long number : numbers) {
-      PartyRow row = table.find(number);
-      if (row != null && !row.isFinished()) {
-        party(row).setHold(hold.apply(row.hold(), Subtree.WHOLE));
-        context.runErrands();
-      }
-    }
-  }
-
   /** It is made after this, since a rebuild needs the parties. */
   void consult(LostWork afterRebuilds) {
     lostWork = afterRebuilds;
@@ -193,10 +170,6 @@ public final class Parties {
     return footprint;
   }
 
-  DateNotes dateNotes() {
-    return dateNotes;
-  }
-
   Revocations revocations() {
     return revocations;
   }
@@ -209,8 +182,8 @@ public final class Parties {
     return rescaling;
   }
 
-  DateDoors dateDoors() {
-    return dateDoors;
+  HeardDates heardDates() {
+    return heardDates;
   }
 
   Dues dues() {
@@ -283,10 +256,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return footprint.heapBytes()
-        + naming.matching().heapBytes()
-        + dateDoors.heapBytes()
-        + dateNotes.heapBytes();
+    return footprint.heapBytes() + naming.matching().heapBytes();
   }
 
   /** The sum of their orders' weights. */
@@ -306,7 +276,7 @@ public final class Parties {
     wakeups.runTimers();
     rescaling.runTimers();
     revocations.runTimers();
-    lostWork().quarantines().runTimers();
+
     gate.runCrowds();
     timers.fire(row -> party(row).advance());
     readiness.runTimers();
@@ -314,8 +284,6 @@ public final class Parties {
     oldAskers.runTimers();
     gate.runTimers();
     naming.matching().runTimers();
-    dateDoors.runTimers();
-    dateNotes.runTimers();
   }
 
   public void endEntry() {
@@ -327,9 +295,7 @@ public final class Parties {
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
             Math.min(gate.nextTimerMillis(), wakeups.nextTimerMillis())),
-        Math.min(
-            Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()),
-            Math.min(dateDoors.nextTimerMillis(), dateNotes.nextTimerMillis())));
+        Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
   }
 
   public List<Section> sections() {
@@ -344,8 +310,7 @@ public final class Parties {
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.addAll(naming.sections());
     sections.add(naming.guesses().section());
-    sections.addAll(dateDoors.sections());
-    sections.add(dateNotes.section());
+    sections.add(heardDates.section());
     return sections;
   }
 

@@ -18,7 +18,6 @@ import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.route.Request;
-import org.tidewater.server.translate.Refusals;
 
 /**
  * For a request that a replica judges before the log does. The ledger remembers such a refusal too,
@@ -26,8 +25,10 @@ import org.tidewater.server.translate.Refusals;
  *
  * @param grounds as the books were before the request was judged
  * @param digest of what all its copies have in common
+ * @param typedDigest also of its Content-Type, under which 0.5.0 stored its refusals
  */
-public record Screening(Caller caller, SideJob job, long afterRefusal, int grounds, String digest) {
+public record Screening(
+    Caller caller, SideJob job, long afterRefusal, int grounds, String digest, String typedDigest) {
   private static final Set<String> NO_TERMS = Set.of(Wire.AFTER_REFUSAL, "dry_run", "format");
 
   /** A request that is yet to be judged. */
@@ -37,10 +38,20 @@ public record Screening(Caller caller, SideJob job, long afterRefusal, int groun
       Map<String, List<String>> terms = new TreeMap<>(request.query());
       terms.keySet().removeAll(NO_TERMS);
       String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-      MessageDigest all = Sha256.newDigest();
-      all.update((request.endpoint().path() + terms + type + "\n").getBytes(UTF_8));
+      String head = request.endpoint().path() + terms;
       return new Screening(
-          request.caller(), job, afterRefusal, grounds, HexFormat.of().formatHex(all.digest(body)));
+          request.caller(),
+          job,
+          afterRefusal,
+          grounds,
+          digest(head, body),
+          digest(head + type, body));
+    }
+
+    private static String digest(String head, byte[] body) {
+      MessageDigest all = Sha256.newDigest();
+      all.update((head + "\n").getBytes(UTF_8));
+      return HexFormat.of().formatHex(all.digest(body));
     }
   }
 
@@ -58,8 +69,9 @@ public record Screening(Caller caller, SideJob job, long afterRefusal, int groun
     return valueOf(
         job.<Boolean>visit(done ->
                 done.accept(
-                    caller.read(
-                        books -> books.wasTurnedAway(caller.client(), digest, afterRefusal))))
+                    caller.read(books ->
+                        books.wasTurnedAway(caller.client(), digest, afterRefusal)
+                            || books.wasTurnedAway(caller.client(), typedDigest, afterRefusal))))
             .join());
   }
 
@@ -70,7 +82,7 @@ public record Screening(Caller caller, SideJob job, long afterRefusal, int groun
     Answer<List<Result>> answer =
         job.<List<Result>>visit(done -> caller.submit(note, job::isAwaited, done)).join();
     if (valueOf(answer).getFirst() instanceof Result.Refused refused) {
-      throw new ApiException(Refusals.of(refused));
+      throw new ApiException(caller.explain(refused));
     }
   }
 
