@@ -11,7 +11,6 @@ import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedClients;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Draw;
 
 /**
  * Holds, releases, priorities, settlement dates and pause policies, drawn for one deal in three.
@@ -28,7 +27,7 @@ record RandomControls(Simulation simulation, Dice dice) {
     int midFlightMillis = bothMillis + (int) dice.anyScale(1, 200) - 20;
     int laterMillis = midFlightMillis + (int) dice.anyScale(1, 4_000);
     SimulatedClients clients = simulation.clients();
-    return switch (dice.unless(Draw.HOLDS, 1, dice.nextInt(16))) {
+    return switch (dice.nextInt(16)) {
       case 0 -> {
         party.defer(simulation.deadlineIn(laterMillis).epochMillis(), false);
         yield laterMillis;

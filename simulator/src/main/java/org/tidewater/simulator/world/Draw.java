@@ -27,8 +27,6 @@ public enum Draw {
   LARGE_AMOUNTS,
   /** A second buyer uses each trade's ticket. */
   CONTESTS,
-  /** A party holds each deal, and releases it later. */
-  HOLDS,
   /** A party cancels each deal by ticket, about when it locks. */
   CANCELS,
   /** The most faults, sprung by the protocol's messages. */
