@@ -45,6 +45,7 @@ class DeniedMatchTest extends RebuildFixture {
 
     assertThat(survivor.now().status()).isEqualTo(Status.CANCELLED);
     assertThat(survivor.now().match().counterpartyCancels()).isTrue();
+    assertThat(survivor.now().cancelRequested()).isFalse();
     assertThat(net.ledgers.get(lost).allegements(0, 1)).isEmpty();
   }
 

@@ -42,6 +42,9 @@ import org.tidewater.protocol.value.Via;
 
 /** Chooses what a ledger tells one neighbour that is being rebuilt. */
 final class Deposer {
+  /** Later than any position, so that the asker is shown it, and looks in its own journal. */
+  private static final long UNNUMBERED = Long.MAX_VALUE;
+
   private final Context context;
   private final LedgerConfig config;
   private final Link link;
@@ -258,9 +261,25 @@ final class Deposer {
   private long positionAbove(JournalLine.Posting posting) {
     if (toOtherRoot) {
       Receipt receipt = posting.cause().receipt();
-      return receipt == null || receipt.decision() == null ? 0 : receipt.decision().position();
+      if (receipt == null || receipt.decision() == null) {
+        return mayBeNewsToTheOtherRoot(posting) ? UNNUMBERED : 0;
+      }
+      return receipt.decision().position();
     }
     return isParentIn(posting.asset().tree()) ? posting.cause().parentPosition() : 0;
+  }
+
+  /**
+   * A trade that both roots rebuilt together crossed their link at no position. If the other now
+   * goes back to before that, its children have lost their seals, and only this word proves it.
+   */
+  private boolean mayBeNewsToTheOtherRoot(JournalLine.Posting posting) {
+    Receipt receipt = posting.cause().receipt();
+    return receipt != null
+        && receipt.rebuilt()
+        && posting.cause().kind() == Cause.Kind.TRADE
+        && posting.amount() < 0
+        && posting.timeMillis() > request.booksMillis() - JournalSearch.SLACK_MILLIS;
   }
 
   private Testimony.Item itemOf(JournalLine.Posting posting, long position) {
@@ -268,7 +287,9 @@ final class Deposer {
     Receipt receipt = requireNonNull(cause.receipt());
     Cause.Proof proof = requireNonNull(cause.proof());
     Attempt attempt = new Attempt(proof.hash(), receipt.cutoff());
-    if (toOtherRoot) {
+    if (toOtherRoot && position == UNNUMBERED) {
+      return new Testimony.Decided(0, new Message.Decided(attempt, proof.secret()));
+    } else if (toOtherRoot) {
       return new Testimony.Decided(
           position,
           new Message.Decided(attempt, proof.secret(), requireNonNull(receipt.decision()).memo()));

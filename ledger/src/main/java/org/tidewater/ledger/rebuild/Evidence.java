@@ -170,7 +170,7 @@ final class Evidence {
     Message.Decided decision = one.decision();
     Seals.Match match = context.seals().read(decision.memo(), decision.attempt());
     if (match == null) {
-      decided.put(decision.attempt(), one);
+      decided.merge(decision.attempt(), one, (known, next) -> next.position() == 0 ? known : next);
     } else {
       Settlement paid =
           new Settlement(

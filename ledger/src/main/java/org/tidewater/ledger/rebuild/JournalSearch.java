@@ -12,7 +12,7 @@ import org.tidewater.ledger.posting.Postings;
 /** Finds the settlements on one link after a position. A block's allocations become one posting. */
 final class JournalSearch {
   /** How much older than its books a settlement that the asker lacks is taken to be, at most. */
-  private static final long SLACK_MILLIS = 60_000;
+  static final long SLACK_MILLIS = 60_000;
 
   private final Postings postings;
   private final ToLongFunction<JournalLine.Posting> position;

@@ -201,6 +201,10 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     set(ASKS_TO_CANCEL, true);
   }
 
+  boolean counterpartyCancels() {
+    return is(COUNTERPARTY_CANCELS);
+  }
+
   void noteCounterpartysCancel() {
     set(COUNTERPARTY_CANCELS, true);
   }

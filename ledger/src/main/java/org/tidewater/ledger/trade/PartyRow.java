@@ -185,8 +185,9 @@ final class PartyRow extends NamedRow {
     return pairing() == Pairing.MATCHED || pairing() == Pairing.FOUND || hasBookedALeg();
   }
 
+  /** By its own desk. A match that was denied ends with no such request. */
   boolean isCancelRequested() {
-    return course() == Course.CANCELLING || asksToCancel();
+    return asksToCancel() || (course() == Course.CANCELLING && !counterpartyCancels());
   }
 
   boolean isFinished() {

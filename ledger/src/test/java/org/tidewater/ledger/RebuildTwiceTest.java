@@ -1,0 +1,57 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
+
+/** A root goes back to a backup from before a rebuild, which left its neighbours with no seals. */
+class RebuildTwiceTest extends RebuildFixture {
+  @ParameterizedTest
+  @CsvSource({"C, false", "M, false", "C, true", "M, true"})
+  void aRootFindsATradeThatBothRootsHadRebuilt(String root, boolean isInItsBackup) {
+    Order order =
+        new Order.Settle(
+            Side.DELIVER, split(SHARE, 40), split(EURO, 400), net.in(60_000), Scope.NETWORK, 0, null);
+    Command.Instruct sale =
+        new Command.Instruct(CLIENT, new Reference("sale"), order, net.drawSecret());
+    Ticket ticket = ((Result.Accepted) net.apply("alpha", sale)).instruction().ticket();
+    net.run();
+    TestNetwork.Handle purchase = net.instruct("beta", TestNetwork.answer(ticket, Scope.NETWORK, 0));
+    net.run();
+    String hub = root.equals("C") ? "bank" : "cust";
+    rebuildTogether(List.of("M", "C", hub + 1, hub + 2, "alpha", "beta"));
+    var _ = List.of(claim("alpha", sale), claim(purchase));
+    net.pass(5_000);
+    assertSettled(claim("alpha", sale));
+    assertSettled(claim(purchase));
+    net.pass(5_000);
+    if (isInItsBackup) {
+      backUp();
+    }
+    // Within an hour, the children that it had mended could be rebuilt again too.
+    net.nowMillis += 7_200_000;
+    net.pass(5_000);
+
+    rebuildTogether(List.of(root));
+    net.pass(5_000);
+
+    assertThat(List.of(omnibus("C", "bank1", EURO), omnibus("M", "cust2", SHARE)))
+        .containsExactly(1_400L, 40L);
+    assertThat(net.ledgers.get(root).health(net.nowMillis).alarms())
+        .containsOnlyKeys(Alarm.REBUILT);
+  }
+}
