@@ -77,7 +77,6 @@ import org.tidewater.protocol.value.Tree;
 public final class Ledger implements StateMachine {
   private final Parts parts;
   private final Applier applier;
-  private final Controls controls;
 
   /** A ledger with no disk, whose history stays on the heap, and no secret salt. */
   public Ledger(LedgerConfig config) {
@@ -87,7 +86,6 @@ public final class Ledger implements StateMachine {
   public Ledger(LedgerConfig config, Shelf shelf, Salt salt) {
     parts = new Parts(config, shelf, salt);
     applier = new Applier(parts);
-    controls = new Controls(parts);
   }
 
   @Override
@@ -117,13 +115,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public List<Result> applyAll(long timeMillis, List<Command> commands) {
-    commands.forEach(controls::mayChangeBy);
     return applier.applyAll(timeMillis, commands);
-  }
-
-  @Override
-  public long controls() {
-    return controls.fingerprint();
   }
 
   @Override

@@ -232,9 +232,6 @@ public interface LedgerReader {
   /** Grows with every outcome of any client: a cheap way to see that there are new events. */
   long outcomeCount();
 
-  /** A positive fingerprint of all that its operators have forbidden. */
-  long controls();
-
   /** For status calls. {@code wallMillis} judges what is overdue. */
   Health health(long wallMillis);
 

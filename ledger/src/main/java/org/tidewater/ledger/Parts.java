@@ -71,7 +71,7 @@ final class Parts {
             context, book, archive, journal, trees::relay, lag, counterparties, this::hasDesks);
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     gazette = new Gazette(context, links, child -> roster.hasChild(Tree.SECURITIES, child));
-    recovery = new Recovery(context, links, trees, roster, this::confirmed);
+    recovery = new Recovery(context, links, trees, roster, () -> counterparties.count() > 0, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     suspense = new Suspense(context, book);
     rebuild = new Rebuild(context, links, book, recovery, suspense, new PartsInRebuild(this));

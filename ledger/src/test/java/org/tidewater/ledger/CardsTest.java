@@ -2,6 +2,8 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Protecting;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -73,14 +75,19 @@ class CardsTest {
   }
 
   @Test
-  void whatEndsTrustInACardChangesTheFingerprintOfControls() {
-    long untouched = net.ledgers.get("alpha").controls();
+  void afterALossTheLedgerResumesOnlyOnceItsCardsAreConfirmed() {
     Cards.exchange(net, "alpha", "beta");
-    assertThat(net.ledgers.get("alpha").controls()).isEqualTo(untouched);
+    net.apply("alpha", new Protecting.Closed());
+    net.apply("alpha", new Command.Restrict(null, true, Revision.ANY));
 
-    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+    assertThat(net.apply("alpha", new Command.Restrict(null, false, Revision.ANY)))
+        .isEqualTo(refused(Refusal.CARDS_UNCONFIRMED));
+    assertThat(net.ledgers.get("alpha").closures().isDraining()).isTrue();
 
-    assertThat(net.ledgers.get("alpha").controls()).isNotEqualTo(untouched);
+    net.apply("alpha", new Command.Restrict(null, false, Revision.ANY, true));
+    net.apply("alpha", new Command.Restrict(null, true, Revision.ANY));
+    net.apply("alpha", new Command.Restrict(null, false, Revision.ANY));
+    assertThat(net.ledgers.get("alpha").closures().isDraining()).isFalse();
   }
 
   @Test

@@ -2,6 +2,8 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Protecting;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
@@ -52,15 +54,18 @@ class KeepingTimeTest {
   }
 
   @Test
-  void noneGoesAfterALossUntilTheOperatorHasHadTheChanceToRaiseItAgain() {
+  void noneGoesAfterALossUntilTheOperatorHasStatedAKeepingTime() {
     liveUntil(() -> ledger.oldPostings().expiring());
     apply(new Command.Restored());
+    apply(new Protecting.Closed());
     config.neighbours().forEach(one -> apply(new Command.Compared(one, 0, 0)));
+    apply(new Command.Restrict(null, false, Revision.ANY));
+    apply(new Command.ClearAlarms(ledger.alarmRevision()));
 
     liveUntil(() -> day == 600);
     assertThat(ledger.postings().keptFromMillis()).isZero();
 
-    apply(new Command.ClearAlarms(ledger.alarmRevision()));
+    apply(new Command.RaiseLimit(Limit.POSTINGS_DAYS, ledger.limits().of(Limit.POSTINGS_DAYS)));
     liveUntil(() -> day == 660);
     assertThat(ledger.postings().keptFromMillis()).isPositive();
   }

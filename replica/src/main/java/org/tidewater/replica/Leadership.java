@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.util.Objects;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -175,10 +176,14 @@ final class Leadership {
     return cover.mayAcceptLoss();
   }
 
-  /** Not while the keeper may have later books, unless an operator has given those up already. */
+  /**
+   * Not while the keeper may have later books, unless an operator has given those up already. Nor
+   * while a fund is missing, since a rebuild takes none on once it has begun.
+   */
   boolean mayRebuild() {
     Recovery recovery = ledger.recovery();
     return ledger.rebuild().whyNot() == null
+        && cover.funds().obstacle() == null
         && (recovery.isServing() || recovery.protection().isAdrift() || cover.mayAcceptLoss());
   }
 
@@ -186,11 +191,18 @@ final class Leadership {
     return cover.giveUpMissingFunds();
   }
 
-  /** Books that were not restored went back unnoticed by their marks, which so prove nothing. */
-  void rebuild() {
-    if (!ledger.recovery().protection().isAdrift() && !ledger.closures().isDraining()) {
-      entries.log(new Protecting.ControlsLost());
+  /** Returns false unless the books may have lost work. */
+  boolean countFunds(int funds) {
+    Recovery recovery = ledger.recovery();
+    if (!recovery.mayBeRebuilt() && recovery.stage() != Recovery.Stage.HALTED) {
+      return false;
+    } else if (!Objects.equals(recovery.countedFunds(), funds)) {
+      entries.log(new Protecting.FundsCounted(funds));
     }
+    return true;
+  }
+
+  void rebuild() {
     hearing.begin();
   }
 
@@ -370,9 +382,7 @@ final class Leadership {
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
     if (guard.needsEntry() && !entries.isStopping() && isIdle() && confirmation.isWhole()) {
       findingsIndex =
-          entries.logAll(body ->
-              guard.contribute(
-                  body, uplink::admitted, this::hasItsControls, wallMillis.getAsLong()));
+          entries.logAll(body -> guard.contribute(body, uplink::admitted, wallMillis.getAsLong()));
     }
     boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
     if (ledger.recovery().isServing() || hearing.needsTime()) {
@@ -445,12 +455,5 @@ final class Leadership {
 
   private boolean isIdle() {
     return entries.inFlight() == 0 && !handover.isUnderWay();
-  }
-
-  /** Books halt when something shows a loss that the marks did not, so those may be old too. */
-  private boolean hasItsControls() {
-    Protecting.Cause halt = ledger.recovery().protection().haltedBy();
-    return (halt == null || halt == Protecting.Cause.GIVEN_UP)
-        && member.admission().remembersControls();
   }
 }

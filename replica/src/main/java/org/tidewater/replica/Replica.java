@@ -18,7 +18,7 @@ import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
-import org.tidewater.replica.log.Mark;
+import org.tidewater.replica.log.Position;
 
 /**
  * One replica of one ledger, as its clients see it. Leader and followers serve alike.
@@ -117,7 +117,7 @@ public interface Replica {
   StoreStatus objectStore();
 
   /** What to keep apart from the disk, for the next start to tell whether every disk is old. */
-  Mark mark();
+  Position mark();
 
   /** The committed books even while rejoining. For metrics and checks, never for a client. */
   LedgerReader inspect();
@@ -141,6 +141,14 @@ public interface Replica {
    * @return false if there is nothing to give up here, or the keeper may still have it
    */
   boolean acceptLoss();
+
+  /**
+   * An operator's word on how many funds an institution had when it lost work. It neither serves
+   * nor is rebuilt until it knows as many. The leader tries once to log that.
+   *
+   * @return false unless this replica leads books that may have gone back in time
+   */
+  boolean countFunds(int funds);
 
   /**
    * An operator's word that books which have gone back in time are to be brought level with their

@@ -21,7 +21,7 @@ import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.cover.CoverStatus;
-import org.tidewater.replica.log.Mark;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.ship.Shipper;
@@ -153,7 +153,7 @@ final class ServedReplica implements Replica, Shipper.Owner {
   }
 
   @Override
-  public Mark mark() {
+  public Position mark() {
     return member.mark();
   }
 
@@ -194,6 +194,13 @@ final class ServedReplica implements Replica, Shipper.Owner {
     loop.ports().observer().warn(name() + ": an operator has given up whatever these books lack");
     leading.acceptLoss();
     return true;
+  }
+
+  @Override
+  public boolean countFunds(int funds) {
+    hosted.wake();
+    Leadership leading = hosted.leadership();
+    return leading != null && leading.countFunds(funds);
   }
 
   @Override

@@ -97,7 +97,6 @@ class KeptKnownIssuesTest extends KeptNetwork {
   }
 
   @Test
-  @ExpectedToFail(value = "restore-of-all-loses-restriction", withExceptions = AssertionError.class)
   void aRestrictionFailsSafeThoughTheMarksAndTheParentsHaveLostItToo() throws IOException {
     List<Machine> group = rig.group(SELLER);
     rig.run(2_000);

@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.BUYER;
 import static org.tidewater.replica.Rig.CSD;
+import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
 import java.io.IOException;
@@ -56,19 +57,26 @@ class LostControlsTest {
   }
 
   @Test
-  void soItDoesIfAProcessCannotSayThatNothingWasForbidden() throws IOException {
-    group.getFirst().keepsMark = false;
+  void soItDoesThoughNothingWasForbidden() throws IOException {
     restore(rig.backUp(CSD));
     assertDrained();
   }
 
   @Test
-  void itDoesNotIfEveryProcessCan() throws IOException {
-    MemoryDisk backup = rig.backUp(CSD);
-    rig.commit(rig.leader(CSD), Orders.open("lost"));
-    restore(backup);
+  void aTradeThatFindsTheCashRootDrainedSettlesOnceItIsResumed() {
+    Rig kept = Orders.funded(Rig.keptNetwork(1));
+    kept.run(5_000);
+    kept.group(RESERVE).forEach(machine -> machine.restartWith(new MemoryDisk()));
+    Orders.trade(kept, "waits");
+    kept.runUntil(() -> kept.leader(RESERVE).replica().acceptLoss());
+    kept.runUntil(() -> kept.leader(RESERVE).replica().inspect().recovery().isServing());
+    kept.run(20_000);
 
-    rig.commit(rig.leader(CSD), Orders.issue("at-once", Orders.SHARE));
+    assertThat(List.of(SELLER, BUYER))
+        .allMatch(party -> !Orders.status(kept.leader(party).replica().inspect(), "waits").isFinal());
+    kept.commit(kept.leader(RESERVE), RESUME);
+    Orders.awaitStatus(kept, BUYER, "waits", Status.SETTLED);
+    Orders.awaitStatus(kept, SELLER, "waits", Status.SETTLED);
   }
 
   @Test

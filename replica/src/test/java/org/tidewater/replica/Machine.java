@@ -12,7 +12,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
-import org.tidewater.replica.log.Mark;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
@@ -50,7 +50,7 @@ final class Machine implements Background, Clock, Observer {
 
   private final Rig rig;
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
-  private Map<LedgerName, Mark> marks = Map.of();
+  private Map<LedgerName, Position> marks = Map.of();
   private long dueMillis;
 
   Machine(Rig rig, HostConfig config) {

@@ -266,8 +266,24 @@ public final class Rig {
         }
       }
       keeper.tick();
+      if (nowMillis % 100 == 0) {
+        countFunds();
+      }
       machines.values().stream().filter(Machine::isRunning).forEach(Machine::tick);
       replaced.values().forEach(Machine::tick);
+    }
+  }
+
+  /** An operator tells each institution that has lost work that it had no funds. */
+  private void countFunds() {
+    for (Machine machine : machines.values()) {
+      if (machine.isRunning()
+          && machine.replica().inspect().config().role() == Role.INSTITUTION
+          && machine.replica().inspect().recovery().mayBeRebuilt()
+          && machine.replica().inspect().recovery().countedFunds() == null
+          && !machine.replica().inspect().recovery().isServing()) {
+        machine.replica().countFunds(0);
+      }
     }
   }
 

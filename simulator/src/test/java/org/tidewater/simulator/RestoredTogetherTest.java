@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
+import org.tidewater.ledger.config.LedgerConfig;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -188,6 +189,7 @@ class RestoredTogetherTest {
             replica -> {
               assertThat(replica.keeper().obstacle()).isEqualTo(KeeperStatus.Obstacle.FUND_MISSING);
               assertThat(replica.acceptLoss()).isTrue();
+              assertThat(replica.countFunds(0)).isTrue();
             });
     await(Stage.SERVING, "alice");
   }
@@ -198,7 +200,6 @@ class RestoredTogetherTest {
   }
 
   @Test
-  @ExpectedToFail(value = "forgotten-fund", withExceptions = AssertionFailedError.class)
   void norIfBothParentsHave() throws IOException {
     assertWaitsForItsFund(true);
   }
@@ -307,8 +308,10 @@ class RestoredTogetherTest {
       outages.add(sim.faults().cutPower(ledger));
       List<SimulatedMachine> group = sim.cluster().group(ledger);
       group.forEach(machine -> machine.drive().wipe());
+      LedgerConfig whole = layout.config(ledger);
+      int funds = (int) whole.neighbours().stream().filter(one -> !whole.trusts(one)).count();
       new BackupReader(new ByteArrayInputStream(backup.getValue()))
-          .restore(layout.config(ledger, layout.latecomers()), group.getFirst().mount(), admitted);
+          .restore(layout.config(ledger, layout.latecomers()), group.getFirst().mount(), admitted, funds);
     }
     outages.forEach(Fault::heal);
     sim.runUntil("every ledger has a leader", sim.cluster()::isWhole);

@@ -69,17 +69,22 @@ public final class OperatorClient {
 
   /** Refuses the child's new work. Its claims and outcomes still flow. */
   public CompletableFuture<Done> suspend(String child) {
-    return restrict("suspend", child);
+    return restrict("suspend", child, new Procedure.Child(child));
   }
 
   /** Refuses new instructions, and every child's new work. */
   public CompletableFuture<Done> drain() {
-    return restrict("drain", null);
+    return restrict("drain", null, Map.of());
   }
 
   /** Ends a child's suspension or, given null, a drain. */
   public CompletableFuture<Done> resume(@Nullable String child) {
-    return restrict("resume", child);
+    return restrict("resume", child, new Procedure.Resume(child, null));
+  }
+
+  /** Ends the drain after a loss, with the operator's word that every card is still to be trusted. */
+  public CompletableFuture<Done> confirmCardsAndResume() {
+    return restrict("resume", null, new Procedure.Resume(null, true));
   }
 
   /**
@@ -135,6 +140,14 @@ public final class OperatorClient {
    */
   public CompletableFuture<Done> acceptLoss() {
     return ledger.post("loss/accept", Map.of(), DONE);
+  }
+
+  /**
+   * Has the leader of an institution that has lost work try once to log how many funds it had. It
+   * neither serves nor is rebuilt until it knows as many.
+   */
+  public CompletableFuture<Done> countFunds(int count) {
+    return ledger.post("loss/funds", new Procedure.Funds(count), DONE);
   }
 
   /**
@@ -208,14 +221,14 @@ public final class OperatorClient {
         CONDITION);
   }
 
-  private CompletableFuture<Done> restrict(String action, @Nullable String child) {
+  private CompletableFuture<Done> restrict(String action, @Nullable String child, Object body) {
     return freshCondition()
         .thenCompose(found -> {
           Query query =
               child == null
                   ? new Query(action).with("drain_revision", found.drainRevision())
                   : new Query(action).with("suspension_revision", suspensionRevision(found, child));
-          return ledger.post(query.toString(), new Procedure.Child(child), DONE);
+          return ledger.post(query.toString(), body, DONE);
         });
   }
 

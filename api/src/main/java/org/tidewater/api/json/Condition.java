@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param lagging true if this replica has not caught up, so that the rest may be far from the
  *     truth, and otherwise absent
  * @param drainRevision rises with each drain, and each resumption of the whole ledger
+ * @param cardsHeld true after a loss, until an operator confirms the cards and resumes the ledger
+ * @param keepsAllPostings true after a loss, until an operator states {@code postings_days}
+ * @param funds only at an institution
  * @param alarms how often each has been raised since they were last cleared
  * @param alarmRevision rises when they are cleared, and when one is raised that was not
  * @param totalsRequired whether a file of instructions needs a control total
@@ -29,6 +32,9 @@ public record Condition(
     Stage stage,
     boolean draining,
     @Nullable Long drainRevision,
+    @Nullable Boolean cardsHeld,
+    @Nullable Boolean keepsAllPostings,
+    @Nullable Funds funds,
     Map<String, Long> alarms,
     @Nullable Long alarmRevision,
     @Nullable Boolean totalsRequired,
@@ -89,6 +95,12 @@ public record Condition(
       @Nullable Boolean unwitnessed,
       @Nullable Boolean keepsTooLittle,
       @Nullable Boolean silent) {}
+
+  /**
+   * @param known how many the books have
+   * @param counted how many an operator has said that it had, while it recovers from a loss
+   */
+  public record Funds(int known, @Nullable Integer counted) {}
 
   /** At least how many messages this ledger has forgotten that it sent, and that it received. */
   public record Gap(long sent, long received) {

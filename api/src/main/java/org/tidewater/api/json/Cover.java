@@ -51,4 +51,9 @@ public record Cover(
         };
     return reason == null ? words : words + " (" + reason + ")";
   }
+
+  /** Whether an institution that has lost work waits for a fund, or to be told how many it had. */
+  public boolean awaitsFunds() {
+    return "fund_missing".equals(obstacle) || "funds_uncounted".equals(obstacle);
+  }
 }

@@ -12,6 +12,15 @@ public final class Procedure {
   /** {@code limit} is one of the names in {@link Condition#limits}. */
   public record RaiseLimit(String limit, Integer value) {}
 
-  /** Names the child to suspend or resume. To resume the whole ledger, leave it out. */
+  /** Names the child to suspend or excuse. */
   public record Child(@Nullable String child) {}
+
+  /**
+   * @param child whose suspension ends. To resume the whole ledger, leave it out
+   * @param cardsConfirmed needed while {@link Condition#cardsHeld}
+   */
+  public record Resume(@Nullable String child, @Nullable Boolean cardsConfirmed) {}
+
+  /** Every ledger that an institution has ever had directly below it. */
+  public record Funds(Integer count) {}
 }

@@ -64,6 +64,10 @@ abstract class OperatorCommand extends Subcommand {
     }
   }
 
+  final String ledgerName() {
+    return ledger;
+  }
+
   final NetworkFolder folder() {
     return new NetworkFolder(dir);
   }

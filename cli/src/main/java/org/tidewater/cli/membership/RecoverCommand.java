@@ -3,6 +3,7 @@ package org.tidewater.cli.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import org.tidewater.cli.operate.FundCounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,13 @@ public final class RecoverCommand extends OperatorCommand {
   private boolean accepted;
 
   @Option(
+      names = "--funds",
+      split = ",",
+      paramLabel = "[LEDGER=]N",
+      description = FundCounts.HELP + " Name each other institution or fund of its processes.")
+  private List<String> funds = List.of();
+
+  @Option(
       names = "--rebuild",
       description =
           "With --accept-local-loss: takes from the neighbours whatever the keeper lacks.")
@@ -101,6 +109,10 @@ public final class RecoverCommand extends OperatorCommand {
   boolean run(Keyring keyring) throws IOException {
     requireWithin("--wait", waitSeconds, 1, LONGEST_WAIT_SECONDS);
     require(accepted || !rebuilds, "--rebuild needs --accept-local-loss");
+    require(accepted || funds.isEmpty(), "--funds needs --accept-local-loss");
+    FundCounts counts =
+        new FundCounts(
+            funds, ledgerName(), processes().getFirst().ledgers().stream().map(LedgerName::value).toList());
     require(evenIfRunning || formerKeeper == null, "--former-keeper needs --even-if-running");
     FormerKeepers former = new FormerKeepers(folder(), operator());
     int replicas = processes().size();
@@ -139,6 +151,7 @@ public final class RecoverCommand extends OperatorCommand {
               processes(),
               former,
               accepted,
+              counts,
               rebuilds,
               !hosts.isEmpty() || !neighbourCards.isEmpty(),
               this::say)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import org.tidewater.cli.operate.FundCounts;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,6 +57,7 @@ final class RecoveryWatch {
   private final List<ProcessPlan> processes;
   private final FormerKeepers former;
   private final boolean lossAccepted;
+  private final FundCounts funds;
   private final boolean rebuilds;
   private final boolean hasMoved;
   private final Map<LedgerName, RebuildWatch> watches = new HashMap<>();
@@ -70,9 +72,11 @@ final class RecoveryWatch {
       List<ProcessPlan> processes,
       FormerKeepers former,
       boolean lossAccepted,
+      FundCounts funds,
       boolean rebuilds,
       boolean hasMoved,
       Consumer<String> say) {
+    this.funds = funds;
     this.rebuilds = rebuilds;
     this.hasMoved = hasMoved;
     this.network = network;
@@ -224,6 +228,13 @@ final class RecoveryWatch {
     Condition now = leader.condition().join();
     if (now.alarms().containsKey("restored")) {
       unproved.add(ledger);
+    }
+    if (now.alarms().containsKey("unconfirmed")
+        || (rebuilds && (FundCounts.hasLostWork(now) || now.alarms().containsKey("child_ahead")))) {
+      Optional<String> uncounted = funds.give(leader, now);
+      if (uncounted.isPresent()) {
+        return uncounted;
+      }
     }
     Optional<String> rebuilding =
         rebuilds

@@ -125,7 +125,7 @@ public final class ConditionCommand extends LedgerCommand {
           + " is frozen until its omnibus is reconciled; see docs/operate/alarms.md";
     }
     Cover cover = now.keeper();
-    if (cover != null && "fund_missing".equals(cover.obstacle())) {
+    if (cover != null && cover.awaitsFunds()) {
       return now.ledger() + " serves nothing, since " + cover.reason();
     }
     return now.ledger()

@@ -1,5 +1,6 @@
 package org.tidewater.cli.operate;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -29,6 +30,9 @@ public final class RebuildCommand extends LedgerCommand {
       description = "Your word that later changes which no neighbour saw may be lost.")
   private boolean accepted;
 
+  @Option(names = "--funds", paramLabel = "N", description = FundCounts.HELP)
+  private @Nullable Integer funds;
+
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
@@ -41,6 +45,7 @@ public final class RebuildCommand extends LedgerCommand {
   @Override
   protected void checkOptions() {
     requireWithin("--wait", waitSeconds, 1, LONGEST_WAIT_SECONDS);
+    require(accepted || funds == null, "--funds needs --accept-local-loss");
   }
 
   @Override
@@ -74,7 +79,15 @@ public final class RebuildCommand extends LedgerCommand {
       throw misuse(
           "the books of %s are from %s. Its neighbours have every settlement since, but later moves, internal trades, cancels and accounts will be lost. If no later disk is left, add --accept-local-loss"
               .formatted(now.ledger(), now.booksAt()));
-    } else if (now.stage() == Condition.Stage.HALTED) {
+    }
+    require(funds == null || now.funds() != null, "--funds: " + now.ledger() + " is not an institution");
+    if (FundCounts.hasLostWork(now) || now.alarms().containsKey("child_ahead")) {
+      Optional<String> uncounted = new FundCounts(funds).give(operator, now);
+      if (uncounted.isPresent()) {
+        return uncounted;
+      }
+    }
+    if (now.stage() == Condition.Stage.HALTED) {
       operator.acceptLoss().join();
       return Optional.of(now.ledger() + " is halted");
     }

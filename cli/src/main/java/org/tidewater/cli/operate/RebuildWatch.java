@@ -83,7 +83,7 @@ public final class RebuildWatch {
   public static String drainNote(Condition now) {
     return now.draining()
             && (now.alarms().containsKey("restored") || now.alarms().containsKey("rebuilt"))
-        ? "\nIt is drained, since a suspension, a revoked card or a rule of four eyes may be lost. Enter those again, and then run 'tidewater resume'"
+        ? "\nIt is drained, since a suspension, a revoked card or a rule of four eyes may be lost. Enter those again, and then run 'tidewater resume --postings-days N'"
         : "";
   }
 

@@ -53,6 +53,9 @@ public final class RestoreCommand extends Subcommand {
       description = "Your word that changes after the backup that no neighbour saw may be lost.")
   private boolean accepted;
 
+  @Option(names = "--funds", paramLabel = "N", description = FundCounts.HELP)
+  private @Nullable Integer funds;
+
   @Option(
       names = "--adopt",
       paramLabel = "LEDGER",
@@ -66,8 +69,9 @@ public final class RestoreCommand extends Subcommand {
     require(check || config != null, "give --config, --check or both");
     require(export == null || !check, "--export needs --config, and does not go with --check");
     if (check || export != null) {
-      refuseIdle("when nothing is restored", "--accept-local-loss", "--adopt");
+      refuseIdle("when nothing is restored", "--accept-local-loss", "--adopt", "--funds");
     }
+    require(funds == null || funds >= 0, "--funds cannot be negative");
     require(
         !Files.isDirectory(file),
         "--from is a folder; name one backup in it, usually the one with the highest number");
@@ -88,7 +92,7 @@ public final class RestoreCommand extends Subcommand {
         out().println("wrote " + export + ", an audit export of " + what);
       } else if (accepted) {
         LedgerName own = Fields.optional("--adopt", adopted, LedgerName::new);
-        for (LedgerName child : Restore.into(config, backup, own)) {
+        for (LedgerName child : Restore.into(config, backup, own, funds)) {
           out().println(child + " was admitted after the backup, and must confirm its link too");
         }
         out()

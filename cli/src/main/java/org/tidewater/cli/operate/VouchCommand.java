@@ -1,5 +1,6 @@
 package org.tidewater.cli.operate;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
@@ -30,8 +31,12 @@ public final class VouchCommand extends LedgerCommand {
       description = "Gives up the work that every disk lacks, with the precautions of a restore.")
   private boolean lossAccepted;
 
+  @Option(names = "--funds", paramLabel = "N", description = FundCounts.HELP)
+  private @Nullable Integer funds;
+
   @Override
   protected boolean run(LedgerClient client) {
+    require(lossAccepted || funds == null, "--funds needs --accept-local-loss");
     if (clocks) {
       require(!confirmed && !lossAccepted, "vouch for the disk and for the clocks one at a time");
       print(client.vouchForClocks().join(), "the ledger goes by its own clocks");
@@ -41,6 +46,10 @@ public final class VouchCommand extends LedgerCommand {
     LedgerStatus status = client.status(false).join();
     String replica = "replica " + status.replica() + " of " + status.ledger();
     if (lossAccepted) {
+      if (funds != null) {
+        require(status.isLeader(), "give --funds at the leader, which `status` names");
+        client.operator().countFunds(funds).join();
+      }
       print(client.operator().acceptLoss().join(), replica + " has given up what its disks lack");
       return true;
     }

@@ -168,7 +168,7 @@ class UpgradeTest {
         .issue(List.of("127.0.0.1"))
         .write(config.resolveSibling(node.certificate()), config.resolveSibling(node.privateKey()));
     try (InputStream in = Files.newInputStream(Samples.file("alder/backup.twb"))) {
-      Restore.into(config, new BackupFile(in), adopted == null ? null : new LedgerName(adopted));
+      Restore.into(config, new BackupFile(in), adopted == null ? null : new LedgerName(adopted), 0);
     }
     return Samples.recover(config.getParent());
   }

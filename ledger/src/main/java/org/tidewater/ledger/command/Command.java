@@ -136,9 +136,15 @@ public sealed interface Command {
    *
    * @param child whom to suspend, or null to drain the whole ledger
    * @param revision of that suspension or of the drain, as the sender last saw it
+   * @param confirmsCards its word that no card is trusted whose revocation a loss has undone
    */
-  record Restrict(@Nullable LedgerName child, boolean closed, Revision revision)
-      implements Request {}
+  record Restrict(
+      @Nullable LedgerName child, boolean closed, Revision revision, boolean confirmsCards)
+      implements Request {
+    public Restrict(@Nullable LedgerName child, boolean closed, Revision revision) {
+      this(child, closed, revision, false);
+    }
+  }
 
   /** An operator makes more room. Raising a limit to what it is changes nothing. */
   record RaiseLimit(Limit limit, int value) implements Request {}

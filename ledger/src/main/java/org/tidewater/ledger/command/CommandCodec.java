@@ -85,7 +85,7 @@ public final class CommandCodec {
       }
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
-        out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
+        out.writeByte(restrict.confirmsCards() ? 38 : 30).writeNullable(restrict.child(), LedgerName::write);
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
       case Command.RequireTotals rule ->
@@ -181,9 +181,9 @@ public final class CommandCodec {
               Subtree.read(in),
               in.readNullable(from -> from.readEnum(PausePolicy.values())),
               Revision.read(in));
-      case 30 ->
+      case 30, 38 ->
           new Command.Restrict(
-              in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
+              in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in), tag == 38);
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
       case 39 -> new Command.Restored(in.readList(Newcomer::read), in.readLong());
       case 40 -> new Command.Widen(in.readLong(), in.readLong());

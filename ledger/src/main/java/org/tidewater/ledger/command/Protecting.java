@@ -7,7 +7,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
-/** What a leader logs about its ledger's keeper, or as the referee of a child. */
+/** What a leader logs about its ledger's keeper or a loss, or as the referee of a child. */
 public sealed interface Protecting extends Command.Recovering {
   /**
    * A change of protection. Nothing more leaves the ledger until its referee has granted it.
@@ -39,8 +39,11 @@ public sealed interface Protecting extends Command.Recovering {
   /** These books may lack work that was acknowledged, so they serve nobody. */
   record Halted(Cause cause) implements Protecting {}
 
-  /** The lost span may have forbidden something, so the ledger drains until it is resumed. */
-  record ControlsLost() implements Protecting {}
+  /** An operator has accepted a loss, and the lost span may have forbidden anything. */
+  record Closed() implements Protecting {}
+
+  /** An operator says how many funds an institution had when its books were lost. */
+  record FundsCounted(int funds) implements Protecting {}
 
   /** As a parent: the last bookmarks of children that have fallen silent. */
   record Bookmarks(Map<LedgerName, Bookmark> byChild) implements Protecting {}
@@ -83,7 +86,8 @@ public sealed interface Protecting extends Command.Recovering {
       case Renewal(CoverTag tag) -> tag.write(out.writeByte(6));
       case Started(int term, boolean reloaded, long history) ->
           out.writeByte(8).writeInt(term).writeBoolean(reloaded).writeLong(history);
-      case ControlsLost() -> out.writeByte(7);
+      case Closed() -> out.writeByte(7);
+      case FundsCounted(int funds) -> out.writeByte(13).writeInt(funds);
       case Bookmarks(Map<LedgerName, Bookmark> byChild) ->
           out.writeByte(9)
               .writeList(
@@ -109,7 +113,7 @@ public sealed interface Protecting extends Command.Recovering {
       case 4 -> new Swap(LedgerName.read(in), CoverTag.read(in), CoverTag.read(in));
       case 5 -> new Halted(in.readEnum(Cause.values()));
       case 6 -> new Renewal(CoverTag.read(in));
-      case 7 -> new ControlsLost();
+      case 7 -> new Closed();
       case 8 -> new Started(in.readInt(), in.readBoolean(), in.readLong());
       case 9 -> {
         Map<LedgerName, Bookmark> byChild = new TreeMap<>();
@@ -121,6 +125,7 @@ public sealed interface Protecting extends Command.Recovering {
       case 10 -> new NewEra(in.readInt());
       case 11 -> new Provisional(CoverTag.read(in), false);
       case 12 -> new Provisional(CoverTag.read(in), true);
+      case 13 -> new FundsCounted(in.readInt());
       default -> throw new MalformedException("no such change of protection");
     };
   }

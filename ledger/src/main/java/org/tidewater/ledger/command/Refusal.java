@@ -191,7 +191,9 @@ public enum Refusal {
   MAY_LACK_A_SETTLEMENT(
       "a settlement of this asset is in suspense or held, and may be this account's; send its instruction again, or have an operator allocate or decide it"),
   UNLISTED_FRACTION(
-      "this ISIN has no decimals until the depository lists it with some, and nothing is rounded");
+      "this ISIN has no decimals until the depository lists it with some, and nothing is rounded"),
+  CARDS_UNCONFIRMED(
+      "the ledger may have lost the revocation of a card; check its cards, and confirm them as you resume it");
 
   private final String explanation;
 

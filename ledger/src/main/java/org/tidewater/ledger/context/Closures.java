@@ -22,6 +22,8 @@ public final class Closures {
   private final Map<LedgerName, Closure> suspensions = new TreeMap<>();
 
   private Closure drain = Closure.NEVER_CLOSED;
+  private boolean holdsCards;
+  private boolean keepsAllPostings;
 
   /** A child's suspension or, given null, the drain. */
   public Closure of(@Nullable LedgerName child) {
@@ -44,9 +46,31 @@ public final class Closures {
     Closure next = new Closure(closed, of(child).revision().next());
     if (child == null) {
       drain = next;
+      holdsCards &= closed;
     } else {
       suspensions.put(child, next);
     }
+  }
+
+  /** No books can show what was forbidden or raised in the span that they have lost. */
+  public void closeAfterLoss(boolean hasCards) {
+    set(null, true);
+    holdsCards |= hasCards;
+    keepsAllPostings = true;
+  }
+
+  /** Whether the drain can end only on an operator's word that the cards are right. */
+  public boolean holdsCards() {
+    return holdsCards;
+  }
+
+  /** Whether no operator has stated a keeping time since a loss. */
+  public boolean keepsAllPostings() {
+    return keepsAllPostings;
+  }
+
+  void noteKeepingTime() {
+    keepsAllPostings = false;
   }
 
   void addTo(RunningDigest digest) {
@@ -54,15 +78,17 @@ public final class Closures {
     suspensions.values().forEach(suspension -> suspension.addTo(digest));
   }
 
-  private record Stored(Closure drain, Map<LedgerName, Closure> suspensions) {}
+  private record Stored(Closure drain, Map<LedgerName, Closure> suspensions, boolean holdsCards, boolean keepsAllPostings) {}
 
   Section section() {
     return Section.ofRecord(
         "closures",
         Stored.class,
-        () -> new Stored(drain, new TreeMap<>(suspensions)),
+        () -> new Stored(drain, new TreeMap<>(suspensions), holdsCards, keepsAllPostings),
         stored -> {
           drain = stored.drain();
+          holdsCards = stored.holdsCards();
+          keepsAllPostings = stored.keepsAllPostings();
           suspensions.putAll(stored.suspensions());
         });
   }

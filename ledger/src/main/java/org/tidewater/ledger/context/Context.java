@@ -129,9 +129,14 @@ public final class Context {
 
   public Result raiseLimit(Limit limit, int value) {
     later(onRaise);
-    return limit == Limit.MEMORY_MIB && !memory.mayBeLimitedTo(value)
-        ? new Result.Refused(Refusal.LIMIT_LOWERED, Field.VALUE)
-        : limits.raise(limit, value);
+    if (limit == Limit.MEMORY_MIB && !memory.mayBeLimitedTo(value)) {
+      return new Result.Refused(Refusal.LIMIT_LOWERED, Field.VALUE);
+    }
+    Result result = limits.raise(limit, value);
+    if (limit == Limit.POSTINGS_DAYS && result.equals(Result.DONE)) {
+      closures.noteKeepingTime();
+    }
+    return result;
   }
 
   /** Unlike an operator's raise, it does not ask how much is in use. */

@@ -264,7 +264,7 @@ public final class Protection {
         reloaded |= started.reloaded();
         owesTurn |= started.reloaded();
       }
-      case Protecting.ControlsLost() -> {}
+      case Protecting.Closed(), Protecting.FundsCounted _ -> {}
       case Protecting.Bookmarks last -> bookmarks.putAll(last.byChild());
       case Protecting.NewEra next -> era = Math.max(era, next.era());
       case Protecting.Provisional(CoverTag tag, boolean servesClients) ->

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.operate;
 
+import java.util.function.BooleanSupplier;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class Recovery {
   private final Links links;
   private final Children children;
   private final Roster roster;
+  private final BooleanSupplier hasCards;
   private final Runnable onConfirmed;
   private final Protection protection;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
@@ -78,6 +80,9 @@ public final class Recovery {
   /** Admitted after the backup. Like {@link Stage#FROM_BACKUP}, this is not replicated. */
   private List<Newcomer> forgotten = List.of();
 
+  /** What an operator has said since the books went back in time, if anything. */
+  private @Nullable Integer countedFunds;
+
   private Stage stage = Stage.SERVING;
   private long restoredMillis;
 
@@ -85,7 +90,8 @@ public final class Recovery {
   private long unprovedMillis;
 
   public Recovery(
-      Context context, Links links, Children children, Roster roster, Runnable onConfirmed) {
+      Context context, Links links, Children children, Roster roster, BooleanSupplier hasCards, Runnable onConfirmed) {
+    this.hasCards = hasCards;
     this.roster = roster;
     this.children = children;
     this.context = context;
@@ -253,9 +259,23 @@ public final class Recovery {
     };
   }
 
-  /** {@code admitted} is every child that is known to have joined, before the backup or after. */
-  public void markFromBackup(List<Newcomer> admitted) {
+  /** How many funds its operator says that an institution had when its books were lost. */
+  public @Nullable Integer countedFunds() {
+    return countedFunds;
+  }
+
+  /** The children that these books know. */
+  public List<LedgerName> children() {
+    return neighbours().filter(neighbour -> !context.config().trusts(neighbour)).toList();
+  }
+
+  /**
+   * @param admitted every child that is known to have joined, before the backup or after
+   * @param funds as {@link #countedFunds}
+   */
+  public void markFromBackup(List<Newcomer> admitted, @Nullable Integer funds) {
     stage = Stage.FROM_BACKUP;
+    countedFunds = funds;
     forgotten = admitted.stream().filter(child -> links.find(child.name()) == null).toList();
   }
 
@@ -273,6 +293,7 @@ public final class Recovery {
     if (stage == Stage.FROM_BACKUP) {
       stage = Stage.SERVING;
       forgotten = List.of();
+      countedFunds = null;
     }
     return isServing() || command instanceof Command.Recovering;
   }
@@ -295,7 +316,8 @@ public final class Recovery {
           admitted.forEach(roster::admit);
         }
       }
-      case Protecting.ControlsLost() -> context.closures().set(null, true);
+      case Protecting.Closed() -> context.closures().closeAfterLoss(hasCards.getAsBoolean());
+      case Protecting.FundsCounted(int funds) -> countedFunds = funds;
       case Protecting.Started started -> protection.apply(started);
       case Protecting.NewEra era -> protection.apply(era);
       case Protecting change -> {
@@ -327,6 +349,14 @@ public final class Recovery {
   private void followParents() {
     context.setAwaitingParent(awaitsParent());
     unprovedMillis = isServing() && !awaitsParent() ? 0 : unprovedMillis;
+    forgetStaleCount();
+  }
+
+  /** A count answers for one loss. More funds may join before the next. */
+  private void forgetStaleCount() {
+    if (isServing() && !mayBeRebuilt()) {
+      countedFunds = null;
+    }
   }
 
   private void note(Command.Compared comparison) {
@@ -378,6 +408,7 @@ public final class Recovery {
       excused.clear();
       unwitnessed.clear();
       disputed.clear();
+      countedFunds = null;
       context.noteLoss(/* isRebuilt= */ false);
       onConfirmed.run();
     }
@@ -385,6 +416,7 @@ public final class Recovery {
 
   void endDispute(LedgerName child) {
     compared.remove(child);
+    forgetStaleCount();
   }
 
   /** Whether there is reason to think that these books have gone back in time. */
@@ -411,6 +443,7 @@ public final class Recovery {
     stage = Stage.SERVING;
     excused.clear();
     unprovedMillis = 0;
+    countedFunds = null;
     context.noteLoss(/* isRebuilt= */ true);
   }
 
@@ -435,7 +468,8 @@ public final class Recovery {
       List<LedgerName> disputed,
       List<Newcomer> forgotten,
       long restoredMillis,
-      long unprovedMillis) {}
+      long unprovedMillis,
+      @Nullable Integer countedFunds) {}
 
   public List<Section> sections() {
     return List.of(
@@ -453,7 +487,8 @@ public final class Recovery {
         List.copyOf(disputed),
         List.copyOf(forgotten),
         restoredMillis,
-        unprovedMillis);
+        unprovedMillis,
+        countedFunds);
   }
 
   private void restore(Stored stored) {
@@ -466,6 +501,7 @@ public final class Recovery {
     forgotten = stored.forgotten();
     restoredMillis = stored.restoredMillis();
     unprovedMillis = stored.unprovedMillis();
+    countedFunds = stored.countedFunds();
     context.setAwaitingParent(awaitsParent());
   }
 }

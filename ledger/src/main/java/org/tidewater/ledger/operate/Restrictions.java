@@ -32,6 +32,12 @@ public final class Restrictions {
     if (child != null && (links.find(child) == null || context.config().trusts(child))) {
       return new Result.Refused(Refusal.NOT_A_CHILD, Field.CHILD);
     }
+    if (child == null
+        && !request.closed()
+        && context.closures().holdsCards()
+        && !request.confirmsCards()) {
+      return new Result.Refused(Refusal.CARDS_UNCONFIRMED, Field.NONE);
+    }
     Closures.Closure now = context.closures().of(child);
     boolean endsDispute = child != null && !request.closed() && recovery.comparison(child) != null;
     return now.revision()

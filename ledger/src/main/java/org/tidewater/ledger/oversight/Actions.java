@@ -77,7 +77,7 @@ public final class Actions {
       case Carding.Rotate rotate -> plain(Verb.ROTATE_CARD, "", rotate.generation());
       case Carding.Retire retire -> plain(Verb.RETIRE_CARDS, "", retire.upToGeneration());
       case Command.Admit admit -> plain(Verb.ADMIT, admit.child().name(), "");
-      case Command.Restrict(var child, var closed, _) ->
+      case Command.Restrict(var child, var closed, _, _) ->
           plain(
               !closed ? Verb.RESUME : child == null ? Verb.DRAIN : Verb.SUSPEND,
               Objects.toString(child, ""),

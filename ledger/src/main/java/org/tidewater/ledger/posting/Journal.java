@@ -161,12 +161,12 @@ public final class Journal {
   }
 
   /**
-   * Keeps the newest checkpoint from which the whole keeping time can be stated. In quarantine it
+   * Keeps the newest checkpoint from which the whole keeping time can be stated. After a loss it
    * keeps all, since a raise of that time may have been lost.
    */
   private void forgetOld() {
     while (!readings.isEmpty()
-        && !context.isInQuarantine()
+        && !context.closures().keepsAllPostings()
         && clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
       droppedUnderMillis = keepMillis();
       readings.removeFirst();

@@ -46,7 +46,9 @@ public record KeeperStatus(State state, long keptIndex, @Nullable Obstacle obsta
     DISKS_OLD("the replicas once applied work that none of their disks holds, and no keeper"),
     FUND_MISSING(
         "a fund joined after these books, and has yet to connect; start it, or give it up with"
-            + " 'vouch --accept-local-loss' at the leader"),
+            + " 'vouch --accept-local-loss --funds N' at the leader, where N leaves it out"),
+    FUNDS_UNCOUNTED(
+        "it needs the number of all the funds that it has ever had; run 'rebuild --accept-local-loss --funds N'"),
     OUTDATED("the ledger has gone on since these books, without this keeper or on other machines");
 
     private final String text;

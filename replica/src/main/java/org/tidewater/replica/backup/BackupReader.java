@@ -102,18 +102,22 @@ public final class BackupReader {
    * empty.
    */
   public Ledger restore(LedgerConfig config, Disk disk) throws IOException {
-    return restore(config, disk, List.of());
+    return restore(config, disk, List.of(), null);
   }
 
-  /** The same, and it waits for each of these children too, though they joined after the backup. */
-  public Ledger restore(LedgerConfig config, Disk disk, List<Newcomer> admitted)
+  /**
+   * The same, and it waits for each of these children too, though they joined after the backup.
+   *
+   * @param funds how many its operator says that an institution had, if that has been said
+   */
+  public Ledger restore(LedgerConfig config, Disk disk, List<Newcomer> admitted, @Nullable Integer funds)
       throws IOException {
     return seed(
         config,
         disk,
         false,
         enclosures.owner(),
-        ledger -> ledger.recovery().markFromBackup(admitted));
+        ledger -> ledger.recovery().markFromBackup(admitted, funds));
   }
 
   /**

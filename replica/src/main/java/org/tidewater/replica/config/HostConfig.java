@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.replica.log.Mark;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.HostId;
 
 /**
@@ -23,7 +23,7 @@ public record HostConfig(
     Tuning tuning,
     String owner,
     boolean firstStart,
-    Map<LedgerName, Mark> marks,
+    Map<LedgerName, Position> marks,
     Arrival arrival) {
   public static final String NO_OWNER = "";
 
@@ -51,7 +51,7 @@ public record HostConfig(
     return new HostConfig(id, replicas, tuning, owner, first, marks, arrival);
   }
 
-  public HostConfig withMarks(Map<LedgerName, Mark> kept) {
+  public HostConfig withMarks(Map<LedgerName, Position> kept) {
     return new HostConfig(id, replicas, tuning, owner, firstStart, kept, arrival);
   }
 

@@ -38,6 +38,7 @@ public final class Coverage {
   private final StartProof start;
   private final Turns turns;
   private final RunChoice runs;
+  private final FundCount funds;
   private final OwnBookmarks bookmarks;
   private @Nullable LastLook lastLook;
   private long steppedMillis;
@@ -63,6 +64,7 @@ public final class Coverage {
     this.start = new StartProof(member, log, mayBeOld);
     this.turns = new Turns(member, lines, fence, log, start, tags);
     this.runs = turns.runs();
+    this.funds = new FundCount(member.ledger(), uplink::admitted, start::isKept);
     this.bookmarks =
         new OwnBookmarks(
             member,
@@ -74,6 +76,10 @@ public final class Coverage {
 
   public OwnBookmarks bookmarks() {
     return bookmarks;
+  }
+
+  public FundCount funds() {
+    return funds;
   }
 
   public StartProof start() {
@@ -139,7 +145,8 @@ public final class Coverage {
 
   /** Whether this frame must go unheard until the funds have been counted. It will come again. */
   public boolean holdsBack(LedgerName neighbour, LinkFrame frame) {
-    return rollCall != null && rollCall.holdsBack(neighbour, frame);
+    return funds.holdsBack(neighbour, frame)
+        || (rollCall != null && rollCall.holdsBack(neighbour, frame));
   }
 
   /** An operator's word stands in for a referee that is gone. */
@@ -163,13 +170,16 @@ public final class Coverage {
     return turns.isUncovered() && !protection.isWaived() && presence != null;
   }
 
-  /** Returns false unless these books are known to lack a fund. */
+  /** Returns false unless these books may lack a fund. An operator's count of them still holds. */
   public boolean giveUpMissingFunds() {
-    if (rollCall == null || !rollCall.isShort()) {
+    boolean isShort = rollCall != null && rollCall.isShort();
+    if (!isShort && (recovery.isServing() || recovery.countedFunds() == null)) {
       return false;
     }
     log.warn("an operator has given up the funds that these books lack");
-    rollCall.waive();
+    if (isShort) {
+      requireNonNull(rollCall).waive();
+    }
     return true;
   }
 
@@ -270,6 +280,8 @@ public final class Coverage {
     KeeperStatus logged = CoverStatus.of(member);
     if (rollCall != null && rollCall.isShort() && logged.state() != State.HALTED) {
       return new KeeperStatus(State.TURNING, 0, Obstacle.FUND_MISSING);
+    } else if (recovery.stage() == Recovery.Stage.CONFIRMING && funds.obstacle() != null) {
+      return new KeeperStatus(State.TURNING, 0, funds.obstacle());
     }
     boolean silent = isForsaken(nowMillis) || isHolderSilent(nowMillis);
     Obstacle obstacle = runs.obstacle();

@@ -164,10 +164,6 @@ public final class OwnBookmarks {
   }
 
   private void beginEraAfter(Reached lost) {
-    LedgerReader ledger = member.ledger();
-    if (lost.controls() != ledger.controls() && !ledger.closures().isDraining()) {
-      proposer.propose(new Protecting.ControlsLost());
-    }
     proposer.propose(new Protecting.NewEra(lost.era() + 1));
   }
 

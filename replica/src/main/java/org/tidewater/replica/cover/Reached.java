@@ -17,10 +17,9 @@ import org.tidewater.replica.start.Word;
  *
  * @param millis the log's time
  * @param history tells apart two logs that have used the same position
- * @param controls the fingerprint of what operators had forbidden
  * @param joined how many children had been admitted
  */
-record Reached(int era, Position position, long millis, long history, long controls, int joined) {
+record Reached(int era, Position position, long millis, long history, int joined) {
   private static final byte[] CONTEXT = {2};
 
   static Reached by(GroupMember member) {
@@ -30,7 +29,6 @@ record Reached(int era, Position position, long millis, long history, long contr
         member.applied(),
         ledger.nowMillis(),
         ledger.recovery().protection().historyIn(member.applied().term()).orElseThrow(),
-        ledger.controls(),
         ledger.joined().size());
   }
 
@@ -38,7 +36,8 @@ record Reached(int era, Position position, long millis, long history, long contr
   Bookmark seal(Sealer sealer) {
     ByteWriter out = new ByteWriter().writeInt(era);
     position.write(out);
-    out.writeLong(millis).writeLong(history).writeLong(controls).writeInt(joined);
+    // Parents hold bookmarks that 0.5.0 sealed, which have a fingerprint in place of the zero.
+    out.writeLong(millis).writeLong(history).writeLong(0).writeInt(joined);
     return Bookmark.of(sealer.seal(CONTEXT, out.toArray()));
   }
 
@@ -47,15 +46,17 @@ record Reached(int era, Position position, long millis, long history, long contr
     return sealer
         .open(CONTEXT, bookmark.sealed())
         .map(ByteReader::new)
-        .map(in ->
-            new Reached(
-                in.readInt(),
-                Position.read(in),
-                in.readLong(),
-                in.readLong(),
-                in.readLong(),
-                in.readInt()))
+        .map(Reached::read)
         .orElse(null);
+  }
+
+  private static Reached read(ByteReader in) {
+    int era = in.readInt();
+    Position position = Position.read(in);
+    long millis = in.readLong();
+    long history = in.readLong();
+    var _ = in.readLong();
+    return new Reached(era, position, millis, history, in.readInt());
   }
 
   /**

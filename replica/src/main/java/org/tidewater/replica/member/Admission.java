@@ -51,9 +51,6 @@ public final class Admission {
   private final FitnessMachine fitness;
   private final Start start;
 
-  /** The fingerprint in each peer's latest mark. */
-  private final Map<Integer, Long> peersControls = new HashMap<>();
-
   private long standsFromMillis;
   private long nextProbeMillis;
 
@@ -184,13 +181,6 @@ public final class Admission {
     return context.store().losses().since(log.ledger().recovery().protection().startedTerm());
   }
 
-  /** Whether every process of the group remembers just the controls that these books have. */
-  public boolean remembersControls() {
-    long controls = log.ledger().controls();
-    return log.mark().controls() == controls
-        && Collections.frequency(peersControls.values(), controls) == context.size() - 1;
-  }
-
   /** Returns false if the disk is known to be damaged, old or empty. */
   boolean vouch() {
     if (rejoin.isVoting()) {
@@ -287,7 +277,6 @@ public final class Admission {
       context.store().save(context.store().losses().withThoseOf(standing.losses()));
       rejoin.report(peer, round, standing, now());
       raft().clock().reportSaved(peer, standing.savedMillis());
-      peersControls.put(peer, standing.mark().controls());
       raft().locate(peer);
       crossCheck.reportSoon();
     }

@@ -17,7 +17,6 @@ import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.LogReplay;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
@@ -45,7 +44,7 @@ final class AppliedLog {
   private long lastBatchIndex;
   private long timerMillis;
   private boolean timerKnown;
-  private Mark mark;
+  private Position mark;
   private Position lastFilled;
   private LodgedWork lodged;
 
@@ -54,7 +53,7 @@ final class AppliedLog {
       GroupMember.Listener listener,
       CrossCheck crossCheck,
       LogReplay recovered,
-      Mark mark) {
+      Position mark) {
     this.mark = mark;
     this.context = context;
     this.listener = listener;
@@ -117,7 +116,6 @@ final class AppliedLog {
 
   private void apply(Entry entry) {
     long outcomes = ledger.outcomeCount();
-    long millis = ledger.nowMillis();
     EntryBody.apply(
         entry.body(),
         ledger,
@@ -131,12 +129,6 @@ final class AppliedLog {
     if (ledger.outcomeCount() != outcomes) {
       raiseMark(entry.position());
     }
-    // Books that may have gone back let no time pass and take no request, but do replay old
-    // entries.
-    if (mark.work().equals(entry.position())
-        || (ledger.nowMillis() != millis && entry.position().isAfter(mark.work()))) {
-      markControls();
-    }
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
     timerKnown = false;
@@ -148,14 +140,8 @@ final class AppliedLog {
   }
 
   private void raiseMark(Position work) {
-    mark = work.isAfter(mark.work()) ? new Mark(work, mark.controls()) : mark;
+    mark = work.isAfter(mark) ? work : mark;
     lodged.worked(work.index());
-  }
-
-  private void markControls() {
-    if (ledger.recovery().isServing() && ledger.controls() != mark.controls()) {
-      mark = new Mark(mark.work(), ledger.controls());
-    }
   }
 
   LodgedWork lodged() {
@@ -276,7 +262,7 @@ final class AppliedLog {
   }
 
   /** From this life or an earlier one. */
-  Mark mark() {
+  Position mark() {
     return mark;
   }
 

@@ -18,7 +18,6 @@ import org.tidewater.replica.kept.Books;
 import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.LogReplay;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.FitnessMachine.Event;
@@ -101,7 +100,7 @@ public final class GroupMember {
             store,
             this::send);
     crossCheck = new CrossCheck(context, observer, this::diverge);
-    Mark mark = host.marks().getOrDefault(config.name(), Mark.NONE);
+    Position mark = host.marks().getOrDefault(config.name(), Position.START);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
     childBookmarks = new HeldBookmarks(context, log);
@@ -393,7 +392,7 @@ public final class GroupMember {
     return log.nextTimerMillis();
   }
 
-  public Mark mark() {
+  public Position mark() {
     return log.mark();
   }
 

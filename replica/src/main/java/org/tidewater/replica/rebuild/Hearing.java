@@ -2,6 +2,7 @@ package org.tidewater.replica.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.command.Protecting;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -128,6 +129,7 @@ public final class Hearing {
     OptionalLong agreed = isToBegin ? member.raft().agreedMillis() : OptionalLong.empty();
     if (agreed.isPresent()) {
       isToBegin = false;
+      proposer.propose(new Protecting.Closed());
       proposer.propose(new Rebuilding.Begin(agreed.getAsLong(), uplink.admitted()));
     }
     if (rebuild.isBooking()) {

@@ -111,7 +111,7 @@ public final class Rejoin {
     skipTermsAfter(
         evidence
             .all()
-            .mapToInt(one -> Math.max(one.last().term(), one.mark().work().term()))
+            .mapToInt(one -> Math.max(one.last().term(), one.mark().term()))
             .reduce(evidence.own().standing().term(), Math::max));
   }
 

@@ -468,11 +468,7 @@ public final class RollbackGuard {
         || !excuses.isEmpty();
   }
 
-  public void contribute(
-      EntryBody body,
-      Supplier<List<Newcomer>> admitted,
-      BooleanSupplier hasItsControls,
-      long wallMillis) {
+  public void contribute(EntryBody body, Supplier<List<Newcomer>> admitted, long wallMillis) {
     if (lossAccepted) {
       // What the neighbours said before was not said to a restored ledger.
       findings.clear();
@@ -485,8 +481,10 @@ public final class RollbackGuard {
       forgotten.addAll(admitted.get());
       forgotten.removeIf(child -> ledger.links().find(child.name()) != null);
       body.add(new Command.Restored(List.copyOf(forgotten), wallMillis));
-      if (!hasItsControls.getAsBoolean()) {
-        body.add(new Protecting.ControlsLost());
+      body.add(new Protecting.Closed());
+      Integer funds = recovery.countedFunds();
+      if (funds != null && recovery.stage() == Recovery.Stage.FROM_BACKUP) {
+        body.add(new Protecting.FundsCounted(funds));
       }
     }
     silences.forEach(body::add);

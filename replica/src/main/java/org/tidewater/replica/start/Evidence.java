@@ -108,7 +108,7 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
   }
 
   public Position latestMark() {
-    return all().map(one -> one.mark().work()).max(Position::compareTo).orElseThrow();
+    return all().map(one -> one.mark()).max(Position::compareTo).orElseThrow();
   }
 
   public boolean lacksMarkedWork() {
@@ -154,7 +154,7 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
   }
 
   static boolean isOld(ReplicaStanding replica) {
-    return replica.mark().work().isAfter(replica.last());
+    return replica.mark().isAfter(replica.last());
   }
 
   private boolean isMajority(Stream<ReplicaStanding> replicas) {

@@ -59,7 +59,7 @@ public final class StartRule {
     } else if (Evidence.isOld(own)) {
       return new Verdict.Refuse(
           "this disk lacks entry "
-              + own.mark().work().index()
+              + own.mark().index()
               + ", which this replica once applied");
     } else if (evidence.lacksMarkedWork()) {
       return new Verdict.Refuse(

@@ -9,7 +9,6 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Losses;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 
 /** A packet is a version and then envelopes, to its end. */
@@ -85,17 +84,16 @@ public final class PacketCodec {
   private static void writeHello(Frame.Hello hello, ByteWriter out) {
     ReplicaStanding standing = hello.standing();
     boolean isLong =
-        standing.mark().controls() != Mark.UNKNOWN_CONTROLS
-            || !standing.losses().equals(Losses.NONE)
+!standing.losses().equals(Losses.NONE)
             || standing.halt() != null;
     hello.epoch().write(out.writeByte(isLong ? 10 : 1));
     hello.answering().write(out);
     out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
     standing.last().write(out.writeInt(standing.term()));
     out.writeInt(standing.leader()).writeBoolean(standing.voting());
-    standing.mark().work().write(out);
+    standing.mark().write(out);
     if (isLong) {
-      out.writeLong(standing.mark().controls());
+      out.writeLong(0); // A peer that is still on 0.5.0 reads a fingerprint here.
     }
     standing.run().write(out.writeBoolean(standing.restored()).writeLong(standing.savedMillis()));
     if (isLong) {
@@ -120,12 +118,20 @@ public final class PacketCodec {
             Position.read(in),
             in.readInt(),
             in.readBoolean(),
-            new Mark(Position.read(in), isLong ? in.readLong() : Mark.UNKNOWN_CONTROLS),
+            readMark(in, isLong),
             in.readBoolean(),
             in.readLong(),
             CoverTag.read(in),
             isLong ? Losses.read(in) : Losses.NONE,
             isLong ? in.readNullable(PacketCodec::readHalt) : null));
+  }
+
+  private static Position readMark(ByteReader in, boolean isLong) {
+    Position mark = Position.read(in);
+    if (isLong) {
+      var _ = in.readLong();
+    }
+    return mark;
   }
 
   private static ReplicaStanding.Halt readHalt(ByteReader in) {

@@ -3,7 +3,6 @@ package org.tidewater.replica.wire;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Losses;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 
@@ -24,7 +23,7 @@ public record ReplicaStanding(
     Position last,
     int leader,
     boolean voting,
-    Mark mark,
+    Position mark,
     boolean restored,
     long savedMillis,
     CoverTag run,

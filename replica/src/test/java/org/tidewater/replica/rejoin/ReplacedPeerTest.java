@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Losses;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.ReplicaStanding;
@@ -47,6 +46,6 @@ class ReplacedPeerTest {
 
   private static ReplicaStanding standing(int term, Position last) {
     return new ReplicaStanding(
-        term, last, Vote.NOBODY, true, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE, null);
+        term, last, Vote.NOBODY, true, Position.START, false, 0, CoverTag.NONE, Losses.NONE, null);
   }
 }

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Losses;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.ReplicaStanding;
@@ -79,7 +78,7 @@ class SuccessiveLossesTest {
 
   private static ReplicaStanding standing(Position last, boolean voting) {
     return new ReplicaStanding(
-        1, last, Vote.NOBODY, voting, Mark.NONE, false, 0, CoverTag.NONE, Losses.NONE, null);
+        1, last, Vote.NOBODY, voting, Position.START, false, 0, CoverTag.NONE, Losses.NONE, null);
   }
 
   private boolean votesWith(Position last) {

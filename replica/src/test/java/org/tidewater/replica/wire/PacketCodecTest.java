@@ -25,7 +25,6 @@ import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Losses;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.log.Vote;
@@ -115,7 +114,7 @@ class PacketCodecTest {
                     position,
                     Vote.NOBODY,
                     false,
-                    new Mark(new Position(2, 7), Mark.UNKNOWN_CONTROLS),
+                    new Position(2, 7),
                     true,
                     9,
                     TAG,

@@ -238,6 +238,7 @@ public final class HttpApi {
       case PAUSE -> PauseEndpoints.show(request, reply);
       case SET_PAUSE -> PauseEndpoints.set(request, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
+      case COUNT_FUNDS -> RebuildEndpoints.countFunds(caller, body, reply);
       case REBUILD -> RebuildEndpoints.rebuild(caller, reply);
       case SUSPENSE -> RebuildEndpoints.list(request, reply);
       case ALLOCATE -> RebuildEndpoints.allocate(caller, body, reply);

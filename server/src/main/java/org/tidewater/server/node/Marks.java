@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.HostId;
@@ -42,17 +41,16 @@ final class Marks implements Closeable {
   /** Each mark is written over in place, and lies within one sector. */
   private static final int LINE_BYTES = 128;
 
-  /** The fingerprint has a line of its own, since data that goes back may bring back 0.4.0. */
   private static final Pattern LINE =
       Pattern.compile(
-          "(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})) (\\d{1,10}) *\n(?:=([0-9a-f]{16}))?");
+          "(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})) (\\d{1,10}) *\n");
 
   /** A busy host's marks move in every turn, and its log needs the disk more. */
   private static final int SYNC_GAP_MILLIS = 1_000;
 
   private final Path path;
   private List<Replica> replicas = List.of();
-  private Mark[] written = {};
+  private Position[] written = {};
   private byte[] lines = {};
   private int changedFrom = Integer.MAX_VALUE;
   private int changedTo;
@@ -66,8 +64,8 @@ final class Marks implements Closeable {
     path = home.resolve(Known.FOLDER).resolve(host + ".marks");
   }
 
-  Map<LedgerName, Mark> read() throws IOException {
-    Map<LedgerName, Mark> marks = new HashMap<>();
+  Map<LedgerName, Position> read() throws IOException {
+    Map<LedgerName, Position> marks = new HashMap<>();
     if (Files.exists(path)) {
       Matcher line = LINE.matcher(Files.readString(path, ISO_8859_1));
       while (line.find()) {
@@ -75,11 +73,7 @@ final class Marks implements Closeable {
         if (checksum(line.group(1)) == Long.parseLong(line.group(5))) {
           marks.put(
               new LedgerName(line.group(2)),
-              new Mark(
-                  new Position(Integer.parseInt(line.group(3)), Long.parseLong(line.group(4))),
-                  line.group(6) == null
-                      ? Mark.UNKNOWN_CONTROLS
-                      : HexFormat.fromHexDigitsToLong(line.group(6))));
+              new Position(Integer.parseInt(line.group(3)), Long.parseLong(line.group(4))));
         }
       }
     }
@@ -89,7 +83,7 @@ final class Marks implements Closeable {
   /** Lays the file out for these replicas, before their first turn. */
   void begin(List<Replica> hosted) throws IOException {
     replicas = hosted;
-    written = hosted.stream().map(Replica::mark).toArray(Mark[]::new);
+    written = hosted.stream().map(Replica::mark).toArray(Position[]::new);
     Path folder = PrivateFiles.createDirectories(requireNonNull(path.getParent()));
     Path draft = folder.resolve(path.getFileName() + ".new");
     file = new RandomAccessFile(draft.toFile(), "rw");
@@ -106,12 +100,8 @@ final class Marks implements Closeable {
 
   /** For each replica that has applied anything in this turn. */
   void note(int number) {
-    Mark mark = replicas.get(number).mark();
+    Position mark = replicas.get(number).mark();
     if (!mark.equals(written[number])) {
-      // A fingerprint that a power cut left old would pass for proof that no control was lost.
-      if (mark.controls() != written[number].controls()) {
-        nextSyncMillis = Long.MIN_VALUE;
-      }
       written[number] = mark;
       spell(number);
     }
@@ -154,11 +144,10 @@ final class Marks implements Closeable {
   }
 
   private void spell(int number) {
-    Mark mark = written[number];
+    Position mark = written[number];
     String text =
-        replicas.get(number).name() + " " + mark.work().term() + " " + mark.work().index();
-    String controls = HexFormat.of().toHexDigits(mark.controls());
-    byte[] line = (text + " " + checksum(text) + "\n=" + controls).getBytes(ISO_8859_1);
+        replicas.get(number).name() + " " + mark.term() + " " + mark.index();
+    byte[] line = (text + " " + checksum(text)).getBytes(ISO_8859_1);
     int start = number * LINE_BYTES;
     Arrays.fill(lines, start, start + LINE_BYTES, (byte) ' ');
     System.arraycopy(line, 0, lines, start, line.length);

@@ -2,6 +2,7 @@ package org.tidewater.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.config.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -59,12 +60,14 @@ public final class Restore {
    * Returns the children that joined after the backup, which the ledger will wait for too.
    *
    * @param adopted the ledger that an operator says it is a backup of, in case it names no owner
+   * @param funds how many an operator says that it had. An institution needs that
    */
   public static List<LedgerName> into(
-      Path configFile, BackupFile file, @Nullable LedgerName adopted) throws IOException {
+      Path configFile, BackupFile file, @Nullable LedgerName adopted, @Nullable Integer funds) throws IOException {
     Place place = find(configFile, file.heading().ledger());
     checkOwner(place, file.owner());
     checkAdopted(file, adopted);
+    checkCounted(place.ledger(), funds);
     BackupReader backup = open(configFile, file);
     backup.limitFirstReleaseTo(
         Heap.limitFitting(
@@ -88,7 +91,7 @@ public final class Restore {
       checkNotReplaced(place, cards);
       checkNotReplaced(place, Cards.read(configFile.resolveSibling(Cards.GIVEN)));
       known.keep(place.host(), cards);
-      LedgerReader restored = backup.restore(place.ledger(), data.disk(place.host()), admitted);
+      LedgerReader restored = backup.restore(place.ledger(), data.disk(place.host()), admitted, funds);
       if (releases.has(place.ledger().rules().toString())) {
         // By this, another release that starts the process knows which jar to run.
         data.writeOnce(place.host() + ".json", ConfigFiles.toJson(place.settings()));
@@ -107,6 +110,16 @@ public final class Restore {
         .anyMatch(move -> move.shutsOut(own))) {
       throw new IOException(
           "another machine has replaced " + place.host() + "; restore into its successor's folder");
+    }
+  }
+
+  private static void checkCounted(LedgerConfig ledger, @Nullable Integer funds) throws IOException {
+    if (ledger.role() == Role.INSTITUTION && funds == null) {
+      throw new IOException(
+          "%s may have admitted a fund since this backup; add --funds with the number that it has ever had, or 0"
+              .formatted(ledger.name()));
+    } else if (ledger.role() != Role.INSTITUTION && funds != null) {
+      throw new IOException("--funds: %s is not an institution".formatted(ledger.name()));
     }
   }
 

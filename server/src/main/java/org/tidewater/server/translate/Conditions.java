@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.ledger.config.Role;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,6 +39,11 @@ public final class Conditions {
         stage(replica),
         ledger.closures().isDraining(),
         fresh ? ledger.closures().of(null).revision().number() : null,
+        ledger.closures().holdsCards() ? true : null,
+        ledger.closures().keepsAllPostings() ? true : null,
+        ledger.config().role() == Role.INSTITUTION
+            ? new Condition.Funds(ledger.recovery().children().size(), ledger.recovery().countedFunds())
+            : null,
         Alarms.raised(replica, health),
         fresh ? ledger.alarmRevision().number() : null,
         ledger.totalsRule().required(),

@@ -18,7 +18,7 @@ class JustRestoredTest extends WithClient {
   void anOperatorWhoIsQuickerThanTheLeaderIsToldToTryAgain() {
     OperatorClient operator = client(ClientOptions.DEFAULT.pinnedTo(0).withoutRetries()).operator();
     synchronized (rig.csd) {
-      rig.csd.recovery().markFromBackup(List.of());
+      rig.csd.recovery().markFromBackup(List.of(), null);
     }
     assertThat(operator.condition().join().stage()).isEqualTo(Condition.Stage.UNCONFIRMED);
 

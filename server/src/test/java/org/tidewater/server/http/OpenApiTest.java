@@ -284,7 +284,7 @@ class OpenApiTest {
     call(Endpoint.DRAIN, "drain?drain_revision=0", null);
     call(Endpoint.CONDITION, "condition", null);
     call(Endpoint.CONDITION, "condition?consistency=fresh", null);
-    call(Endpoint.RESUME, "resume?drain_revision=1", new Procedure.Child(null));
+    call(Endpoint.RESUME, "resume?drain_revision=1", new Procedure.Resume(null, true));
     call(
         Endpoint.SET_PAUSE,
         "pause?pause_revision=0",

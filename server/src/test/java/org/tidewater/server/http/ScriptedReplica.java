@@ -32,7 +32,6 @@ import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 
 /**
@@ -210,8 +209,8 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public Mark mark() {
-    return Mark.NONE;
+  public Position mark() {
+    return Position.START;
   }
 
   @Override
@@ -351,6 +350,11 @@ final class ScriptedReplica implements Replica {
   @Override
   public List<LedgerName> tooLateFor() {
     return List.of();
+  }
+
+  @Override
+  public boolean countFunds(int funds) {
+    return true;
   }
 
   @Override

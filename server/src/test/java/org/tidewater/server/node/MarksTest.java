@@ -3,6 +3,8 @@ package org.tidewater.server.node;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -17,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.HostId;
@@ -30,9 +31,9 @@ class MarksTest {
   void theNextProcessReadsEachMarkAsOfTheLastTurnButALineThatIsTorn(@TempDir Path home)
       throws IOException {
     HostId host = new HostId("host");
-    Mark first = mark(3, 40);
-    Mark second = mark(5, 600);
-    AtomicReference<Mark> moving = new AtomicReference<>(mark(4, 99_999));
+    Position first = mark(3, 40);
+    Position second = mark(5, 600);
+    AtomicReference<Position> moving = new AtomicReference<>(mark(4, 99_999));
     try (Marks marks = new Marks(home, host)) {
       assertThat(marks.read()).isEmpty();
       marks.begin(List.of(replica(ALDER, () -> first), replica(BIRCH, moving::get)));
@@ -63,7 +64,7 @@ class MarksTest {
   void eachMoveIsSyncedWithinASecondAndNothingElseIs(@TempDir Path home) throws IOException {
     List<Runnable> jobs = new ArrayList<>();
     Background background = (work, completion) -> jobs.addAll(List.of(work, completion));
-    AtomicReference<Mark> moving = new AtomicReference<>(mark(0, 0));
+    AtomicReference<Position> moving = new AtomicReference<>(mark(0, 0));
     try (Marks marks = new Marks(home, new HostId("host"))) {
       marks.begin(List.of(replica(ALDER, moving::get)));
       for (int index = 1; index <= 2; index++) {
@@ -88,16 +89,17 @@ class MarksTest {
     }
   }
 
-  @Test
-  void aMarkOfTheLastReleaseKeepsItsWorkAndKnowsNoControls(@TempDir Path home) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"   \n", "\n=7fffffffffffffff   \n"})
+  void aMarkOfAnEarlierReleaseIsRead(String fingerprint, @TempDir Path home) throws IOException {
     CRC32C checksum = new CRC32C();
     checksum.update("alder 3 40".getBytes(ISO_8859_1));
     Files.writeString(
         Files.createDirectory(home.resolve("known")).resolve("host.marks"),
-        "alder 3 40 " + checksum.getValue() + "   \n");
+        "alder 3 40 " + checksum.getValue() + fingerprint);
 
     assertThat(new Marks(home, new HostId("host")).read())
-        .isEqualTo(Map.of(ALDER, new Mark(new Position(3, 40), Mark.UNKNOWN_CONTROLS)));
+        .isEqualTo(Map.of(ALDER, new Position(3, 40)));
   }
 
   @Test
@@ -109,11 +111,11 @@ class MarksTest {
     assertThat(home.resolve("known/host.marks")).content().containsPattern("^alder 3 40 \\d+ *\n");
   }
 
-  private static Mark mark(int term, long index) {
-    return new Mark(new Position(term, index), Long.MAX_VALUE);
+  private static Position mark(int term, long index) {
+    return new Position(term, index);
   }
 
-  private static Replica replica(LedgerName name, Supplier<Mark> mark) {
+  private static Replica replica(LedgerName name, Supplier<Position> mark) {
     return (Replica)
         Proxy.newProxyInstance(
             Replica.class.getClassLoader(),

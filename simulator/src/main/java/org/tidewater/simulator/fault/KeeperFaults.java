@@ -84,7 +84,7 @@ public final class KeeperFaults {
     try {
       new BackupReader(new ByteArrayInputStream(backup))
           .restore(
-              cluster.layout().config(ledger), cluster.group(ledger).getFirst().mount(), List.of());
+              cluster.layout().config(ledger), cluster.group(ledger).getFirst().mount());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,7 +1,11 @@
 package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
+import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -56,9 +60,6 @@ final class NightShift {
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
 
-  /** Those that have suspended a child, or that went back unnoticed by their marks. */
-  private final Set<LedgerName> mayHaveLostAControl = new HashSet<>();
-
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
     this.simulation = simulation;
@@ -80,14 +81,10 @@ final class NightShift {
   private void attend(Replica leader) {
     LedgerReader books = leader.inspect();
     Recovery recovery = books.recovery();
-    if (recovery.isServing() && books.closures().isDraining()) {
-      if (!mayHaveLostAControl.contains(leader.name())) {
-        throw Promise.PROGRESS.broken(
-            leader.name() + " is drained, though nothing was ever forbidden there");
-      }
-      leader.submit(
-          List.of(new Command.Restrict(null, false, books.closures().of(null).revision())),
-          _ -> {});
+    resumeAfterLoss(leader);
+    if (books.config().role() == Role.INSTITUTION && recovery.mayBeRebuilt()) {
+      LedgerConfig config = cluster.layout().config(leader.name());
+      leader.countFunds((int) config.neighbours().stream().filter(not(config::trusts)).count());
     }
     if (recovery.stage() == Recovery.Stage.BEHIND
         && books.health(books.nowMillis()).alarms().containsKey(Alarm.OMNIBUS_MISMATCH)) {
@@ -101,7 +98,6 @@ final class NightShift {
             yield recovery.standingAlarms().containsKey(Alarm.CHILD_AHEAD);
           }
           case HALTED -> {
-            mayHaveLostAControl.add(leader.name());
             leader.acceptLoss();
             yield false;
           }
@@ -109,19 +105,31 @@ final class NightShift {
           case BEHIND -> true;
           case FROM_BACKUP, REBUILDING -> false;
         };
-    if (rebuilds && !recovery.protection().isAdrift()) {
-      mayHaveLostAControl.add(leader.name());
-    }
     if (rebuilds && leader.rebuild()) {
       simulation.faults().count(FaultKind.REBUILD);
       waitedMillis.remove(leader.name());
     } else if (recovery.stage() == Recovery.Stage.REBUILDING && waited > PATIENCE_MILLIS) {
       books.rebuild().absent().stream()
           .filter(child -> recovery.whyNotExcusable(child) == null && !recovery.isExcused(child))
-          .forEach(child -> {
-            mayHaveLostAControl.add(leader.name());
-            leader.excuse(child);
-          });
+          .forEach(leader::excuse);
+    }
+  }
+
+  /** Books that have given work up must be closed until their operator opens them. */
+  private void resumeAfterLoss(Replica leader) {
+    LedgerReader books = leader.inspect();
+    Closures closures = books.closures();
+    Recovery.Stage stage = books.recovery().stage();
+    if (stage == Recovery.Stage.CONFIRMING || stage == Recovery.Stage.REBUILDING) {
+      if (!closures.isDraining() || !closures.keepsAllPostings()) {
+        throw Promise.CONSERVATION.broken(leader.name() + " has lost work, and is not closed");
+      }
+    } else if (stage == Recovery.Stage.SERVING && closures.isDraining()) {
+      if (!closures.keepsAllPostings()) {
+        throw Promise.PROGRESS.broken(leader.name() + " is drained, though it has lost nothing");
+      }
+      leader.submit(
+          List.of(new Command.Restrict(null, false, closures.of(null).revision(), true)), _ -> {});
     }
   }
 

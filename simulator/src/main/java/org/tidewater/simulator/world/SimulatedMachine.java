@@ -15,7 +15,6 @@ import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.config.Arrival;
 import org.tidewater.replica.config.HostConfig;
-import org.tidewater.replica.log.Mark;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Disk;
@@ -85,22 +84,8 @@ public final class SimulatedMachine {
   /** Starts a host on whatever the drive holds, unless one is running. */
   public void start() {
     if (!isUp()) {
-      rememberControls();
       process = new HostProcess(this, world, dice.fork("start " + ++starts));
       process.open();
-    }
-  }
-
-  /** Only that part of each mark outlives a process, so that old disks are never given away. */
-  private void rememberControls() {
-    Host last = process == null ? null : process.host();
-    if (last != null) {
-      config =
-          config.withMarks(
-              last.replicas().stream()
-                  .collect(
-                      toMap(
-                          Replica::name, one -> new Mark(Position.START, one.mark().controls()))));
     }
   }
 

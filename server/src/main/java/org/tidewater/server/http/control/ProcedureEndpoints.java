@@ -1,5 +1,6 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.ledger.command.Revision;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.function.Function;
@@ -128,15 +129,24 @@ public final class ProcedureEndpoints {
   }
 
   public static void suspend(Request request, ByteBuf body, Reply reply) {
-    restrict(request, Fields.required("child", child(body), LedgerName::new), true, reply);
+    close(request, Fields.required("child", child(body), LedgerName::new), reply);
   }
 
   public static void drain(Request request, Reply reply) {
-    restrict(request, null, true, reply);
+    close(request, null, reply);
   }
 
   public static void resume(Request request, ByteBuf body, Reply reply) {
-    restrict(request, Fields.optional("child", child(body), LedgerName::new), false, reply);
+    Procedure.Resume sent = Documents.read(Procedure.Resume.class, body);
+    LedgerName child = Fields.optional("child", sent.child(), LedgerName::new);
+    boolean confirmsCards = Boolean.TRUE.equals(sent.cardsConfirmed());
+    if (confirmsCards && child != null) {
+      throw Fields.invalid("cards_confirmed", "it goes only with resuming the whole ledger");
+    }
+    Write.submit(
+        request.caller(),
+        new Command.Restrict(child, false, revision(request, child), confirmsCards),
+        reply);
   }
 
   public static void clearAlarms(Request request, Reply reply) {
@@ -151,15 +161,18 @@ public final class ProcedureEndpoints {
         reply);
   }
 
-  private static void restrict(
-      Request request, @Nullable LedgerName child, boolean closed, Reply reply) {
+  private static void close(Request request, @Nullable LedgerName child, Reply reply) {
+    Write.submit(
+        request.caller(), new Command.Restrict(child, true, revision(request, child)), reply);
+  }
+
+  private static Revision revision(Request request, @Nullable LedgerName child) {
     Field own = child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION;
     Field other = child == null ? Field.SUSPENSION_REVISION : Field.DRAIN_REVISION;
     if (request.query().containsKey(Json.name(other))) {
       throw Fields.invalid(Json.name(other), "this request takes " + Json.name(own) + " instead");
     }
-    Write.submit(
-        request.caller(), new Command.Restrict(child, closed, request.revision(own)), reply);
+    return request.revision(own);
   }
 
   private static @Nullable String child(ByteBuf body) {

@@ -1,5 +1,8 @@
 package org.tidewater.server.http.control;
 
+import java.util.Objects;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.api.json.Procedure;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -43,6 +46,38 @@ public final class RebuildEndpoints {
 
   private RebuildEndpoints() {}
 
+  public static void countFunds(Caller caller, ByteBuf body, Reply reply) {
+    ProcedureEndpoints.requireTokenOnFile(caller);
+    Integer count = Documents.read(Procedure.Funds.class, body).count();
+    Replica replica = caller.replica();
+    List<LedgerName> known = replica.inspect().recovery().children();
+    if (replica.inspect().config().role() != Role.INSTITUTION) {
+      throw Fields.invalid("count", "only an institution has funds");
+    } else if (count == null) {
+      throw Fields.invalid("count", "give the number of funds, or 0");
+    } else if (count < known.size()) {
+      throw Fields.invalid(
+          "count",
+          "the books know of more funds than that: %s. Count every fund that it has ever had"
+              .formatted(known));
+    }
+    ProcedureEndpoints.requireRestoreOnRecord(caller);
+    if (!replica.countFunds(count)) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, null, "this replica does not lead books that have lost work");
+    }
+    reply.ok(new Done(true));
+  }
+
+  private static String whyNotRebuilt(Replica replica) {
+    Recovery recovery = replica.inspect().recovery();
+    if (replica.inspect().config().role() == Role.INSTITUTION
+        && !Objects.equals(recovery.countedFunds(), recovery.children().size())) {
+      return "an institution must be told the number of its funds, and have heard from each that it has forgotten";
+    }
+    return "the keeper has not shown that it has no later books; start it, even with no data, or run 'tidewater recover'";
+  }
+
   public static void rebuild(Caller caller, Reply reply) {
     ProcedureEndpoints.requireTokenOnFile(caller);
     Replica replica = caller.replica();
@@ -60,7 +95,7 @@ public final class RebuildEndpoints {
         throw new ApiException(
             ErrorCode.UNAVAILABLE,
             null,
-            "the keeper has not shown that it has no later books; start it, even with no data, or run 'tidewater recover'");
+            whyNotRebuilt(replica));
       }
     }
     reply.ok(new Done(true));

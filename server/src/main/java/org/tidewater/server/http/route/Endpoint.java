@@ -91,6 +91,7 @@ public enum Endpoint {
   WAIVE_TOTALS("POST", "totals/waive"),
   EXCUSE("POST", "excuse"),
   ACCEPT_LOSS("POST", "loss/accept"),
+  COUNT_FUNDS("POST", "loss/funds"),
   REBUILD("POST", "rebuild"),
   SUSPENSE("GET", "suspense"),
   ALLOCATE("POST", "suspense/allocate"),
@@ -165,7 +166,7 @@ public enum Endpoint {
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
-      case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
+      case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS, COUNT_FUNDS -> true;
       case PUBLISH_CALENDAR, PUBLISH_TOLERANCES, LIST_INSTRUMENTS -> true;
       case PAUSE, SET_PAUSE, SET_APPROVAL_RULE -> true;
       case REBUILD, SUSPENSE, ALLOCATE, DECIDE_HELD -> true;
