@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
-import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Direction;
@@ -15,9 +14,6 @@ record Departures(
       parties.oversight().ended(row.client(), row.reference());
     }
     retire(row, ending.status() == Status.SETTLED);
-    if (!row.holdsSecret() && !row.isShadowed()) {
-      parties.dateNotes().end(row, ending.status());
-    }
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
@@ -52,7 +48,6 @@ record Departures(
     PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);
     if (next != null) {
       next.setShadowed(false);
-      parties.dateNotes().begin(next.order(Abridgement.BRIEF));
       long number = table.enrol(next);
       context.later(() -> advance(number));
     }

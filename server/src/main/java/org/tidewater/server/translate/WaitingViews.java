@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
-import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Shortfall;
@@ -101,6 +101,8 @@ final class WaitingViews {
       case APPROVAL_AND_HOLD -> "a second person to approve it, and then for you to release it";
       case REJECTED -> "the counterparty to cancel it too: it was rejected here, and cannot settle";
       case REBUILD -> "word of whether it settled before this ledger was rebuilt";
+      case UNCLAIMED ->
+          "you to claim it, if it settled before this ledger lost work: a settlement in suspense fits it, and may be another's";
       case HOLD -> "you to release it from hold";
       case LOST_WORK ->
           "you to release it from hold or cancel it: the ledger has lost work, and with that any cancel that you sent, and any refusal";
@@ -127,11 +129,20 @@ final class WaitingViews {
           order.byName() == null && mayAwaitTheirDate(instruction, order, nowMillis)
               ? "the other side, whose settlement date is "
                   + SettlementDay.format(MatchViews.settlesFrom(instruction))
-              : MatchViews.matching(instruction.match()) == Matching.UNMATCHED
-                  ? "a matching instruction from " + order.names().counterparty()
-                  : "the other side";
+              : awaitedOfCounterparty(instruction.match(), order);
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
+  }
+
+  private static String awaitedOfCounterparty(@Nullable Match match, Order.Settle order) {
+    if (match == null || match.isMatched()) {
+      return "the other side";
+    }
+    return match.isUnconfirmed()
+        ? "the last answer from "
+            + order.names().counterparty()
+            + ", which may already show it as matched"
+        : "a matching instruction from " + order.names().counterparty();
   }
 
   private static boolean mayAwaitTheirDate(
@@ -193,7 +204,8 @@ final class WaitingViews {
       case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL, APPROVAL_AND_HOLD, REJECTED -> Waiting.Cause.APPROVAL;
-      case REBUILD, QUARANTINE, RIVAL, CANCEL_IN_DOUBT, REFUSAL_IN_DOUBT -> Waiting.Cause.REBUILD;
+      case REBUILD, UNCLAIMED, QUARANTINE, RIVAL, CANCEL_IN_DOUBT, REFUSAL_IN_DOUBT ->
+          Waiting.Cause.REBUILD;
       case HOLD, LOST_WORK, LOOK_ALIKE -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
