@@ -57,6 +57,8 @@ def lose_and_rebuild(ledger: str, release: Path | str) -> None:
         kill(process)
         (process / "data").rename(process / "data.aside")
     [config] = NETWORK.glob(f"nodes/{ledger}-0*/node.json")
-    run(release, "restore", "--from", f"{ledger}.twb", "--config", config, "--accept-local-loss")
+    counts = "--funds" in run(release, "restore", "--help")
+    accept = ["--accept-local-loss", *(["--funds", "0"] if counts else [])]
+    run(release, "restore", "--from", f"{ledger}.twb", "--config", config, *accept)
     subprocess.run([release, "up"], capture_output=True)
-    run(release, "rebuild", "--ledger", ledger, "--accept-local-loss")
+    run(release, "rebuild", "--ledger", ledger, *accept)

@@ -14,7 +14,7 @@ Privacy adds a third demand. A parent must not see when its child does local wor
 **A neighbour may hear whatever the keeper holds. A client may hear only what a parent's bookmark reaches.**
 
 A neighbour remembers what it was sent, and the link's positions later show a loss. A client shows nothing, so a parent remembers for it.
-A bookmark is the log's position, sealed with the ledger's key. It also bears the fingerprint of the restrictions and the number of funds, which a restore needs.
+A bookmark is the log's position, sealed with the ledger's key. It also bears the number of funds, which a restore needs.
 
 ## Options
 

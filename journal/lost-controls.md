@@ -1,5 +1,7 @@
 # Restrictions that a restore loses
 
+This is how 0.5.0 did it. The fingerprint has since given way to [always coming back closed](coming-back-closed.md).
+
 ## The problem
 
 A suspension, a drain, a revoked card and the rule of four eyes live only in a ledger's books. No neighbour sees them, so a restore or a rebuild undid any that came after the backup.

@@ -40,7 +40,7 @@ Restored books ask the referee for that tag, and take no confirmation or testimo
 A process must be able to write in `known/`. The referee sees one more turn, like that of a restart. A new fund cannot begin to trade while the referee is down.
 
 The count is itself a record, at another operator, which may be restored too. So the other parent holds it as well, in the institution's [bookmark](../bookmarks.md) (`RestoredTogetherTest.norIfTheRefereeHasLostItsCountToo`).
-If both parents have lost their books, and every `known/` and the operator's folder are lost, only the pass is left. `RestoredTogetherTest.norIfBothParentsHave` shows that, and is expected to fail.
-While the fund is silent, all that survives is the same as if it had never joined. Only asking the operator could help, after every such joint loss, and we have not built that.
+If both parents have lost their books, and every `known/` and the operator's folder are lost, only the pass is left, and while the fund is silent all that survives is the same as if it had never joined.
+So the operator now [gives the number of funds](../coming-back-closed.md) with every accepted loss (`RestoredTogetherTest.norIfBothParentsHave`).
 
 A ledger with no keeper takes no tags, so nothing makes a new fund wait for its count. Such an institution refuses `admit` (`KeeperlessAdmissionTest`).

@@ -18,4 +18,4 @@ A ledger that may have lost a restriction [comes back drained](../lost-controls.
 
 ## Test
 
-`CardsTest.whatEndsTrustInACardChangesTheFingerprintOfControls` and `LostControlsTest`.
+`CardsTest.afterALossTheLedgerResumesOnlyOnceItsCardsAreConfirmed` and `LostControlsTest`.

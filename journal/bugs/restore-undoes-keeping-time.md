@@ -14,8 +14,9 @@ A raise is local work, and so is lost with its span. Neither the quarantine nor 
 
 ## Fix
 
-No posting is dropped in quarantine, and the runbook's first step has the operator raise limits again. One who skips that step still has the old keeping time.
+At first no posting was dropped until the alarms were cleared, and the runbook had the operator raise limits again. One who skipped that step still had the old keeping time.
+Now none is dropped until the operator [states a keeping time](../coming-back-closed.md).
 
 ## Test
 
-`KeepingTimeTest.noneGoesAfterALossUntilTheOperatorHasHadTheChanceToRaiseItAgain`.
+`KeepingTimeTest.noneGoesAfterALossUntilTheOperatorHasStatedAKeepingTime`.

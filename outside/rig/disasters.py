@@ -111,13 +111,16 @@ class Disasters:
         ledger, start = group[0].ledger, now()
         self._fleet.recovered.add(ledger)
         options = ["--accept-local-loss", "--rebuild", "--wait", str(_PATIENCE)]
+        if ledger in self._network.institutions:
+            funds = {child for (child, _), parent in self._network.parents.items() if parent == ledger}
+            options += ["--funds", str(len(funds))]
         ran = self._launcher.run("recover", *options, *self._launcher.operator(ledger), ledger=ledger)
         for process in group:
             with suppress(FileNotFoundError, ProcessLookupError):  # The checker will miss it.
                 process.running = Adopted(process.folder)
         rebuilt = ran.returncode == 0 and "is rebuilt" in ran.stdout
         if rebuilt:
-            ran = self._launcher.run("resume", *self._launcher.operator(ledger), ledger=ledger)
+            ran = self._launcher.run("resume", "--confirm-cards", *self._launcher.operator(ledger), ledger=ledger)
         result = "ok" if rebuilt and ran.returncode == 0 else failure(ran)
         timeline.append(self._launcher.out, Step(start, now(), "recover", ledger, [], result))
 

@@ -21,7 +21,7 @@ class EarlierReleaseLossTest extends KeptNetwork {
     upgrade();
 
     assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
-    assertThat(isDrained()).isFalse();
+    assertThat(isDrained()).isTrue();
     assertReads(SELLER, "since");
   }
 
@@ -39,6 +39,7 @@ class EarlierReleaseLossTest extends KeptNetwork {
   void workThatFollowedTheLossIsNotGivenUpWithIt() {
     acceptLossWithNoBookmarks(() -> open(SELLER, "given-up"));
     upgrade();
+    resume();
     Runnable rollBack = snapshot(SELLER);
     open(SELLER, "confirmed");
     emptyKeeper();

@@ -277,11 +277,12 @@ public final class Rig {
   /** An operator tells each institution that has lost work that it had no funds. */
   private void countFunds() {
     for (Machine machine : machines.values()) {
-      if (machine.isRunning()
-          && machine.replica().inspect().config().role() == Role.INSTITUTION
-          && machine.replica().inspect().recovery().mayBeRebuilt()
-          && machine.replica().inspect().recovery().countedFunds() == null
-          && !machine.replica().inspect().recovery().isServing()) {
+      LedgerReader books = machine.isRunning() ? machine.host.replica(machine.ledger()).inspect() : null;
+      if (books != null
+          && books.config().role() == Role.INSTITUTION
+          && !books.recovery().isServing()
+          && books.recovery().mayBeRebuilt()
+          && books.recovery().countedFunds() == null) {
         machine.replica().countFunds(0);
       }
     }

@@ -84,7 +84,7 @@ class RestoredTogetherTest {
     sim.runUntil(
         "the fund is resumed",
         () -> !sim.cluster().books(sim.ledger("alice")).closures().isSuspended(FUND));
-    clearAlarms("alice", "fund");
+    reopen("alice", "fund");
     subscribe();
     assertThat(sim.balance("fund", SHARES)).isEqualTo(20);
   }
@@ -119,7 +119,7 @@ class RestoredTogetherTest {
     restore(backUp(ring), List.of());
 
     await(Stage.SERVING, ring);
-    clearAlarms(ring);
+    reopen(ring);
     Deal deal = sim.trade("alice", "bob", 1, 100);
     sim.runUntil("they trade again", deal::isSettled);
   }
@@ -165,7 +165,7 @@ class RestoredTogetherTest {
     restore(current, List.of(), sim.faults().cutPower(FUND));
 
     await(Stage.SERVING, "alice", "fund");
-    clearAlarms("alice");
+    reopen("alice");
     subscribe();
   }
 
@@ -264,10 +264,10 @@ class RestoredTogetherTest {
     sim.fund("alice", SHARES, 100);
   }
 
-  private void clearAlarms(String... ledgers) {
+  private void reopen(String... ledgers) {
     for (String ledger : ledgers) {
       sim.clients()
-          .submit(sim.ledger(ledger), List.of(new Command.ClearAlarms(Revision.ANY)), _ -> {});
+          .submit(sim.ledger(ledger), List.of(new Command.ClearAlarms(Revision.ANY), new Command.Restrict(null, false, Revision.ANY, true)), _ -> {});
       sim.runUntil(
           "its quarantine ends", () -> !sim.health(ledger).alarms().containsKey(Alarm.RESTORED));
     }

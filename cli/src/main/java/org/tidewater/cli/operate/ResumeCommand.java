@@ -43,7 +43,7 @@ public final class ResumeCommand extends LedgerCommand {
     OperatorClient operator = client.operator();
     if (child == null && !cardsConfirmed && operator.freshCondition().join().cardsHeld() != null) {
       throw misuse(
-          "nothing was resumed, since the loss may have brought back a card that was revoked, or an alias that was removed. Check 'tidewater card list' against your records, mend it, and add --confirm-cards");
+          "nothing was resumed, since the loss may have brought back a card that was revoked, or an alias that was removed. Check 'tidewater counterparty list' against your records, mend it, and add --confirm-cards");
     }
     if (postingsDays != null) {
       operator.raiseLimit(Json.name(Limit.POSTINGS_DAYS), postingsDays).join();

@@ -40,7 +40,7 @@ class ConsoleSuspenseTest extends ConsoleFixture {
       trading.finish();
     }
     restore(ALDER, backup);
-    live.succeed("rebuild --ledger alder --accept-local-loss --timeout 60");
+    live.succeed("rebuild --ledger alder --accept-local-loss --funds 0 --timeout 60");
     OperatorClient operator = live.client(ALDER).operator();
     Suspense before = operator.suspense(null).join();
     String hash = before.legs().getFirst().hash();
@@ -111,7 +111,7 @@ class ConsoleSuspenseTest extends ConsoleFixture {
       NetworkFolder.deleteTree(replica.dataDirectory());
     }
     live.succeed(
-        "restore --accept-local-loss --from",
+        "restore --accept-local-loss" + (ledger.equals(ALDER) ? " --funds 0" : "") + " --from",
         backup,
         "--config",
         replicas.getFirst().home().resolve(NetworkFolder.CONFIG).toString());

@@ -54,6 +54,11 @@ class ForgottenFundTest {
           await("the fund is given up", () -> giveUpFund(live));
           live.succeed("condition --ledger alder --wait");
           one.start();
+          await("it must be told again", () -> needsCount(live));
+          assertThat(live.fail("rebuild --ledger alder --accept-local-loss")).contains("--funds N");
+          assertThat(live.fail("rebuild --ledger alder --accept-local-loss --funds 0"))
+              .contains("know of 1 already");
+          live.fail("rebuild --ledger alder --accept-local-loss --funds 1 --wait 2");
           await("it asks the fund", () -> asksFund(live));
         } finally {
           fund.stop();
@@ -87,7 +92,7 @@ class ForgottenFundTest {
     }
     Path config = replicas.getFirst().home().resolve(NetworkFolder.CONFIG);
     live.succeed(
-        "restore --accept-local-loss --from", backup.toString(), "--config", config.toString());
+        "restore --accept-local-loss --funds 1 --from", backup.toString(), "--config", config.toString());
     for (NodeProcess process : replicas) {
       process.start();
     }
@@ -99,10 +104,16 @@ class ForgottenFundTest {
         .anyMatch(said -> said.contains("a fund joined after these books"));
   }
 
+  private static boolean needsCount(LiveNetwork live) {
+    return IntStream.range(0, 3)
+        .mapToObj(replica -> live.run("condition --ledger alder --replica " + replica).out())
+        .anyMatch(said -> said.contains("it needs the number of all the funds"));
+  }
+
   /** Only the leader takes it, and a new leader must be told again. */
   private static boolean giveUpFund(LiveNetwork live) {
     for (int replica = 0; replica < 3; replica++) {
-      var _ = live.run("vouch --accept-local-loss --ledger alder --replica " + replica);
+      var _ = live.run("vouch --accept-local-loss --funds 0 --ledger alder --replica " + replica);
     }
     return live.run("condition --ledger alder --json").out().contains("\"restored\"");
   }

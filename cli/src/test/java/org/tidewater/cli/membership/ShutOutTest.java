@@ -185,7 +185,7 @@ class ShutOutTest {
 
     String config = own.node(old).resolve(NetworkFolder.CONFIG).toString();
     assertThat(
-            live.fail("restore --accept-local-loss --config", config, "--from", backup.toString()))
+            live.fail("restore --accept-local-loss --funds 0 --config", config, "--from", backup.toString()))
         .contains("successor's folder");
   }
 
@@ -200,7 +200,7 @@ class ShutOutTest {
 
       assertThat(
               live.fail(
-                  "restore --accept-local-loss --config", config, "--from", backup.toString()))
+                  "restore --accept-local-loss --funds 0 --config", config, "--from", backup.toString()))
           .contains("another network's alder");
       assertThat(target.dataDirectory().resolve("alder-0")).doesNotExist();
       assertThat(new Known(target.home()).cardsFile(new HostId("alder-0"))).doesNotExist();
@@ -256,7 +256,7 @@ class ShutOutTest {
     Path machine = copyOf(office).resolve("nodes/alder-0");
 
     live.succeed(
-        "restore --accept-local-loss --from",
+        "restore --accept-local-loss --funds 0 --from",
         backup.toString(),
         "--config",
         machine.resolve(NetworkFolder.CONFIG).toString());
@@ -291,13 +291,13 @@ class ShutOutTest {
     }
 
     loseDisks();
-    assertThat(restore(backup)).contains("fund was admitted after the backup");
+    assertThat(restore(backup, 1)).contains("fund was admitted after the backup");
     // Again, as if only the last replica had been running when the fund joined.
     loseDisks();
     for (NodeProcess process : replicas().subList(0, 2)) {
       NetworkFolder.deleteTree(process.home().resolve(Known.FOLDER));
     }
-    assertThat(restore(backup)).doesNotContain("fund");
+    assertThat(restore(backup, 1)).doesNotContain("fund");
     startAlder();
 
     await(
@@ -470,9 +470,13 @@ class ShutOutTest {
   }
 
   private static String restore(Path backup) {
+    return restore(backup, 0);
+  }
+
+  private static String restore(Path backup, int funds) {
     Path config = replicas().getFirst().home().resolve(NetworkFolder.CONFIG);
     return live.succeed(
-        "restore --accept-local-loss --from", backup.toString(), "--config", config.toString());
+        "restore --accept-local-loss --funds " + funds + " --from", backup.toString(), "--config", config.toString());
   }
 
   private static void startAlder() throws IOException, InterruptedException {

@@ -64,6 +64,8 @@ class RebuildRunbookTest {
       assertThat(live.fail(balances)).contains("in suspense");
       live.succeed(allocate);
       live.succeed("clear-alarms --ledger alder");
+      assertThat(live.fail("resume --ledger alder")).contains("--confirm-cards");
+      assertThat(live.succeed("resume --ledger alder --confirm-cards")).contains("drops no posting");
       assertThat(live.succeed(balances)).isEqualTo(before);
       trade(live);
 
@@ -81,12 +83,14 @@ class RebuildRunbookTest {
     try {
       assertThat(live.fail("recover --ledger birch --wait 120"))
           .contains("none of their disks holds", "run this again with --accept-local-loss");
-      assertThat(live.succeed("recover --ledger birch --accept-local-loss --rebuild"))
+      assertThat(live.succeed("recover --ledger birch --accept-local-loss --funds 0 --rebuild"))
           .contains("After a loss");
     } finally {
       live.adoptProcesses();
     }
     live.succeed("clear-alarms --ledger birch");
+    assertThat(live.succeed("resume --ledger birch --confirm-cards --postings-days 400"))
+        .isEqualToIgnoringNewLines("birch is resumed");
     trade(live);
   }
 

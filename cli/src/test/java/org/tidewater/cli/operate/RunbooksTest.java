@@ -204,7 +204,7 @@ class RunbooksTest {
     follow("backups", "Back up");
     assertThat(live.fail("restore --config", config(), "--from", backup()))
         .contains("--accept-local-loss");
-    assertThat(live.fail("restore --accept-local-loss --config", config(), "--from", backup()))
+    assertThat(live.fail("restore --accept-local-loss --funds 0 --config", config(), "--from", backup()))
         .contains("in use");
 
     Path namesake = folder.resolve(NetworkFolder.DEFAULT).resolve("nodes/alder-growth-0/data");
@@ -229,7 +229,7 @@ class RunbooksTest {
         .allMatch(issued -> issued.revokedAt() != null)
         .hasSize(1);
     assertThat(live.succeed("clear-alarms --ledger alder")).contains("restored");
-    live.succeed("resume --ledger alder");
+    live.succeed("resume --ledger alder --confirm-cards");
 
     assertThat(live.fail(issue, profile("renamed"), "renamed")).contains("booked twice", "orders");
     follow("backups", "Let the desks back in");

@@ -153,6 +153,7 @@ public final class OwnBookmarks {
       case FROM_BACKUP, HALTED -> {}
       case SERVING -> {
         if (lost.wasGivenUpBy(member.ledger())) {
+          proposer.propose(new Protecting.Closed()); // That release closed nothing after a loss.
           beginEraAfter(lost);
         } else {
           halt.run();

@@ -2,6 +2,9 @@ package org.tidewater.rigs.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -41,6 +44,7 @@ final class Wipe implements Scenario {
   private final LedgerName ledger;
   private final boolean withKeeper;
   private final boolean isCashRoot;
+  private final Topology topology;
   private final long dueMillis;
   private @Nullable Resending resending;
   private volatile long mendedMillis;
@@ -48,6 +52,7 @@ final class Wipe implements Scenario {
   Wipe(Workload workload, LedgerName ledger, boolean withKeeper) {
     this.withKeeper = withKeeper;
     this.ledger = ledger;
+    topology = workload.topology();
     isCashRoot = workload.topology().root(Tree.CASH).equals(ledger);
     dueMillis = workload.trades().stream().mapToLong(Trade::buyerAtMillis).max().orElse(0) / 3;
   }
@@ -115,7 +120,11 @@ final class Wipe implements Scenario {
 
   private void recover(LocalNetwork network, Consumer<String> out) throws IOException {
     if (withKeeper) {
-      String said = tidewater(network, out, "recover", "--accept-local-loss", "--rebuild");
+      List<String> command = new ArrayList<>(List.of("recover", "--accept-local-loss", "--rebuild"));
+      if (topology.names(LedgerKind.INSTITUTION).contains(ledger)) {
+        command.addAll(List.of("--funds", Long.toString(funds())));
+      }
+      String said = tidewater(network, out, command.toArray(String[]::new));
       if (!said.contains(ledger + " is rebuilt")) {
         throw new IOException(
             ledger + " lost nothing that a neighbour had seen, so no rebuild was tried");
@@ -126,8 +135,15 @@ final class Wipe implements Scenario {
       tidewater(network, out, "recover");
     }
     if (withKeeper || isCashRoot) {
-      tidewater(network, out, "resume");
+      tidewater(network, out, "resume", "--confirm-cards");
     }
+  }
+
+  private long funds() {
+    return Stream.of(Tree.values())
+        .flatMap(tree -> topology.children(ledger, tree).stream())
+        .distinct()
+        .count();
   }
 
   /** Returns what the command printed. */
