@@ -246,7 +246,7 @@ class DisasterTest {
     live.succeed("open --ledger birch opened/last");
     wipe(BIRCH);
 
-    assertThat(live.fail("recover --ledger birch --accept-local-loss --rebuild"))
+    assertThat(live.fail("recover --ledger birch --accept-local-loss --funds 0 --rebuild"))
         .contains("--former-keeper", covering + " at ");
     assertThat(live.succeed("recover --ledger birch --even-if-running --former-keeper " + covering))
         .contains("with nothing lost");

@@ -33,6 +33,7 @@ class RebuildRunbookTest {
                 folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
         Terminal terminal = new Terminal(folder)) {
       trade(live);
+      live.succeed("counterparty exchange");
       follow(terminal, "backups", "Back up");
       trade(live);
       String balances = "balances --ledger alder " + LiveNetwork.ACCOUNT;
