@@ -63,6 +63,11 @@ public final class LedgerClient implements AutoCloseable {
     return session.profile().ledger();
   }
 
+  /** That of its profile, which it never changes. */
+  public long epoch() {
+    return session.profile().epoch();
+  }
+
   /** The client's event loop. A busy caller that prepares its calls there spares its own thread. */
   public Executor executor() {
     return session.loop();
@@ -112,6 +117,19 @@ public final class LedgerClient implements AutoCloseable {
       List<InstructionRequest> instructions, Overload overload) {
     return new BatchCall<>(
             session, "instructions/batch", instructions, BatchBody::ofInstructions, overload)
+        .start();
+  }
+
+  /**
+   * After a loss, gives an instruction from before it the legs that a neighbour has proved. Send it
+   * unchanged. It fails with {@code not_found} if there are none, and never starts anything.
+   */
+  public CompletableFuture<Receipt> claim(InstructionRequest old) {
+    return post("claims", old, RECEIPT);
+  }
+
+  public CompletableFuture<List<ItemResult<Receipt>>> claim(List<InstructionRequest> old) {
+    return new BatchCall<>(session, "claims/batch", old, BatchBody::ofInstructions, Overload.RESEND)
         .start();
   }
 

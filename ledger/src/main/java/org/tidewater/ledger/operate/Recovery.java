@@ -57,7 +57,6 @@ public final class Recovery {
   private final Children children;
   private final Roster roster;
   private final BooleanSupplier hasCards;
-  private final Runnable onConfirmed;
   private final Protection protection;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
 
@@ -89,14 +88,13 @@ public final class Recovery {
   /** The books' time when they began to wait for a parent, until they serve unhindered; or 0. */
   private long unprovedMillis;
 
-  public Recovery(
-      Context context, Links links, Children children, Roster roster, BooleanSupplier hasCards, Runnable onConfirmed) {
+  public Recovery(Context context, Links links, Children children, Roster roster, BooleanSupplier hasCards) {
     this.hasCards = hasCards;
     this.roster = roster;
     this.children = children;
     this.context = context;
     this.links = links;
-    this.onConfirmed = onConfirmed;
+
     this.protection = new Protection(context.config());
   }
 
@@ -410,7 +408,6 @@ public final class Recovery {
       disputed.clear();
       countedFunds = null;
       context.noteLoss(/* isRebuilt= */ false);
-      onConfirmed.run();
     }
   }
 
