@@ -59,13 +59,15 @@ class KeepingTimeTest {
     apply(new Command.Restored());
     apply(new Protecting.Closed());
     config.neighbours().forEach(one -> apply(new Command.Compared(one, 0, 0)));
-    apply(new Command.Restrict(null, false, Revision.ANY));
-    apply(new Command.ClearAlarms(ledger.alarmRevision()));
+    long epoch = ledger.loss().epoch();
+    apply(Command.InEpoch.of(epoch, new Command.Restrict(null, false, Revision.ANY)));
+    apply(Command.InEpoch.of(epoch, new Command.ClearAlarms(ledger.alarmRevision())));
 
     liveUntil(() -> day == 600);
     assertThat(ledger.postings().keptFromMillis()).isZero();
 
-    apply(new Command.RaiseLimit(Limit.POSTINGS_DAYS, ledger.limits().of(Limit.POSTINGS_DAYS)));
+    int days = ledger.limits().of(Limit.POSTINGS_DAYS);
+    apply(Command.InEpoch.of(epoch, new Command.RaiseLimit(Limit.POSTINGS_DAYS, days)));
     liveUntil(() -> day == 660);
     assertThat(ledger.postings().keptFromMillis()).isPositive();
   }

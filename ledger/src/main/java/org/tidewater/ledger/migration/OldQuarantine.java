@@ -93,6 +93,7 @@ final class OldQuarantine {
               .put("fromMillis", span.path("fromMillis").asLong(0))
               .put("untilMillis", Math.min(nowMillis, span.path("untilMillis").asLong(nowMillis)))
               .put("isRebuilt", isRebuilt));
+      put("closures", json("closures").put("keepsAllPostings", true));
     }
     return isRestored || isRebuilt;
   }
