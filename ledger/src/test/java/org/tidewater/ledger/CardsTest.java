@@ -2,8 +2,6 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Protecting;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -13,8 +11,10 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.protocol.value.Amount;

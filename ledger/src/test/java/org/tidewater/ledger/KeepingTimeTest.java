@@ -2,16 +2,16 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Protecting;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;

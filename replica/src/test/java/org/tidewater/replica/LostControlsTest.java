@@ -73,7 +73,8 @@ class LostControlsTest {
     kept.run(20_000);
 
     assertThat(List.of(SELLER, BUYER))
-        .allMatch(party -> !Orders.status(kept.leader(party).replica().inspect(), "waits").isFinal());
+        .allMatch(
+            party -> !Orders.status(kept.leader(party).replica().inspect(), "waits").isFinal());
     kept.commit(kept.leader(RESERVE), RESUME);
     Orders.awaitStatus(kept, BUYER, "waits", Status.SETTLED);
     Orders.awaitStatus(kept, SELLER, "waits", Status.SETTLED);

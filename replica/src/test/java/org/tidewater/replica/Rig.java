@@ -277,7 +277,8 @@ public final class Rig {
   /** An operator tells each institution that has lost work that it had no funds. */
   private void countFunds() {
     for (Machine machine : machines.values()) {
-      LedgerReader books = machine.isRunning() ? machine.host.replica(machine.ledger()).inspect() : null;
+      LedgerReader books =
+          machine.isRunning() ? machine.host.replica(machine.ledger()).inspect() : null;
       if (books != null
           && books.config().role() == Role.INSTITUTION
           && !books.recovery().isServing()

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
-import org.tidewater.ledger.config.LedgerConfig;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Recovery.Stage;
@@ -267,7 +267,12 @@ class RestoredTogetherTest {
   private void reopen(String... ledgers) {
     for (String ledger : ledgers) {
       sim.clients()
-          .submit(sim.ledger(ledger), List.of(new Command.ClearAlarms(Revision.ANY), new Command.Restrict(null, false, Revision.ANY, true)), _ -> {});
+          .submit(
+              sim.ledger(ledger),
+              List.of(
+                  new Command.ClearAlarms(Revision.ANY),
+                  new Command.Restrict(null, false, Revision.ANY, true)),
+              _ -> {});
       sim.runUntil(
           "its quarantine ends", () -> !sim.health(ledger).alarms().containsKey(Alarm.RESTORED));
     }
@@ -311,7 +316,11 @@ class RestoredTogetherTest {
       LedgerConfig whole = layout.config(ledger);
       int funds = (int) whole.neighbours().stream().filter(one -> !whole.trusts(one)).count();
       new BackupReader(new ByteArrayInputStream(backup.getValue()))
-          .restore(layout.config(ledger, layout.latecomers()), group.getFirst().mount(), admitted, funds);
+          .restore(
+              layout.config(ledger, layout.latecomers()),
+              group.getFirst().mount(),
+              admitted,
+              funds);
     }
     outages.forEach(Fault::heal);
     sim.runUntil("every ledger has a leader", sim.cluster()::isWhole);

@@ -82,7 +82,9 @@ public final class OperatorClient {
     return restrict("resume", child, new Procedure.Resume(child, null));
   }
 
-  /** Ends the drain after a loss, with the operator's word that every card is still to be trusted. */
+  /**
+   * Ends the drain after a loss, with the operator's word that every card is still to be trusted.
+   */
   public CompletableFuture<Done> confirmCardsAndResume() {
     return restrict("resume", null, new Procedure.Resume(null, true));
   }

@@ -3,7 +3,6 @@ package org.tidewater.cli.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import org.tidewater.cli.operate.FundCounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.MachineProcesses;
 import org.tidewater.cli.local.Survey;
+import org.tidewater.cli.operate.FundCounts;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
@@ -112,7 +112,9 @@ public final class RecoverCommand extends OperatorCommand {
     require(accepted || funds.isEmpty(), "--funds needs --accept-local-loss");
     FundCounts counts =
         new FundCounts(
-            funds, ledgerName(), processes().getFirst().ledgers().stream().map(LedgerName::value).toList());
+            funds,
+            ledgerName(),
+            processes().getFirst().ledgers().stream().map(LedgerName::value).toList());
     require(evenIfRunning || formerKeeper == null, "--former-keeper needs --even-if-running");
     FormerKeepers former = new FormerKeepers(folder(), operator());
     int replicas = processes().size();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
-import org.tidewater.cli.operate.FundCounts;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +26,7 @@ import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.operate.FundCounts;
 import org.tidewater.cli.operate.RebuildWatch;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.cover.Turns;

@@ -37,9 +37,11 @@ public final class FundCounts {
     for (String word : words) {
       Matcher count = COUNT.matcher(word);
       if (!count.matches() || (count.group(1) != null && !ledgers.contains(count.group(1)))) {
-        throw new IOException("--funds: give N, or LEDGER=N for one of " + String.join(", ", ledgers));
+        throw new IOException(
+            "--funds: give N, or LEDGER=N for one of " + String.join(", ", ledgers));
       }
-      byLedger.put(count.group(1) == null ? named : count.group(1), Integer.valueOf(count.group(2)));
+      byLedger.put(
+          count.group(1) == null ? named : count.group(1), Integer.valueOf(count.group(2)));
     }
   }
 
@@ -53,7 +55,9 @@ public final class FundCounts {
     if (count == null && funds.counted() == null) {
       throw new IOException(
           "%s may have admitted a fund that its books have lost; run this again with --accept-local-loss --funds %sN, where N is the number that it has ever had"
-              .formatted(now.ledger(), named == null || named.equals(now.ledger()) ? "" : now.ledger() + "="));
+              .formatted(
+                  now.ledger(),
+                  named == null || named.equals(now.ledger()) ? "" : now.ledger() + "="));
     } else if (count != null && !count.equals(funds.counted())) {
       if (count < funds.known()) {
         throw new IOException(

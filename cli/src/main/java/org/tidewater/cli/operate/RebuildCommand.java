@@ -1,11 +1,11 @@
 package org.tidewater.cli.operate;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
@@ -80,7 +80,9 @@ public final class RebuildCommand extends LedgerCommand {
           "the books of %s are from %s. Its neighbours have every settlement since, but later moves, internal trades, cancels and accounts will be lost. If no later disk is left, add --accept-local-loss"
               .formatted(now.ledger(), now.booksAt()));
     }
-    require(funds == null || now.funds() != null, "--funds: " + now.ledger() + " is not an institution");
+    require(
+        funds == null || now.funds() != null,
+        "--funds: " + now.ledger() + " is not an institution");
     if (FundCounts.hasLostWork(now) || now.alarms().containsKey("child_ahead")) {
       Optional<String> uncounted = new FundCounts(funds).give(operator, now);
       if (uncounted.isPresent()) {

@@ -1,13 +1,13 @@
 package org.tidewater.cli.operate;
 
-import org.tidewater.ledger.config.Limit;
-import org.tidewater.api.json.Json;
-import org.tidewater.api.client.OperatorClient;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Json;
 import org.tidewater.cli.client.ProcedureCommand;
+import org.tidewater.ledger.config.Limit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,13 +20,15 @@ public final class ResumeCommand extends ProcedureCommand {
 
   @Option(
       names = "--confirm-cards",
-      description = "After a loss: your word that every card is still to be trusted, with its aliases.")
+      description =
+          "After a loss: your word that every card is still to be trusted, with its aliases.")
   private boolean cardsConfirmed;
 
   @Option(
       names = "--postings-days",
       paramLabel = "N",
-      description = "After a loss: how long to keep postings. Until that is stated, none is dropped.")
+      description =
+          "After a loss: how long to keep postings. Until that is stated, none is dropped.")
   private @Nullable Integer postingsDays;
 
   @Override

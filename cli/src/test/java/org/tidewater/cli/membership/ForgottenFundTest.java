@@ -92,7 +92,10 @@ class ForgottenFundTest {
     }
     Path config = replicas.getFirst().home().resolve(NetworkFolder.CONFIG);
     live.succeed(
-        "restore --accept-local-loss --funds 1 --from", backup.toString(), "--config", config.toString());
+        "restore --accept-local-loss --funds 1 --from",
+        backup.toString(),
+        "--config",
+        config.toString());
     for (NodeProcess process : replicas) {
       process.start();
     }

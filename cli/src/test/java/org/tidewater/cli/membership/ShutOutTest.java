@@ -185,7 +185,11 @@ class ShutOutTest {
 
     String config = own.node(old).resolve(NetworkFolder.CONFIG).toString();
     assertThat(
-            live.fail("restore --accept-local-loss --funds 0 --config", config, "--from", backup.toString()))
+            live.fail(
+                "restore --accept-local-loss --funds 0 --config",
+                config,
+                "--from",
+                backup.toString()))
         .contains("successor's folder");
   }
 
@@ -200,7 +204,10 @@ class ShutOutTest {
 
       assertThat(
               live.fail(
-                  "restore --accept-local-loss --funds 0 --config", config, "--from", backup.toString()))
+                  "restore --accept-local-loss --funds 0 --config",
+                  config,
+                  "--from",
+                  backup.toString()))
           .contains("another network's alder");
       assertThat(target.dataDirectory().resolve("alder-0")).doesNotExist();
       assertThat(new Known(target.home()).cardsFile(new HostId("alder-0"))).doesNotExist();
@@ -476,7 +483,10 @@ class ShutOutTest {
   private static String restore(Path backup, int funds) {
     Path config = replicas().getFirst().home().resolve(NetworkFolder.CONFIG);
     return live.succeed(
-        "restore --accept-local-loss --funds " + funds + " --from", backup.toString(), "--config", config.toString());
+        "restore --accept-local-loss --funds " + funds + " --from",
+        backup.toString(),
+        "--config",
+        config.toString());
   }
 
   private static void startAlder() throws IOException, InterruptedException {

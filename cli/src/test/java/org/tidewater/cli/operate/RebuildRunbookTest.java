@@ -66,7 +66,8 @@ class RebuildRunbookTest {
       live.succeed(allocate);
       live.succeed("clear-alarms --ledger alder");
       assertThat(live.fail("resume --ledger alder")).contains("--confirm-cards");
-      assertThat(live.succeed("resume --ledger alder --confirm-cards")).contains("drops no posting");
+      assertThat(live.succeed("resume --ledger alder --confirm-cards"))
+          .contains("drops no posting");
       assertThat(live.succeed(balances)).isEqualTo(before);
       trade(live);
 

@@ -204,7 +204,9 @@ class RunbooksTest {
     follow("backups", "Back up");
     assertThat(live.fail("restore --config", config(), "--from", backup()))
         .contains("--accept-local-loss");
-    assertThat(live.fail("restore --accept-local-loss --funds 0 --config", config(), "--from", backup()))
+    assertThat(
+            live.fail(
+                "restore --accept-local-loss --funds 0 --config", config(), "--from", backup()))
         .contains("in use");
 
     Path namesake = folder.resolve(NetworkFolder.DEFAULT).resolve("nodes/alder-growth-0/data");

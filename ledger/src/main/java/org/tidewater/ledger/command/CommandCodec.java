@@ -90,7 +90,8 @@ public final class CommandCodec {
       }
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
-        out.writeByte(restrict.confirmsCards() ? 38 : 30).writeNullable(restrict.child(), LedgerName::write);
+        out.writeByte(restrict.confirmsCards() ? 38 : 30)
+            .writeNullable(restrict.child(), LedgerName::write);
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
       case Command.RequireTotals rule ->

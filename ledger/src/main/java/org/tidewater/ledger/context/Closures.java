@@ -78,7 +78,11 @@ public final class Closures {
     suspensions.values().forEach(suspension -> suspension.addTo(digest));
   }
 
-  private record Stored(Closure drain, Map<LedgerName, Closure> suspensions, boolean holdsCards, boolean keepsAllPostings) {}
+  private record Stored(
+      Closure drain,
+      Map<LedgerName, Closure> suspensions,
+      boolean holdsCards,
+      boolean keepsAllPostings) {}
 
   Section section() {
     return Section.ofRecord(

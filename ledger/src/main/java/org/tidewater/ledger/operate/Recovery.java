@@ -1,12 +1,12 @@
 package org.tidewater.ledger.operate;
 
-import java.util.function.BooleanSupplier;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -88,7 +88,8 @@ public final class Recovery {
   /** The books' time when they began to wait for a parent, until they serve unhindered; or 0. */
   private long unprovedMillis;
 
-  public Recovery(Context context, Links links, Children children, Roster roster, BooleanSupplier hasCards) {
+  public Recovery(
+      Context context, Links links, Children children, Roster roster, BooleanSupplier hasCards) {
     this.hasCards = hasCards;
     this.roster = roster;
     this.children = children;

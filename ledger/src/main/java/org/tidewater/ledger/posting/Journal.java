@@ -20,7 +20,6 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;

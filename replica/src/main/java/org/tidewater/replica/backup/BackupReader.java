@@ -110,7 +110,8 @@ public final class BackupReader {
    *
    * @param funds how many its operator says that an institution had, if that has been said
    */
-  public Ledger restore(LedgerConfig config, Disk disk, List<Newcomer> admitted, @Nullable Integer funds)
+  public Ledger restore(
+      LedgerConfig config, Disk disk, List<Newcomer> admitted, @Nullable Integer funds)
       throws IOException {
     return seed(
         config,

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.ledger.operate.Recovery;

@@ -2,11 +2,11 @@ package org.tidewater.replica.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.command.Protecting;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.operate.Recovery;

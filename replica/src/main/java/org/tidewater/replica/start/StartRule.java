@@ -58,9 +58,7 @@ public final class StartRule {
       return new Verdict.Refuse("this disk is damaged");
     } else if (Evidence.isOld(own)) {
       return new Verdict.Refuse(
-          "this disk lacks entry "
-              + own.mark().index()
-              + ", which this replica once applied");
+          "this disk lacks entry " + own.mark().index() + ", which this replica once applied");
     } else if (evidence.lacksMarkedWork()) {
       return new Verdict.Refuse(
           "these disks lack entry "

@@ -83,9 +83,7 @@ public final class PacketCodec {
   /** Only a replica that has something to put there sends the long form. */
   private static void writeHello(Frame.Hello hello, ByteWriter out) {
     ReplicaStanding standing = hello.standing();
-    boolean isLong =
-!standing.losses().equals(Losses.NONE)
-            || standing.halt() != null;
+    boolean isLong = !standing.losses().equals(Losses.NONE) || standing.halt() != null;
     hello.epoch().write(out.writeByte(isLong ? 10 : 1));
     hello.answering().write(out);
     out.writeInt(hello.token()).writeBoolean(hello.wantsReply());

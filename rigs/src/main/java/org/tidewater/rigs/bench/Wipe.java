@@ -2,9 +2,6 @@ package org.tidewater.rigs.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.network.topology.LedgerKind;
-import org.tidewater.network.topology.Topology;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -16,6 +13,7 @@ import java.util.Locale;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Cover;
 import org.tidewater.cli.Tidewater;
@@ -28,6 +26,8 @@ import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.Resending;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
@@ -120,7 +120,8 @@ final class Wipe implements Scenario {
 
   private void recover(LocalNetwork network, Consumer<String> out) throws IOException {
     if (withKeeper) {
-      List<String> command = new ArrayList<>(List.of("recover", "--accept-local-loss", "--rebuild"));
+      List<String> command =
+          new ArrayList<>(List.of("recover", "--accept-local-loss", "--rebuild"));
       if (topology.names(LedgerKind.INSTITUTION).contains(ledger)) {
         command.addAll(List.of("--funds", Long.toString(funds())));
       }

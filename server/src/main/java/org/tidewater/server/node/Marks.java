@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -42,8 +41,7 @@ final class Marks implements Closeable {
   private static final int LINE_BYTES = 128;
 
   private static final Pattern LINE =
-      Pattern.compile(
-          "(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})) (\\d{1,10}) *\n");
+      Pattern.compile("(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})) (\\d{1,10}) *\n");
 
   /** A busy host's marks move in every turn, and its log needs the disk more. */
   private static final int SYNC_GAP_MILLIS = 1_000;
@@ -145,8 +143,7 @@ final class Marks implements Closeable {
 
   private void spell(int number) {
     Position mark = written[number];
-    String text =
-        replicas.get(number).name() + " " + mark.term() + " " + mark.index();
+    String text = replicas.get(number).name() + " " + mark.term() + " " + mark.index();
     byte[] line = (text + " " + checksum(text)).getBytes(ISO_8859_1);
     int start = number * LINE_BYTES;
     Arrays.fill(lines, start, start + LINE_BYTES, (byte) ' ');

@@ -2,7 +2,6 @@ package org.tidewater.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.config.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.protocol.value.LedgerName;
@@ -63,7 +63,8 @@ public final class Restore {
    * @param funds how many an operator says that it had. An institution needs that
    */
   public static List<LedgerName> into(
-      Path configFile, BackupFile file, @Nullable LedgerName adopted, @Nullable Integer funds) throws IOException {
+      Path configFile, BackupFile file, @Nullable LedgerName adopted, @Nullable Integer funds)
+      throws IOException {
     Place place = find(configFile, file.heading().ledger());
     checkOwner(place, file.owner());
     checkAdopted(file, adopted);
@@ -91,7 +92,8 @@ public final class Restore {
       checkNotReplaced(place, cards);
       checkNotReplaced(place, Cards.read(configFile.resolveSibling(Cards.GIVEN)));
       known.keep(place.host(), cards);
-      LedgerReader restored = backup.restore(place.ledger(), data.disk(place.host()), admitted, funds);
+      LedgerReader restored =
+          backup.restore(place.ledger(), data.disk(place.host()), admitted, funds);
       if (releases.has(place.ledger().rules().toString())) {
         // By this, another release that starts the process knows which jar to run.
         data.writeOnce(place.host() + ".json", ConfigFiles.toJson(place.settings()));
@@ -113,7 +115,8 @@ public final class Restore {
     }
   }
 
-  private static void checkCounted(LedgerConfig ledger, @Nullable Integer funds) throws IOException {
+  private static void checkCounted(LedgerConfig ledger, @Nullable Integer funds)
+      throws IOException {
     if (ledger.role() == Role.INSTITUTION && funds == null) {
       throw new IOException(
           "%s may have admitted a fund since this backup; add --funds with the number that it has ever had, or 0"

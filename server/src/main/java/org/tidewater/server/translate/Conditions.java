@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.ledger.config.Role;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.Health;
@@ -43,7 +43,8 @@ public final class Conditions {
         ledger.closures().holdsCards() ? true : null,
         ledger.closures().keepsAllPostings() ? true : null,
         ledger.config().role() == Role.INSTITUTION
-            ? new Condition.Funds(ledger.recovery().children().size(), ledger.recovery().countedFunds())
+            ? new Condition.Funds(
+                ledger.recovery().children().size(), ledger.recovery().countedFunds())
             : null,
         Alarms.raised(replica, health),
         fresh ? ledger.alarmRevision().number() : null,

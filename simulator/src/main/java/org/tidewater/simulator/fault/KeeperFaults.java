@@ -83,8 +83,7 @@ public final class KeeperFaults {
     Fault outage = disaster(FaultKind.OLD_BACKUP, ledger, machine -> machine.drive().wipe());
     try {
       new BackupReader(new ByteArrayInputStream(backup))
-          .restore(
-              cluster.layout().config(ledger), cluster.group(ledger).getFirst().mount());
+          .restore(cluster.layout().config(ledger), cluster.group(ledger).getFirst().mount());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,13 +3,9 @@ package org.tidewater.simulator.seed;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
-import org.tidewater.ledger.context.Closures;
-import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.ledger.config.Role;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +21,9 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.suspense.SuspenseEntry;
@@ -126,7 +125,8 @@ final class NightShift {
       if (!closures.keepsAllPostings()) {
         throw Promise.PROGRESS.broken(leader.name() + " is drained, though it has lost nothing");
       }
-      Command.Request resume = new Command.Restrict(null, false, closures.of(null).revision(), true);
+      Command.Request resume =
+          new Command.Restrict(null, false, closures.of(null).revision(), true);
       leader.submit(List.of(Command.InEpoch.of(books.loss().epoch(), resume)), _ -> {});
     }
   }

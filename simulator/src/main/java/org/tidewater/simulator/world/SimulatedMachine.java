@@ -1,7 +1,5 @@
 package org.tidewater.simulator.world;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +13,6 @@ import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.config.Arrival;
 import org.tidewater.replica.config.HostConfig;
-import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.HostId;

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.ledger.command.Revision;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.function.Function;
@@ -14,6 +13,7 @@ import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Failure;

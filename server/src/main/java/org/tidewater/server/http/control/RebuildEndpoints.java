@@ -1,8 +1,5 @@
 package org.tidewater.server.http.control;
 
-import java.util.Objects;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.api.json.Procedure;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -14,6 +11,7 @@ import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Suspense;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.ledger.command.AccountPath;
@@ -21,6 +19,7 @@ import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.suspense.SuspenseEntry;
@@ -92,10 +91,7 @@ public final class RebuildEndpoints {
         throw new ApiException(Refusals.of(refusal, Field.NONE));
       }
       if (!replica.rebuild()) {
-        throw new ApiException(
-            ErrorCode.UNAVAILABLE,
-            null,
-            whyNotRebuilt(replica));
+        throw new ApiException(ErrorCode.UNAVAILABLE, null, whyNotRebuilt(replica));
       }
     }
     reply.ok(new Done(true));
