@@ -43,7 +43,7 @@
 #define LATE_CARD 0
 #endif
 
-/* How often a side must wait for boxes of its own, as a fund does that borrows them (loans.pml). */
+/* How often a side must wait for boxes of its own, when its spare ones have run out. */
 #ifndef LOANS
 #define LOANS 0
 #endif

@@ -1,5 +1,8 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.CardKey;
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.ledger.command.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -50,12 +53,13 @@ class CardLineageTest {
   }
 
   @Test
-  void withNoInstitutionToGoByTheAliasesTell() {
-    add(ofOldRelease("beta", 1, NAME, "BETAGB2L"));
+  void aCardThatShowsNoOwnerIsRefused() {
+    Carding.Add owned = Cards.adding(net, "alpha", printed("beta", 1, NAME), 1);
+    Card bare = ofOldRelease("beta", 1, NAME);
 
-    assertThat(add(ofOldRelease("gamma", 2, NAME, "GAMMGB2L"))).isEqualTo(Refusal.CARD_OF_ANOTHER);
-    assertThat(add(printed("gamma", 2, NAME, "GAMMGB2L"))).isEqualTo(Refusal.CARD_OF_ANOTHER);
-    assertThat(add(printed("beta", 2, NAME, "BETAGB2L", "BETADEFF"))).isNull();
+    assertThat(net.apply("alpha", new Carding.Add(bare, owned.keys(), owned.entropy())))
+        .isEqualTo(new Result.Refused(Refusal.CARD_WITHOUT_OWNER, Field.NONE));
+    assertThat(net.ledgers.get("alpha").directory().entries()).isEmpty();
   }
 
   @ParameterizedTest
@@ -66,21 +70,19 @@ class CardLineageTest {
 
     assertThat(add(printed("beta", 2, after))).isEqualTo(Refusal.CARD_RENAMED);
     net.apply("alpha", new Carding.Revoke(new PartyName(before), 1));
-    assertThat(add(printed("beta", 1, after))).isEqualTo(Refusal.CARD_RENAMED);
+    assertThat(add(printed("beta", 1, after))).isEqualTo(Refusal.CARD_REVOKED);
     assertThat(add(printed("beta", 2, after))).isEqualTo(Refusal.CARD_RENAMED);
     assertThat(add(printed("gamma", 1, before))).isNull();
     assertThat(add(printed("beta", 2, after))).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRevocationCoversCardsThatWereNeverAdded(boolean isFirstOld) {
-    add(isFirstOld ? ofOldRelease("beta", 1, NAME) : printed("beta", 1, NAME));
+  @Test
+  void aRevocationCoversCardsThatWereNeverAdded() {
+    add(printed("beta", 1, NAME));
     revoke(1);
     revoke(2);
 
     assertThat(add(printed("beta", 2, NAME))).isEqualTo(Refusal.CARD_REVOKED);
-    assertThat(add(ofOldRelease("beta", 2, NAME))).isEqualTo(Refusal.CARD_REVOKED);
     assertThat(add(printed("beta", 3, NAME))).isNull();
   }
 
@@ -96,33 +98,38 @@ class CardLineageTest {
   }
 
   @Test
-  void norOneThatTakesItOverFromACardOfTheOldRelease() {
-    add(ofOldRelease("beta", 1, NAME, "BETAGB2L"));
+  void itBindsItsOwnerUnderAnyNameAndItsKeysUnderAnyOwner() {
+    add(printed("beta", 1, NAME));
     revoke(2);
+    add(printed("gamma", 1, NAME));
+    net.restoreTwin("alpha");
 
-    assertThat(add(printed("beta", 2, NAME, "BETAGB2L"))).isEqualTo(Refusal.CARD_REVOKED);
-    assertThat(add(printed("beta", 2, NAME))).isEqualTo(Refusal.CARD_REVOKED);
-    assertThat(add(printed("gamma", 1, NAME, "GAMMGB2L"))).isNull();
-    assertThat(add(printed("gamma", 2, NAME, "GAMMGB2L"))).isNull();
+    assertThat(add(printed("beta", 2, "World Fund"))).isEqualTo(Refusal.CARD_REVOKED);
+    assertThat(add(ofOldRelease("beta", 1, "World Fund").within(new CardKey(1, 2, 3, 4))))
+        .isEqualTo(Refusal.CARD_REVOKED);
+    assertThat(add(printed("gamma", 2, NAME))).isNull();
   }
 
   @Test
-  @ExpectedToFail(value = "rename-strands-open-trades", withExceptions = AssertionError.class)
-  void aRevokedCounterpartyOfTheOldReleaseKeepsItsNameToo() {
-    add(ofOldRelease("beta", 1, NAME));
+  void aRevokedNameIsFreeAsAnAliasToo() {
+    add(printed("beta", 1, NAME));
     revoke(1);
 
-    assertThat(add(printed("beta", 2, "World Fund"))).isEqualTo(Refusal.CARD_RENAMED);
+    assertThat(add(printed("gamma", 1, "World Fund", NAME))).isNull();
+    assertThat(add(printed("beta", 2, NAME))).isEqualTo(Refusal.CARD_CONFLICT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "revoked-old-card-blocks-replacement",
-      withExceptions = AssertionError.class)
-  void aNewcomerWhoseOwnCardIsOfTheOldReleaseTakesOverTheNameToo() {
-    add(ofOldRelease("beta", 1, NAME, "BETAGB2L"));
-    revoke(1);
+  void aLateCopyOfARevocationThatGivesAKeySparesTheNamesNextHolder() {
+    Card first = printed("beta", 1, NAME);
+    Carding revocation = new Carding.Revoke(new PartyName(NAME), 1, null, first.key());
+    add(first);
+    net.apply("alpha", revocation);
+    add(printed("gamma", 1, NAME));
 
-    assertThat(add(ofOldRelease("gamma", 1, NAME, "GAMMGB2L"))).isNull();
+    assertThat(net.apply("alpha", revocation)).isEqualTo(Result.DONE);
+    assertThat(net.ledgers.get("alpha").directory().entries())
+        .extracting(Directory.Entry::state)
+        .containsExactly(Directory.State.REVOKED, Directory.State.IDLE);
   }
 }

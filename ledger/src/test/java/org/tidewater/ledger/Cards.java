@@ -19,6 +19,7 @@ import org.tidewater.protocol.value.Secret;
 final class Cards {
   private Cards() {}
 
+  /** With no owner, as 0.4.0 printed them. {@link #add} gives it one. */
   static Card of(String ledger, int generation, String... aliases) {
     return new Card(
         new PartyName(ledger),
@@ -27,7 +28,6 @@ final class Cards {
         new CardKey(ledger.hashCode(), generation, 0, 0));
   }
 
-  /** Without this, cards are as 0.4.0 made them, and each pair has a channel of its own. */
   static TestNetwork withInstitutionKeys(TestNetwork net) {
     for (String name : net.ledgers.keySet()) {
       net.apply(name, new Command.SealKey(new Secret(name.hashCode(), 1, 2, 3)));
@@ -42,13 +42,26 @@ final class Cards {
   }
 
   static Card newest(TestNetwork net, String ledger, String... aliases) {
-    Directory directory = net.ledgers.get(ledger).directory();
-    Card card = of(ledger, directory.generation(), aliases);
-    return directory.institution() == null ? card : card.within(directory.institution());
+    return owned(net, of(ledger, net.ledgers.get(ledger).directory().generation(), aliases));
+  }
+
+  /** A card of no ledger here is of an institution that never answers. */
+  static Card owned(TestNetwork net, Card card) {
+    if (net.ledgers.values().stream().noneMatch(one -> one.recovery().hasSealKey())) {
+      withInstitutionKeys(net);
+    }
+    if (card.owner().isPresent()) {
+      return card;
+    }
+    return net.ledgers.entrySet().stream()
+        .filter(one -> one.getKey().hashCode() == card.key().word0())
+        .flatMap(one -> Stream.ofNullable(one.getValue().directory().institution()).map(key -> card.within(key, one.getKey())))
+        .findAny()
+        .orElseGet(() -> card.within(new CardKey(card.key().word0(), 9, 9, 9)));
   }
 
   static Result add(TestNetwork net, String ledger, Card card) {
-    return add(net, ledger, card, newest(net, ledger).generation());
+    return add(net, ledger, card, net.ledgers.get(ledger).directory().generation());
   }
 
   private static Result add(TestNetwork net, String ledger, Card card, int upToGeneration) {
@@ -61,7 +74,7 @@ final class Cards {
             .mapToObj(own -> of(ledger, own))
             .map(own -> new PairKey(own.generation(), oneWay(own, card), oneWay(card, own)))
             .toList();
-    return new Carding.Add(card, keys, net.drawSecret());
+    return new Carding.Add(owned(net, card), keys, net.drawSecret());
   }
 
   static void rotate(TestNetwork net, String ledger) {

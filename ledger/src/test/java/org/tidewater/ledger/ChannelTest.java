@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.pair.Counterparty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
 
@@ -133,7 +134,7 @@ class ChannelTest {
     alpha.send("beta", 8);
     net.run();
 
-    assertThat(beta.heard).endsWith("alpha 0", "alpha restarted", "alpha 8");
+    assertThat(beta.heard).endsWith("alpha restarted", "alpha 8").containsOnlyOnce("alpha 0");
     assertFallsSilent();
   }
 
@@ -145,10 +146,10 @@ class ChannelTest {
     alpha.restoreTwin();
     net.pass(300);
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 1_024));
-    // Advice waits for a short queue, so each acknowledgement of a long one is news.
+    // Advice waits for a short queue, so each body that leaves a long one is news.
     assertThat(alpha.heard)
         .containsOnly("beta has room")
-        .hasSizeLessThan(notes("beta", "cust2").size());
+        .hasSize(1_024 - Counterparty.BODIES_A_ROUND_TRIP + 1);
     assertThat(notes("alpha", "cust1").size() + notes("beta", "cust2").size()).isLessThan(1_500);
     assertFallsSilent();
   }
@@ -270,10 +271,14 @@ class ChannelTest {
     net.pass(1_000);
     rebuild("beta");
     net.pass(1_000);
-    assertThat(alpha.heard).containsExactly("beta restarted");
+    assertThat(alpha.heard).containsOnly("beta restarted");
     alpha.send("beta", 7);
     net.run();
-    assertThat(beta.heard).containsExactly("alpha 0", "alpha 1", "alpha restarted", "alpha 7");
+    assertThat(beta.heard)
+        .startsWith("alpha 0", "alpha 1", "alpha restarted")
+        .endsWith("alpha restarted", "alpha 7")
+        .filteredOn(line -> !line.endsWith("restarted"))
+        .hasSize(3);
     assertFallsSilent();
   }
 
@@ -335,11 +340,7 @@ class ChannelTest {
       case 1 -> one.restoreTwin();
       case 2 -> net.hold(hop -> hop.to().equals(one.name));
       case 3 -> net.hold(hop -> hop.from().equals(one.name));
-      case 4 -> {
-        Cards.add(net, other, Cards.newest(net, one.name));
-        Cards.rotate(net, one.name);
-      }
-      case 5 -> Cards.add(net, other, Cards.newest(net, one.name));
+      case 4, 5 -> Cards.add(net, other, Cards.newest(net, one.name));
       case 6 ->
           seen.stream()
               .filter(_ -> random.nextInt(4) == 0)

@@ -497,7 +497,7 @@ class FourEyesTest {
     Function<String, Carding.Add> add =
         bic ->
             new Carding.Add(
-                Cards.of("alpha", 1, bic),
+                Cards.owned(net, Cards.of("alpha", 1, bic)),
                 List.of(new PairKey(1, new Secret(1, 0, 0, 0), new Secret(2, 0, 0, 0))),
                 net.drawSecret());
     List<Approving.Decide> approvals = new ArrayList<>();

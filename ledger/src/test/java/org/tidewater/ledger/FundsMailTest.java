@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.Address;
+import org.tidewater.ledger.command.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -31,14 +33,14 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 
-/** Funds with cards of 0.4.0, whose pairs have channels of their own. See {@link TrunkTest}. */
+/** Mail between funds and their institution. See also {@link TrunkTest}. */
 class FundsMailTest {
   private static final List<String> FUNDS = List.of("fund1", "fund2", "deep");
 
   private TestNetwork net = network();
 
   private static TestNetwork network() {
-    return new TestNetwork(
+    return Cards.withInstitutionKeys(new TestNetwork(
         Limits.DEFAULT,
         "cust1 M -",
         "alpha cust1 C",
@@ -47,7 +49,7 @@ class FundsMailTest {
         "delta M C",
         "fund1 alpha alpha",
         "fund2 alpha alpha",
-        "deep fund2 fund2");
+        "deep fund2 fund2"));
   }
 
   @Test
@@ -103,6 +105,7 @@ class FundsMailTest {
     Correspondent beta = new Correspondent(net, "beta");
     List<Correspondent> funds = FUNDS.stream().map(name -> new Correspondent(net, name)).toList();
     FUNDS.forEach(name -> Cards.exchange(net, name, "beta"));
+    net.pass(300);
     int[] sent = new int[funds.size()];
     for (int step = 0; step < 30; step++) {
       int which = random.nextInt(funds.size());
@@ -116,14 +119,9 @@ class FundsMailTest {
         case 1 -> net.hold(hop -> hop.to().equals(fund.name));
         case 2 -> net.hold(hop -> hop.from().equals(fund.name));
         case 3 -> funds.forEach(Correspondent::restoreTwin);
-        case 4 ->
-            net.tamper =
-                hop ->
-                    hop.message() instanceof Message.Borrow ? new Message.Borrow(0) : hop.message();
         default -> net.release();
       }
       net.pass(random.nextInt(1 << random.nextInt(13)));
-      net.tamper = Hop::message;
     }
     net.release();
     net.pass(120_000);
@@ -138,23 +136,6 @@ class FundsMailTest {
     net.assertAtRest();
   }
 
-  @Test
-  void aFundGivesItsOwnSpareBoxesToThePoolOnceBothAreUpgraded() {
-    net = TestNetwork.ofTheFirstLevel();
-    Cards.exchange(net, "fund1", "beta");
-    net.upgrade(Rules.UNSTAMPED, "fund1");
-    net.pass(3_000);
-    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.InHouse);
-    net.upgrade(Rules.UNSTAMPED, "alpha");
-    Correspondent beta = new Correspondent(net, "beta");
-
-    new Correspondent(net, "fund1").sendRange("beta", 0, 3);
-    net.pass(3_000);
-
-    assertThat(beta.heard).hasSize(3);
-    assertThat(boxesAt("fund1")).isLessThan(10);
-  }
-
   @ParameterizedTest
   @CsvSource({"fund1, fund2", "alpha, deep", "deep, fund1", "fund2, alpha"})
   void twoLedgersOfOneInstitutionDoNotTradeByName(String one, String other) {
@@ -162,7 +143,7 @@ class FundsMailTest {
     Cards.add(net, one, Cards.of(other, 1));
     net.pass(3_000);
     Cards.add(net, other, Cards.of(one, 1));
-    net.instruct(other, saleTo(one));
+    net.submit(other, saleTo(one));
     net.pass(30_000);
     net.ledgers.keySet().forEach(net::restoreTwin);
 
@@ -173,60 +154,52 @@ class FundsMailTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norByACommonIdJustAfterAddingTheCards(boolean doorsAreOpen) {
+  @CsvSource({"fund2, false", "beta, true"})
+  void aFundThatIsYetToBeToldItsInstitutionSendsNothingUntilItIs(String other, boolean settles) {
+    net = TestNetwork.standard();
+    net.hold(hop -> hop.to().equals("fund1") && hop.message() instanceof Message.Institution);
     net.fund("fund1", SHARE, 1);
-    net.fund("fund2", EURO, 1);
+    net.fund(other, EURO, 1);
+    Cards.add(net, "fund1", Cards.newest(net, other));
     net.hops.clear();
-    Cards.exchange(net, "fund1", "fund2");
-    net.hold(hop -> hop.message() instanceof Message.Inside);
-    net.pass(doorsAreOpen ? 300 : 0);
+    TestNetwork.Handle sale = net.instruct("fund1", trade(Side.DELIVER, other));
+    net.pass(3_000);
+    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Expect);
 
+    net.release();
+    net.pass(100);
+    Cards.add(net, other, Cards.newest(net, "fund1"));
+    net.submit(other, trade(Side.RECEIVE, "fund1"));
+    net.pass(10_000);
+
+    assertThat(sale.status() == Status.SETTLED).isEqualTo(settles);
+    assertThat(net.hops.stream().anyMatch(hop -> hop.to().equals("cust1"))).isEqualTo(settles);
+  }
+
+  private Order trade(Side side, String other) {
     ByName id = new ByName(new CommonId("X"), 0, 0, 0);
-    for (Side side : Side.values()) {
-      boolean sells = side == Side.DELIVER;
-      net.instruct(
-          sells ? "fund1" : "fund2",
-          new Order.Settle(
-                  side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
-              .named(new PartyNames(null, new PartyName(sells ? "fund2" : "fund1"), id)));
-    }
-    net.assertEverythingEnds();
-
-    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Settled);
-    assertThat(net.hops.stream().anyMatch(hop -> hop.message() instanceof Message.Expect))
-        .isEqualTo(doorsAreOpen);
+    return new Order.Settle(side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
+        .named(new PartyNames(null, new PartyName(other), id));
   }
 
-  @Test
-  void norDoThoseThatHadEachOthersCardsBeforeTheUpgrade() {
-    net = TestNetwork.ofTheFirstLevel();
-    Cards.exchange(net, "fund1", "fund2");
-    net.pass(3_000);
+  @ParameterizedTest
+  @CsvSource({"fund1, alpha", "deep, fund2"})
+  void aFundOfTheLastReleaseIsLentBoxesThatReachTheDepository(String fund, String parent) {
+    net.forge(fund, parent, new Message.Knock(new Address(2), new Address(4)));
+    net.forge(fund, parent, new Message.Borrow(0));
+    net.forge(fund, parent, new Message.Borrow(3));
+    net.hold(hop -> hop.message() instanceof Message.Lent);
+    net.run();
+    assertThat(boxesAt("M")).isEqualTo(3);
 
-    net.upgrade(Rules.UNSTAMPED, "fund1", "fund2", "alpha");
-    net.pass(100);
+    // The fund has been upgraded meanwhile.
+    net.release();
 
-    assertAreRefused("fund1", "fund2");
-  }
-
-  @Test
-  void siblingsThatSpokeBeforeTheUpgradeFindEachOtherAfterARebuild() {
-    net = TestNetwork.ofTheFirstLevel();
-    Cards.exchange(net, "fund1", "fund2");
-    net.instruct("fund1", saleTo("fund2"));
-    net.pass(5_000);
-    net.upgrade(Rules.UNSTAMPED, "fund1", "fund2", "alpha");
-    net.pass(100);
-    Correspondent one = new Correspondent(net, "fund1");
-    Correspondent other = new Correspondent(net, "fund2");
-
-    net.withTwin("fund1").forEach(copy -> copy.counterparties().rebuilt());
-    net.pass(3_000);
-    one.send("fund2", 7);
-    net.pass(3_000);
-
-    assertThat(other.heard).contains("fund1 7");
+    assertThat(net.hops.stream().map(Hop::message).filter(Message.Lent.class::isInstance))
+        .map(lent -> ((Message.Lent) lent).isLast())
+        .containsExactly(false, false, true);
+    assertThat(boxesAt("M")).isZero();
+    net.assertAtRest();
   }
 
   private void assertAreRefused(String one, String other) {

@@ -199,11 +199,6 @@ final class LoadModel {
   /** From now on each side instructs by itself. Without common ids every trade needs notes. */
   LoadModel byName(boolean withCommonIds) {
     Cards.withInstitutionKeys(net);
-    return withCards(withCommonIds);
-  }
-
-  /** Unless institutions have keys, these are cards of 0.4.0. */
-  LoadModel withCards(boolean withCommonIds) {
     byName = true;
     hasCommonIds = withCommonIds;
     for (int one = 0; one < institutions; one++) {

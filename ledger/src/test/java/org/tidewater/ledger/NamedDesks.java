@@ -32,19 +32,13 @@ import org.tidewater.protocol.value.Ticket;
  * A network in which alpha has shares, beta and gamma have cash, and alpha has both their cards.
  */
 abstract class NamedDesks {
-  /** Marks one whose cards are those of 0.4.0, so that each pair has a channel of its own. */
-  interface WithOldCards {}
-
   /** Long enough for a pair's first notes, and far shorter than a guess. */
   static final long NOTES_MILLIS = 1_500;
 
   /** The manual's bound on a guess, and on the wait of strangers. */
   static final long SIX_SECONDS = 6_000;
 
-  final TestNetwork net =
-      this instanceof WithOldCards
-          ? TestNetwork.standard()
-          : Cards.withInstitutionKeys(TestNetwork.standard());
+  final TestNetwork net = Cards.withInstitutionKeys(TestNetwork.standard());
   final Deadline deadline;
 
   NamedDesks() {

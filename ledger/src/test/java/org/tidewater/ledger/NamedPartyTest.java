@@ -144,19 +144,17 @@ class NamedPartyTest extends NamedDesks {
 
   @ParameterizedTest
   @CsvSource({
-    "true,FUNDGB2L,BETAGB2L,BETAGB2L,FUNDGB2L,",
-    "true,,BETAGB2L,,FUNDGB2L,",
-    "true,,BETAGB2L,The beta Trust,The fund1 Trust,",
-    "true,,BETAGB2L,,ALPHGB2L,OTHER_ISSUER",
-    "true,,The beta Trust,BETAGB2L,FUNDGB2L,",
-    "true,FUNDGB2L,BETAGB2L,,fund1,",
-    "true,The fund1 Trust,beta,BETAGB2L,fund1,",
-    "true,OTHRGB2L,BETAGB2L,BETAGB2L,fund1,OTHER_ISSUER",
-    "false,,The beta Trust,The beta Trust,fund1,",
-    "false,FUNDGB2L,BETAGB2L,BETAGB2L,FUNDGB2L,"
+    "FUNDGB2L,BETAGB2L,BETAGB2L,FUNDGB2L,",
+    ",BETAGB2L,,FUNDGB2L,",
+    ",BETAGB2L,The beta Trust,The fund1 Trust,",
+    ",BETAGB2L,,ALPHGB2L,OTHER_ISSUER",
+    ",The beta Trust,BETAGB2L,FUNDGB2L,",
+    "FUNDGB2L,BETAGB2L,,fund1,",
+    "The fund1 Trust,beta,BETAGB2L,fund1,",
+    "OTHRGB2L,BETAGB2L,BETAGB2L,fund1,OTHER_ISSUER",
+    ",The beta Trust,The beta Trust,fund1,"
   })
   void soTheyAreFromCardsUnderOtherNames(
-      boolean areNew,
       String seller,
       String sellersOther,
       String buyer,
@@ -169,7 +167,7 @@ class NamedPartyTest extends NamedDesks {
       Cards.add(
           net,
           whose.equals("beta") ? "fund1" : "beta",
-          areNew ? card.within(net.ledgers.get(whose).directory().institution(), whose) : card);
+          card);
     }
     Handle sale = net.instruct("fund1", sale().order().named(names(seller, sellersOther)));
 
@@ -184,7 +182,7 @@ class NamedPartyTest extends NamedDesks {
 
   @Test
   void eachSideMayCallTheOtherByTheNameOnItsCard() {
-    soTheyAreFromCardsUnderOtherNames(true, null, "The beta Trust", null, "The fund1 Trust", null);
+    soTheyAreFromCardsUnderOtherNames(null, "The beta Trust", null, "The fund1 Trust", null);
   }
 
   private static PartyNames names(String party, String counterparty) {

@@ -441,10 +441,9 @@ class OverloadTest {
 
   /** No link lags here: the pair's channel is what cannot carry them. */
   @ParameterizedTest
-  @CsvSource({"15, true", "20, true", "30, true", "15, false", "30, false"})
-  void norDoesOneBetweenTwoDesks(int commitMillis, boolean hasTrunk) {
-    LoadModel desks = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis);
-    LoadModel model = hasTrunk ? desks.byName(false) : desks.withCards(false);
+  @ValueSource(ints = {15, 20, 30})
+  void norDoesOneBetweenTwoDesks(int commitMillis) {
+    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);
     model.restsTogether = true;
     model.offerTo("i1", 3_300, 12_000);
     model.offer(0, 21_000);

@@ -106,10 +106,6 @@ class TrunkTest {
 
   @Test
   void aBoxDoesNotShowWhenItsPairLastSpoke() {
-    assertBoxesAreYoung();
-  }
-
-  private void assertBoxesAreYoung() {
     Correspondent beta = new Correspondent(net, "beta");
     for (String ledger : List.of("alpha", "fund1")) {
       Cards.exchange(net, new Correspondent(net, ledger).name, "beta");
@@ -129,10 +125,6 @@ class TrunkTest {
 
   @Test
   void aFirstCallDoesNotShowWhichFundAddedTheCard() {
-    assertNoNewDoorIsCalled();
-  }
-
-  private void assertNoNewDoorIsCalled() {
     Cards.exchange(net, "fund1", "beta");
     net.pass(3_000);
     net.hops.clear();
@@ -275,37 +267,8 @@ class TrunkTest {
                 .contains("5a5a5a5a"));
   }
 
-  @ParameterizedTest
-  @CsvSource({"fund1, beta", "beta, fund1"})
-  void aPairWithOldCardsMovesToTheTrunkOnceBothHaveTheNewOnes(String first, String second) {
-    net = network();
-    Cards.exchange(net, first, second);
-    net.instruct(first, saleTo(second));
-    net.pass(3_000);
-    Cards.withInstitutionKeys(net);
-
-    Cards.add(net, first, Cards.newest(net, second));
-    net.instruct(first, saleTo(second));
-    net.instruct(second, saleTo(first));
-    net.pass(3_000);
-    assertThat(List.of(allegedAt(first), allegedAt(second))).containsExactly(1, 2);
-    Cards.add(net, second, Cards.newest(net, first));
-    net.pass(10_000);
-    Cards.add(net, second, Cards.of(first, 1));
-    net.instruct(second, saleTo(first));
-    net.pass(3_000);
-
-    assertThat(List.of(allegedAt(first), allegedAt(second))).containsExactly(2, 2);
-    assertThat(net.ledgers.get("fund1").counterparties().mailbox().size())
-        .as("only its door")
-        .isOne();
-    net.assertEverythingEnds();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLedgerThatIsRebuiltFromBeforeItsRotationIsStillReached(boolean hasTrunk) {
-    net = hasTrunk ? net : network();
+  @Test
+  void aLedgerThatIsRebuiltFromBeforeItsRotationIsStillReached() {
     Cards.exchange(net, "alpha", "beta");
     // As if alpha had rotated, and then lost that.
     Cards.add(net, "beta", Cards.of("alpha", 2));
@@ -324,61 +287,6 @@ class TrunkTest {
     net.instruct("beta", saleTo("alpha"));
     net.pass(500);
     assertThat(allegedAt("alpha")).isEqualTo(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void pairsThatKeepTheirOldCardsShareATrunkOnceBothSidesAreUpgraded(
-      boolean oursFirst, boolean hadSpoken) {
-    net = TestNetwork.ofTheFirstLevel();
-    List<String> funds = List.of("fund1", "fund2");
-    List<TestNetwork.Handle> alleged = new ArrayList<>();
-    for (String fund : funds) {
-      Cards.exchange(net, fund, "beta");
-      if (hadSpoken) {
-        alleged.add(net.instruct("beta", saleTo(fund)));
-      }
-    }
-    Cards.withInstitutionKeys(net).pass(3_000);
-    List<?> before = net.ledgers.get("fund1").allegements(0, 10);
-    String[][] sides = {{"alpha", "fund1", "fund2"}, {"beta"}};
-    for (int side : oursFirst ? List.of(0, 1) : List.of(1, 0)) {
-      net.upgrade(Rules.UNSTAMPED, sides[side]);
-      net.pass(8_000);
-    }
-    assertThat(net.ledgers.get("fund1").allegements(0, 10)).isEqualTo(before);
-    alleged.forEach(TestNetwork.Handle::cancel);
-    net.pass(8_000);
-    net.hops.clear();
-
-    funds.forEach(fund -> net.instruct("beta", saleTo(fund)));
-    net.pass(3_000);
-
-    assertThat(funds).allMatch(fund -> allegedAt(fund) == 1);
-    assertThat(boxesWrittenTo()).isNotEmpty().noneMatch(box -> box.address().isDoor());
-    assertThat(net.hops.stream().map(Hop::toString))
-        .contains("alpha>fund1 Parcel", "alpha>fund2 Parcel")
-        .doesNotContain("alpha>fund1 Note", "alpha>fund2 Note");
-    net.assertEverythingEnds();
-  }
-
-  @Test
-  @ExpectedToFail(value = "doors-show-cards", withExceptions = AssertionError.class)
-  void norDoesACallShowTheFundWhileItsCounterpartyIsNotUpgraded() {
-    leaveBetaOld();
-    assertNoNewDoorIsCalled();
-  }
-
-  @Test
-  @ExpectedToFail(value = "box-age-sorts-trades-by-fund", withExceptions = AssertionError.class)
-  void norDoesABox() {
-    leaveBetaOld();
-    assertBoxesAreYoung();
-  }
-
-  private void leaveBetaOld() {
-    net = Cards.withInstitutionKeys(TestNetwork.ofTheFirstLevel());
-    net.upgrade(Rules.UNSTAMPED, "alpha", "fund1", "fund2");
   }
 
   @Test
@@ -441,46 +349,6 @@ class TrunkTest {
     assertThat(beta.heard).containsExactly("fund1 restarted");
   }
 
-  @Test
-  void aPairLeavesTheTrunkIfOneSideCallsAtItsDoorAndDoesNotAnswerOnTheTrunk() {
-    net = network();
-    Cards.exchange(net, "alpha", "beta");
-    net.pass(3_000);
-    List<byte[]> backup = net.ledgers.get("alpha").snapshot();
-    Cards.withInstitutionKeys(net);
-    Cards.exchange(net, "alpha", "beta");
-    net.instruct("beta", saleTo("alpha"));
-    net.pass(5_000);
-
-    // Only its mail goes back, so that no link needs a rebuild.
-    Ledger old =
-        Ledger.restore(net.ledgers.get("alpha").config(), backup, new HeapShelf(), Salt.NONE);
-    LedgerName custodian = new LedgerName("cust1");
-    Link link = old.links().get(custodian);
-    long passedOn = link.sent();
-    old.apply(net.nowMillis, new Command.Tick());
-    old.counterparties().rebuilt();
-    net.tamper =
-        hop -> {
-          if (hop.toString().equals("cust1>alpha Note")) {
-            old.apply(
-                net.nowMillis,
-                new Command.Deliver(custodian, link.received() + 1, List.of(hop.message()), 0));
-            return new Message.Shut(new Address(0));
-          }
-          return hop.message();
-        };
-    for (int step = 0; step < 200; step++) {
-      old.apply(net.nowMillis, new Command.Tick());
-      while (passedOn < link.sent()) {
-        net.forge("alpha", "cust1", link.after(passedOn++, 1).getFirst());
-      }
-      net.pass(100);
-    }
-
-    assertThat(old.allegements(0, 10)).hasSize(1);
-  }
-
   private int allegedAt(String ledger) {
     return net.ledgers.get(ledger).allegements(0, 10).size();
   }
@@ -502,10 +370,10 @@ class TrunkTest {
               .counterparties()
               .listen(twins.computeIfAbsent(name, _ -> new Reciter()));
         });
+    Cards.withInstitutionKeys(net);
     if (random.nextBoolean()) {
       Cards.exchange(net, "deep", "beta");
     }
-    Cards.withInstitutionKeys(net);
     for (int step = 0; step < 60; step++) {
       List<String> pair = Arrays.asList(OURS.get(random.nextInt(4)), THEIRS.get(random.nextInt(2)));
       Collections.shuffle(pair, random);

@@ -50,10 +50,18 @@ public final class CounterpartyClient {
     return ledger.afresh("counterparties/batch", path -> ledger.batch(path, cards, EACH_DONE));
   }
 
-  /** Stops trusting a counterparty's cards up to this generation. */
+  /** Stops trusting the cards, up to this generation, of whoever has the name when it arrives. */
   public CompletableFuture<Done> revoke(String name, int generation) {
-    return ledger.postAfresh(
-        "counterparties/revoke", new Counterparty.Revocation(name, generation), DONE);
+    return revoke(new Counterparty.Revocation(name, generation));
+  }
+
+  /** The same for this card's owner, and for no other that is given its name. */
+  public CompletableFuture<Done> revoke(CounterpartyCard card, int generation) {
+    return revoke(new Counterparty.Revocation(card.name(), generation, card.publicKey()));
+  }
+
+  private CompletableFuture<Done> revoke(Counterparty.Revocation revocation) {
+    return ledger.postAfresh("counterparties/revoke", revocation, DONE);
   }
 
   /** Gives this ledger its next key, if its card is still of this generation. */

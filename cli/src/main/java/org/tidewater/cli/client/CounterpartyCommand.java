@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.client.CounterpartyClient;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -176,6 +177,11 @@ public final class CounterpartyCommand {
       return true;
     }
 
+    /** A ledger that still runs 0.5.0 does not say so itself, and its operator must know. */
+    private static boolean needsNewCard(@Nullable CounterpartyCard card) {
+      return card != null && card.aliases().stream().noneMatch(Card::isInstitution);
+    }
+
     private static List<String> row(Counterparty one) {
       CounterpartyCard card = one.card();
       return List.of(
@@ -185,7 +191,7 @@ public final class CounterpartyCommand {
               : card.aliases().stream()
                   .filter(alias -> !Card.isInstitution(alias))
                   .collect(Collectors.joining(" ")),
-          Json.name(one.state()),
+          Json.name(needsNewCard(card) ? Counterparty.State.NEEDS_NEW_CARD : one.state()),
           card == null ? "" : card.generation().toString(),
           String.valueOf(one.unacknowledged()));
     }
@@ -240,23 +246,24 @@ public final class CounterpartyCommand {
 
     @Override
     protected boolean run(LedgerClient client) {
-      int last = generation != null ? generation : newest(client);
+      CounterpartyCard card = newest(client);
+      int last = generation != null ? generation : card == null ? 1 : card.generation();
+      CounterpartyClient cards = client.counterparties();
       print(
-          client.counterparties().revoke(name, last).join(),
+          (card == null ? cards.revoke(name, last) : cards.revoke(card, last)).join(),
           "%s is revoked, up to generation %d.".formatted(name, last));
       return true;
     }
 
     /** The ledger itself refuses a name that it does not know. */
-    private int newest(LedgerClient client) {
+    private @Nullable CounterpartyCard newest(LedgerClient client) {
       return client.counterparties().list().join().counterparties().stream()
           .flatMap(one -> Stream.ofNullable(one.card()))
           .filter(card ->
               Stream.concat(Stream.of(card.name()), card.aliases().stream())
                   .anyMatch(known -> PartyName.areSame(known, name)))
-          .mapToInt(CounterpartyCard::generation)
-          .max()
-          .orElse(1);
+          .findAny()
+          .orElse(null);
     }
   }
 }

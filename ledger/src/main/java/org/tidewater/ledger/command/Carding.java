@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.CardKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Card;
@@ -27,8 +28,17 @@ public sealed interface Carding extends Command.Request {
     }
   }
 
-  /** Stops trusting a counterparty's cards up to this generation, for good. */
-  record Revoke(PartyName name, int upToGeneration, @Nullable Try sent) implements Carding {
+  /**
+   * Stops trusting a counterparty's cards up to this generation, for good.
+   *
+   * @param key of one of those cards. With it, a late copy spares whoever has the name by then
+   */
+  record Revoke(PartyName name, int upToGeneration, @Nullable Try sent, @Nullable CardKey key)
+      implements Carding {
+    public Revoke(PartyName name, int upToGeneration, @Nullable Try sent) {
+      this(name, upToGeneration, sent, null);
+    }
+
     public Revoke(PartyName name, int upToGeneration) {
       this(name, upToGeneration, null);
     }
@@ -62,6 +72,10 @@ public sealed interface Carding extends Command.Request {
           sent.write(out);
         }
       }
+      case Revoke(var name, var upToGeneration, var sent, var key) when key != null -> {
+        name.write(out.writeByte(7));
+        key.write(out.writeInt(upToGeneration).writeNullable(sent, Try::write));
+      }
       case Revoke revoke -> {
         Try sent = revoke.sent();
         revoke.name().write(out.writeByte(sent == null ? 2 : 5));
@@ -84,6 +98,8 @@ public sealed interface Carding extends Command.Request {
       case 4 -> new Retire(in.readInt());
       case 5 -> new Revoke(PartyName.read(in), in.readInt(), Try.read(in));
       case 6 -> new Add(Card.read(in), in.readList(PairKey::read), Secret.read(in), Try.read(in));
+      case 7 ->
+          new Revoke(PartyName.read(in), in.readInt(), in.readNullable(Try::read), CardKey.read(in));
       default -> throw new MalformedException("no such change of cards: " + tag);
     };
   }

@@ -27,7 +27,7 @@ public enum Refusal {
   NO_CARD(
       "this ledger has no card with that name, BIC or LEI; an operator adds the counterparty's card first"),
   COUNTERPARTY_REVOKED(
-      "that counterparty's card has been revoked, and an operator must add a new one"),
+      "that counterparty's card is revoked, or is of 0.4.0; an operator must add a new one of the same ledger"),
   INTERNAL_BY_NAME(
       "parties under one institution trade by ticket, with internal, since notes would leave the institution"),
   TICKET_BY_NAME("an instruction goes by name or by ticket, and not by both"),
@@ -90,7 +90,9 @@ public enum Refusal {
   CARD_CONFLICT(
       "another counterparty has this card's key or one of its names, or this one has another key of the same or a later generation"),
   CARD_OF_ANOTHER(
-      "a counterparty here has this name, and this card is another ledger's; its owner must print it under another name, or if it is to take over that one's trades, revoke that one first"),
+      "a counterparty here has this name, and this card is another ledger's; its owner must print it under another name, or revoke that one first; its open trades do not pass to this one"),
+  CARD_WITHOUT_OWNER(
+      "this card has no alias that starts with institution:, so it does not show whose it is; its owner must print it again, with 0.5.0 or later"),
   CARD_RENAMED(
       "this ledger's card is here under another name; its owner must print this one with that name too, and can give a new one as an alias"),
   CARD_WAS_REFUSED(

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.mail;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.util.stream.Stream;
@@ -14,20 +15,13 @@ import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.LedgerName;
 
 /**
- * The mail that stays inside an institution. Its funds borrow its boxes, so that no hop above can
- * tell whose a box is, and learn which of their counterparties are in the same institution.
+ * The mail that stays inside an institution: its key, and the parcels of its funds' circuits.
  */
 public final class House {
-  /** The part of this ledger that has spare boxes and doors. */
+  /** The part of this ledger that has circuits. */
   public interface Listener {
-    void borrows(LedgerName fund, int boxes);
-
-    void lent(Address box, boolean isLast);
-
-    void returned(Address box);
-
-    /** The counterparty of the door with this label is in this institution. */
-    void isInside(int label);
+    /** Addresses that nobody can foresee. */
+    List<Address> drawBoxes(int count);
 
     void fromFund(Link fund, Message.OfCircuits message);
 
@@ -40,8 +34,7 @@ public final class House {
     void lostParent();
   }
 
-  /** The label of a box that nobody has been given. */
-  public static final int SPARE = 0;
+  private static final int MOST_LENT = 64;
 
   private final Context context;
   private final Links links;
@@ -53,11 +46,6 @@ public final class House {
     this.links = links;
     this.mailbox = mailbox;
     this.listener = listener;
-  }
-
-  /** Whether this is a fund whose parent takes such mail. */
-  public boolean goesOnAbove() {
-    return context.config().isFund() && isSpokenOn(mailbox.parent());
   }
 
   private boolean isSpokenOn(Link link) {
@@ -88,90 +76,33 @@ public final class House {
     mailbox.parent().send(message);
   }
 
-  public void borrow(int boxes) {
-    mailbox.parent().send(new Message.Borrow(boxes));
-  }
-
-  /** Each loan is made up for with new boxes, so a fund could otherwise fill the parent's link. */
-  public boolean mayLend() {
-    return mailbox.hasRoomOnLink();
-  }
-
-  public void lend(LedgerName fund, Address box, boolean isLast) {
-    Link link = links.get(fund);
-    hand(box, mailbox.own(), requireNonNull(mailbox.childOn(link)));
-    link.send(new Message.Lent(box, isLast));
-  }
-
-  public void giveBack(Address address) {
-    Box box = mailbox.boxOf(mailbox.own(), address);
-    if (box != null) {
-      mailbox.boxes().remove(box, mailbox.own());
-      mailbox.parent().send(new Message.Returned(address));
-    }
-  }
-
-  private boolean hand(Address address, Tenant from, Tenant to) {
-    Box box = mailbox.boxOf(from, address);
-    if (box != null) {
-      mailbox.boxes().remove(box, from);
-      mailbox.boxes().add(address, to, SPARE);
-    }
-    return box != null;
-  }
-
-  /** Finds out whether a pair's other door is in this institution too. */
-  public void knock(Address own, Address theirs) {
-    knock(mailbox.own(), new Message.Knock(own, theirs));
-  }
-
-  private void knock(Tenant asker, Message.Knock knock) {
-    Box theirs = mailbox.boxes().find(knock.theirs());
-    if (theirs != null) {
-      tellInside(theirs);
-      tellInside(mailbox.boxOf(asker, knock.own()));
-    } else if (goesOnAbove()) {
-      mailbox.parent().send(knock);
-    }
-  }
-
-  private void tellInside(@Nullable Box door) {
-    if (door == null || !door.address().isDoor()) {
-      return;
-    }
-    Link below = mailbox.tenantOf(door).link;
-    if (below == null) {
-      listener.isInside(door.label());
-    } else if (isSpokenOn(below)) {
-      below.send(new Message.Inside(door.address()));
-    }
-  }
-
+  /** A fund that runs 0.5.0 also borrows boxes, and knocks to find siblings with cards of 0.4.0. */
   void fromFund(Tenant fund, Message.InHouse message) {
     switch (message) {
-      case Message.Borrow(int boxes) ->
-          listener.borrows(requireNonNull(fund.link).neighbour(), boxes);
-      case Message.Returned(Address box) -> {
-        if (!box.isDoor() && hand(box, fund, mailbox.own())) {
-          listener.returned(box);
-        }
-      }
-      case Message.Knock knock -> knock(fund, knock);
       case Message.OfCircuits mail -> listener.fromFund(requireNonNull(fund.link), mail);
+      case Message.Borrow(int boxes) -> lend(fund, Math.min(boxes, MOST_LENT));
+      case Message.Returned(Address box) -> mailbox.shut(fund, box);
+      case Message.Knock _ -> {}
       case Message.Lent _, Message.Inside _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
 
+  /** It opens none of its own, and would wait for ever. It asks again if it gets none. */
+  private void lend(Tenant fund, int count) {
+    List<Address> boxes = listener.drawBoxes(count);
+    boxes.forEach(box -> mailbox.open(fund, box, 0));
+    List<Address> open = boxes.stream().filter(box -> mailbox.boxOf(fund, box) != null).toList();
+    for (Address box : open) {
+      requireNonNull(fund.link).send(new Message.Lent(box, box.equals(open.getLast())));
+    }
+  }
+
+  /** The parent may be answering what this fund asked while it ran 0.5.0. */
   void fromParent(Message.InHouse message) {
     switch (message) {
-      case Message.Lent(Address box, boolean isLast) -> {
-        if (mailbox.boxes().find(box) == null) {
-          mailbox.boxes().add(box, mailbox.own(), SPARE);
-          listener.lent(box, isLast);
-        }
-      }
-      case Message.Inside(Address door) -> tellInside(mailbox.boxes().find(door));
       case Message.OfCircuits mail -> listener.fromParent(mail);
+      case Message.Lent lent -> mailbox.parent().send(new Message.Shut(lent.address()));
+      case Message.Inside _ -> {}
       case Message.Borrow _, Message.Returned _, Message.Knock _ ->
           context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }

@@ -83,16 +83,8 @@ public final class Mailbox {
     return house;
   }
 
-  Tenant own() {
-    return own;
-  }
-
   Link parent() {
     return requireNonNull(parent);
-  }
-
-  boolean hasRoomOnLink() {
-    return parent().backlog() < share(BOXES_SHARE_OF_LINK);
   }
 
   boolean isInstitution() {
@@ -111,7 +103,7 @@ public final class Mailbox {
     open(own, address, label);
   }
 
-  private void open(Tenant tenant, Address address, int label) {
+  void open(Tenant tenant, Address address, int label) {
     // SHUT would not do for an address that is taken: a hop below would make room and ask again.
     if (boxes.find(address) != null) {
       return;
@@ -135,7 +127,7 @@ public final class Mailbox {
     shut(own, address);
   }
 
-  private void shut(Tenant tenant, Address address) {
+  void shut(Tenant tenant, Address address) {
     Box box = boxOf(tenant, address);
     if (box != null) {
       boxes.remove(box, tenant);
@@ -147,13 +139,9 @@ public final class Mailbox {
     post(own, note);
   }
 
-  /**
-   * Even a note between two children goes by the root, so that every hop forgets the box. A door
-   * stays open, so a note for one need not leave its institution.
-   */
+  /** Even a note between two children goes by the root, so that every hop forgets the box. */
   private void post(Tenant tenant, Message.Note note) {
-    if (parent == null
-        || (note.address().isDoor() && isInstitution() && boxes.find(note.address()) != null)) {
+    if (parent == null) {
       deliver(note);
     } else if (mayPassUp(tenant, NOTES_SHARE_OF_LINK)) {
       parent.send(note);
@@ -301,7 +289,7 @@ public final class Mailbox {
     return box != null && box.tenant() == tenant.number() ? box : null;
   }
 
-  Tenant tenantOf(Box box) {
+  private Tenant tenantOf(Box box) {
     return requireNonNull(byNumber[box.tenant()]);
   }
 

@@ -292,11 +292,6 @@ final class Incoming implements Counterparties.Listener {
   }
 
   @Override
-  public boolean hasAllegements(Counterparty with) {
-    return listings.countOfTheirs(with.number()) > 0 || matching.outgoing.hasOffered(with.number());
-  }
-
-  @Override
   public void restarted(Counterparty with) {
     if (context.loss().epoch() != 0) {
       listings.skipLostNumbers();

@@ -191,8 +191,4 @@ final class Outgoing {
     offered.add(listing.pair(), listing.isOffered() ? 1 : 0);
     owing.file(listing);
   }
-
-  boolean hasOffered(int pair) {
-    return offered.of(pair) > 0;
-  }
 }

@@ -26,7 +26,7 @@ public final class Migrations {
 
     // Steps from version 5, which 0.5.0 wrote, to version 6.
     new OldQuarantine(sections).migrate();
-    var _ = OldDateDoors.migrate(sections);
+    OldCounterparties.migrate(sections, config, OldDateDoors.migrate(sections));
 
     return sections;
   }

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.ledger.view.Alarm;
 import static org.tidewater.ledger.pair.Letter.NO_BODY;
 
 import java.util.ArrayDeque;
@@ -13,14 +17,15 @@ import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * Bodies to and from one counterparty, or one institution if it is one of the {@link Trunks}, in
- * order and once each, over notes that may be lost. Each note uses up one of the receiver's boxes,
- * and gives it new ones of the sender's. A side that has none calls at the other's door. The rules
- * are those of model/mailbox.pml.
+ * Bodies to and from one institution, in order and once each, over notes that may be lost. Each
+ * note uses up one of the receiver's boxes, and gives it new ones of the sender's. A side that has
+ * none calls at the other's door. The rules are those of model/mailbox.pml.
  */
-final class Channel implements Conduit {
-  /** The boxes that a quiet counterparty is given. */
-  static final int FEWEST_BOXES = 4;
+final class Channel {
+  private static final int MOST_UNACKNOWLEDGED = 1_024;
+
+  /** The boxes that a quiet institution is given. */
+  private static final int FEWEST_BOXES = 4;
 
   private static final int MOST_STOCK = 2 * Letter.MOST_BACKLOG;
 
@@ -43,20 +48,24 @@ final class Channel implements Conduit {
   private static final int RETRIES_BEFORE_CALLING = 2;
 
   private final Post post;
-  private final Counterparty counterparty;
+  private final Trunks trunks;
+  private final Trunk trunk;
 
   /** Bodies that are not acknowledged: those that have gone, and those that wait for a box. */
   private final Deque<byte[]> sent = new ArrayDeque<>(0);
 
   private final Deque<byte[]> unsent = new ArrayDeque<>(0);
 
-  /** The counterparty's boxes, and this ledger's that it has been given, in order of use. */
+  /** The other side's boxes, and this ledger's that it has been given, in order of use. */
   private final Addresses stock = new Addresses();
 
   private final Addresses granted = new Addresses();
 
   private int epoch;
   private int theirEpoch;
+
+  /** The one that the last note bore. */
+  private int level = Dialect.FIRST_LEVEL;
 
   private int acknowledged;
   private int received;
@@ -67,7 +76,7 @@ final class Channel implements Conduit {
   /** Whether its last call has had no answer. */
   private boolean isCalling;
 
-  /** Whether the counterparty must hear from this ledger, even with no body to send. */
+  /** Whether the other side must hear from this ledger, even with no body to send. */
   private boolean mustReach;
 
   /** Whether it has written to a box in this epoch, and not only to a door. */
@@ -93,52 +102,18 @@ final class Channel implements Conduit {
     GRANT
   }
 
-  Channel(Post post, Counterparty counterparty) {
+  Channel(Post post, Trunks trunks, Trunk trunk) {
     this.post = post;
-    this.counterparty = counterparty;
+    this.trunks = trunks;
+    this.trunk = trunk;
   }
 
-  @Override
-  public int queued() {
+  private int queued() {
     return sent.size() + unsent.size();
-  }
-
-  @Override
-  public int acknowledged() {
-    return acknowledged;
-  }
-
-  @Override
-  public int theirBacklog() {
-    return theirBacklog;
-  }
-
-  @Override
-  public Directory.State state() {
-    if (wantsCall()) {
-      return Directory.State.CALLING;
-    }
-    return theirEpoch == 0 ? Directory.State.IDLE : Directory.State.OPEN;
-  }
-
-  /** Siblings start no talk, but those that spoke under 0.4.0 may have a trade to end. */
-  boolean isBarred() {
-    return counterparty.isInside() && theirEpoch == 0 && !mustReach;
   }
 
   private boolean wantsCall() {
     return isCalling || errand == Errand.CALL;
-  }
-
-  @Override
-  public boolean send(byte[] body) {
-    if (queued() >= MOST_QUEUED) {
-      return false;
-    }
-    unsent.add(body);
-    post.queuedBodies++;
-    offer();
-    return true;
   }
 
   /** It has one more body to send. */
@@ -151,18 +126,34 @@ final class Channel implements Conduit {
 
   /** A parcel's place is fixed only once it is next, so a quiet pair waits behind no flood. */
   private void takeParcel() {
-    ParcelQueue queue = unsent.isEmpty() ? post.waiting.get(counterparty.number()) : null;
-    if (queue != null && sent.size() < MOST_QUEUED) {
-      unsent.add(queue.remove().toBody());
-      if (queue.size() == 0) {
-        post.waiting.remove(counterparty.number());
-      }
+    Parcel next = unsent.isEmpty() && sent.size() < MOST_UNACKNOWLEDGED ? trunk.poll() : null;
+    if (next != null) {
+      unsent.add(next.toBody());
     }
   }
 
   private int backlog() {
-    ParcelQueue queue = post.waiting.get(counterparty.number());
-    return unsent.size() + (queue == null ? 0 : queue.size());
+    return unsent.size() + trunk.waiting();
+  }
+
+  void receive(Message.Note note) {
+    boolean isCall = note.address().isDoor();
+    if (!isCall) {
+      usedUp(note.address());
+    }
+    try {
+      ByteReader text = post.ciphers.open(trunk.key.inward(), note);
+      if (text == null) {
+        post.context.raise(Alarm.NOTE_UNREADABLE);
+      } else if (isCall) {
+        called(Letter.read(text));
+      } else {
+        hear(Letter.read(text));
+      }
+    } catch (MalformedException _) {
+      post.context.raise(Alarm.NOTE_UNREADABLE);
+    }
+    advance();
   }
 
   /**
@@ -170,7 +161,7 @@ final class Channel implements Conduit {
    * unless neither side has heard from the other. See {@link #restart} for a first call that was an
    * old one.
    */
-  void called(Letter call) {
+  private void called(Letter call) {
     boolean isFirst = call.kind() == Letter.Kind.BODY && theirEpoch == 0 && !hasWritten;
     errand = isFirst && errand == Errand.NONE && granted.isEmpty() ? Errand.NONE : Errand.ASK;
     isCalling = false;
@@ -179,14 +170,14 @@ final class Channel implements Conduit {
     takeBoxes(call);
     if (isFirst) {
       theirEpoch = call.from();
-      counterparty.setLevel(call.level());
+      level = call.level();
       answerMillis = post.context.nowMillis();
       take(call);
     }
   }
 
   /** Boxes are used in order, so the notes for any before this one were lost. */
-  void usedUp(Address address) {
+  private void usedUp(Address address) {
     int place = granted.placeOf(address);
     if (place >= 0) {
       shutGranted(granted.size() - place);
@@ -195,9 +186,9 @@ final class Channel implements Conduit {
   }
 
   /** A box takes one note, so this letter is not one that came before. */
-  void receive(Letter letter) {
+  private void hear(Letter letter) {
     isCalling = false;
-    counterparty.setLevel(letter.level());
+    level = letter.level();
     theirBacklog = letter.backlog();
     takeBoxes(letter);
     if (letter.kind() == Letter.Kind.ASK || letter.to() != epoch) {
@@ -246,18 +237,13 @@ final class Channel implements Conduit {
     if (more <= 0 || more > queued()) {
       return;
     }
-    boolean wasBusy = queued() >= Counterparty.BODIES_A_ROUND_TRIP;
     for (int left = more; left > 0; left--) {
-      byte[] body = (sent.isEmpty() ? unsent : sent).remove();
-      post.tell(listener -> listener.acknowledged(counterparty, body));
+      trunks.acknowledged(trunk, Parcel.of((sent.isEmpty() ? unsent : sent).remove()));
     }
     acknowledged += more;
     post.queuedBodies -= more;
     failures = 0;
     retryMillis = Timers.NEVER;
-    if (wasBusy) {
-      post.tell(listener -> listener.hasRoom(counterparty));
-    }
   }
 
   private void take(Letter letter) {
@@ -266,12 +252,12 @@ final class Channel implements Conduit {
     }
     if (letter.number() == (short) received) {
       received++;
-      post.tell(listener -> listener.received(counterparty, new ByteReader(letter.body())));
+      trunks.received(trunk, Parcel.of(letter.body()), new Parcel.Postmark(level, theirBacklog));
     }
   }
 
-  @Override
-  public void renew() {
+  /** For a ledger that has lost, or cannot trust, what the two have said so far. */
+  void renew() {
     loseBoxes();
     // It may have forgotten that they ever spoke, so it calls once in any case.
     errand = Errand.CALL;
@@ -287,10 +273,10 @@ final class Channel implements Conduit {
     unsent.clear();
     acknowledged = 0;
     received = 0;
-    post.tell(listener -> listener.restarted(counterparty));
+    trunks.restarted(trunk);
   }
 
-  /** The counterparty would go on writing to them, and find out only by waiting. */
+  /** The other side would go on writing to them, and find out only by waiting. */
   void loseBoxes() {
     mustReach |= theirEpoch != 0;
     errand = mustReach || queued() > 0 || wantsCall() ? Errand.CALL : Errand.NONE;
@@ -308,13 +294,9 @@ final class Channel implements Conduit {
 
   /** Sends whatever can go, and sets the timer. It is safe to call at any time. */
   void advance() {
-    if (!counterparty.isLive()) {
-      wakeAt(Timers.NEVER);
-      return;
-    }
     long nowMillis = post.context.nowMillis();
     takeParcel();
-    boolean isWaiting = (mustReach || queued() > 0) && !(wantsCall() && isBarred());
+    boolean isWaiting = mustReach || queued() > 0;
     if (!isWaiting) {
       failures = 0;
       retryMillis = Timers.NEVER;
@@ -323,7 +305,7 @@ final class Channel implements Conduit {
     }
     Next next = next();
     for (;
-        next != Next.NOTHING && post.loans.atHand() >= Math.min(boxesFor(next), FEWEST_BOXES);
+        next != Next.NOTHING && post.spare.size() >= Math.min(boxesFor(next), FEWEST_BOXES);
         next = next()) {
       dispatch(next);
     }
@@ -331,8 +313,8 @@ final class Channel implements Conduit {
     // An answer that is overdue waits for a box, which a note or a refill brings.
     long dueMillis = Math.min(lookMillis, answerMillis > nowMillis ? answerMillis : Timers.NEVER);
     if (next != Next.NOTHING) {
-      long boxesMillis = post.loans.await(counterparty.number(), boxesFor(next));
-      dueMillis = Math.min(dueMillis, Math.max(nowMillis + 1, boxesMillis));
+      post.spare.plan();
+      dueMillis = Math.min(dueMillis, Math.max(nowMillis + 1, post.spare.dueMillis()));
     }
     wakeAt(dueMillis);
   }
@@ -354,38 +336,16 @@ final class Channel implements Conduit {
 
   /** For when every channel has work, which is too much for one entry. */
   void advanceSoon() {
-    int idleMillis = queued() > 0 ? 0 : IDLE_CALL_MILLIS * post.contacts.size();
+    int idleMillis = queued() > 0 ? 0 : IDLE_CALL_MILLIS * trunks.count();
     wakeAt(post.within(SOON_MILLIS + idleMillis));
-  }
-
-  @Override
-  public void greet() {
-    if (!stock.isEmpty()) {
-      answerMillis = post.within(SOON_MILLIS);
-    }
-  }
-
-  /** Writes once, and asks for an answer, so that each side hears the other's institution. */
-  void introduce() {
-    if (errand == Errand.NONE && !isCalling) {
-      errand = stock.isEmpty() ? Errand.CALL : Errand.ASK;
-      wakeAt(
-          Math.min(
-              wakeMillis,
-              post.within(SOON_MILLIS + IDLE_CALL_MILLIS * post.contacts.size())
-                  + FIRST_CALL_MILLIS));
-    }
   }
 
   private void wakeAt(long millis) {
     wakeMillis = millis;
-    post.timers.set(counterparty.number(), millis, counterparty.number());
+    trunks.timers.set(trunk.number, millis, trunk.number);
   }
 
   private void retry() {
-    if (isCalling) {
-      post.contact(counterparty.number()).keys.tryAnother();
-    }
     errand = wantsCall() || failures >= RETRIES_BEFORE_CALLING ? Errand.CALL : Errand.ASK;
     failures++;
     retryMillis = Timers.NEVER;
@@ -393,7 +353,7 @@ final class Channel implements Conduit {
 
   private Next next() {
     if (errand == Errand.CALL) {
-      return isBarred() ? Next.NOTHING : Next.CALL;
+      return Next.CALL;
     } else if (stock.isEmpty()) {
       return Next.NOTHING;
     } else if (errand != Errand.NONE) {
@@ -411,7 +371,7 @@ final class Channel implements Conduit {
         : Next.NOTHING;
   }
 
-  /** How many of this ledger's boxes the counterparty should have. */
+  /** How many of this ledger's boxes the other side should have. */
   private int wanted() {
     return FEWEST_BOXES + (post.spare.hasPlenty() ? theirBacklog : 0);
   }
@@ -455,13 +415,7 @@ final class Channel implements Conduit {
     shutGranted(KEPT_BOXES);
     stock.clear();
     rewind();
-    // Its own door may not be open yet, and a sibling must know it for one before it answers.
-    Contact contact = post.contact(counterparty.number());
-    contact.keys.knock();
-    if (contact.circuit != null) {
-      contact.circuit.probe();
-    }
-    Address door = post.ciphers.door(counterparty.outwardKey());
+    Address door = post.ciphers.door(trunk.key.outward());
     if (theirEpoch == 0 && !unsent.isEmpty()) {
       post(door, Letter.Kind.BODY, FEWEST_BOXES, unsent.element());
     } else {
@@ -484,14 +438,9 @@ final class Channel implements Conduit {
     long[] boxes =
         new long[Math.min(boxCount, Math.min(post.spare.size(), Letter.boxesBeside(body)))];
     for (int i = 0; i < boxes.length; i++) {
-      Address box = post.spare.take(post.labels + counterparty.number());
+      Address box = post.spare.take(trunk.label());
       granted.add(box);
       boxes[i] = box.bits();
-    }
-    CardKey own =
-        kind == Letter.Kind.BODY || post.circuits == null ? null : post.circuits.keyToTell();
-    if (own != null && boxes.length <= Letter.boxesBeside(Letter.bodyOf(own))) {
-      body = Letter.bodyOf(own);
     }
     epoch = epoch == 0 ? drawEpoch() : epoch;
     answerMillis = Timers.NEVER;
@@ -508,7 +457,7 @@ final class Channel implements Conduit {
             boxes,
             body)
         .write(post.text);
-    post.mailbox.post(post.ciphers.seal(counterparty.outwardKey(), to, post.text.view()));
+    post.mailbox.post(post.ciphers.seal(trunk.key.outward(), to, post.text.view()));
   }
 
   Frozen freeze() {
@@ -520,7 +469,7 @@ final class Channel implements Conduit {
           granted.write(out);
           out.writeInt(epoch)
               .writeInt(theirEpoch)
-              .writeInt(counterparty.level())
+              .writeInt(level)
               .writeBoolean(hasWritten);
           out.writeInt(acknowledged).writeInt(received).writeInt(theirBacklog).writeInt(failures);
           out.writeEnum(errand).writeBoolean(isCalling).writeBoolean(mustReach);
@@ -535,7 +484,7 @@ final class Channel implements Conduit {
     granted.restore(in);
     epoch = in.readInt();
     theirEpoch = in.readInt();
-    counterparty.setLevel(in.readInt());
+    level = in.readInt();
     hasWritten = in.readBoolean();
     acknowledged = in.readInt();
     received = in.readInt();

@@ -22,10 +22,10 @@ import org.tidewater.protocol.wire.MalformedException;
  * It is told of every loss, and then calls for a new session. The rules are those of
  * model/circuit.pml.
  */
-final class Circuit implements Conduit {
+final class Circuit {
+  private static final int MOST_QUEUED = 1_024;
   private static final int FIRST_CALL_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 4;
-  private static final int PATIENCE_MILLIS = 6_000;
   private static final int BACKLOG_LASTS_MILLIS = 2_000;
 
   private enum Signal {
@@ -38,13 +38,11 @@ final class Circuit implements Conduit {
   private final Switchboard switchboard;
   private final Counterparty counterparty;
   private final Keyring keys;
-  final CardKey institution;
+  private final CardKey institution;
+  private final Timers timers;
 
   /** Bodies that wait for a call to be answered. */
   private final Deque<byte[]> unsent = new ArrayDeque<>(0);
-
-  /** Until then the pair has a channel of its own, and a call only asks whether it could move. */
-  private boolean isInUse;
 
   private boolean isCalling;
   private boolean hasSpoken;
@@ -67,47 +65,38 @@ final class Circuit implements Conduit {
   private int failures;
   private long retryMillis = Timers.NEVER;
 
-  /** When it leaves the pair to its own channel again, unless its call has been answered. */
-  private long yieldsMillis = Timers.NEVER;
-
-  Circuit(Post post, Switchboard switchboard, int number, CardKey institution) {
+  /** {@code timers} has one for each circuit, by its counterparty's number. */
+  Circuit(Post post, Switchboard switchboard, Timers timers, int number) {
     this.post = post;
     this.switchboard = switchboard;
+    this.timers = timers;
     this.counterparty = new Counterparty(post, number);
     this.keys = post.contact(number).keys;
-    this.institution = institution;
+    this.institution = keys.institution();
   }
 
-  boolean isInUse() {
-    return isInUse;
-  }
-
-  @Override
-  public int queued() {
+  int queued() {
     return onTheirWay + unsent.size();
   }
 
-  @Override
-  public int acknowledged() {
+  int acknowledged() {
     return taken;
   }
 
-  @Override
-  public int theirBacklog() {
+  int theirBacklog() {
     // The rest of it may have been for other circuits, so nothing need say that it has gone.
     return post.context.nowMillis() < heardMillis + BACKLOG_LASTS_MILLIS ? theirBacklog : 0;
   }
 
-  @Override
-  public Directory.State state() {
+  Directory.State state() {
     if (isCalling || (hasSpoken && !hasReached)) {
       return Directory.State.CALLING;
     }
     return hasReached ? Directory.State.OPEN : Directory.State.IDLE;
   }
 
-  @Override
-  public boolean send(byte[] body) {
+  /** False if too many are waiting. */
+  boolean send(byte[] body) {
     if (queued() >= MOST_QUEUED) {
       return false;
     }
@@ -140,57 +129,42 @@ final class Circuit implements Conduit {
   }
 
   private void post(Parcel.Kind kind, Parcel.Place place, byte[] text) {
-    if (counterparty.isLive()) {
-      long pair = keys.currentPair();
-      onTheirWay++;
-      switchboard.post(
-          Parcel.circuitOf(pair, institution),
-          Parcel.seal(post.ciphers, counterparty.outwardKey(), kind, pair, place, text));
-    }
+    long pair = keys.currentPair();
+    onTheirWay++;
+    switchboard.post(
+        Parcel.circuitOf(pair, institution),
+        Parcel.seal(post.ciphers, counterparty.outwardKey(), kind, pair, place, text));
   }
 
-  /** Asks whether the counterparty has a card of this ledger's that names the institution. */
-  void probe() {
-    if (!isCalling) {
-      isCalling = true;
-      call = post.draws.next();
-    }
-    callAgain();
+  /** Has the switchboard lead each pair of cards' parcels here. */
+  void join() {
+    keys.pairs()
+        .forEach(pair -> switchboard.join(Parcel.circuitOf(pair, institution), institution, counterparty.number()));
   }
 
-  /** Takes over from the pair's own channel. */
-  void use() {
-    if (isInUse) {
-      return;
-    }
-    isInUse = true;
-    counterparty.setLevel(Math.max(counterparty.level(), Dialect.PRIVATE_LEVEL));
-    if (post.closeChannel(counterparty.number())) {
-      probe();
-      hasSpoken = true;
-      planRetry();
-      startOver();
-    }
+  /** Its counterparty has no card left. */
+  void close() {
+    dropUnsent();
+    retryAt(Timers.NEVER);
+    counterparty.setCircuit(null);
   }
 
-  @Override
-  public void greet() {
+  /** Shows the counterparty which of its cards this ledger now uses. */
+  void greet() {
     if ((hasSpoken || hasReached) && !isCalling) {
       signal(Signal.GREETING);
     }
   }
 
-  @Override
-  public void renew() {
+  /** For a ledger that has lost, or cannot trust, what the two have said so far. */
+  void renew() {
     isCalling = true;
     call = post.draws.next();
     answer = 0;
     failures = 0;
     signal(Signal.CALL);
-    if (isInUse) {
-      planRetry();
-      startOver();
-    }
+    planRetry();
+    startOver();
   }
 
   private void startOver() {
@@ -201,7 +175,7 @@ final class Circuit implements Conduit {
     post.tell(listener -> listener.restarted(counterparty));
   }
 
-  void dropUnsent() {
+  private void dropUnsent() {
     post.queuedBodies -= unsent.size();
     unsent.clear();
   }
@@ -224,39 +198,17 @@ final class Circuit implements Conduit {
 
   private void planRetry() {
     int millis = FIRST_CALL_MILLIS << Math.min(failures, MOST_DOUBLINGS);
-    boolean isWaiting = isCalling && hasSpoken && counterparty.isLive();
+    boolean isWaiting = isCalling && hasSpoken;
     retryAt(isWaiting ? millis + post.within(millis / 4) : Timers.NEVER);
   }
 
   private void retryAt(long millis) {
     retryMillis = millis;
-    post.timers.set(counterparty.number(), millis, counterparty.number());
-  }
-
-  /** The counterparty may have been rebuilt from before it had this ledger's new card. */
-  void calledAtTheDoor() {
-    yieldsMillis = Math.min(yieldsMillis, post.context.nowMillis() + PATIENCE_MILLIS);
-    if (!isCalling) {
-      renew();
-    }
-    insist();
-  }
-
-  private void yieldToChannel() {
-    isInUse = false;
-    yieldsMillis = Timers.NEVER;
-    dropUnsent();
-    Channel channel = post.channel(counterparty.number());
-    channel.renew();
-    channel.advance();
+    timers.set(counterparty.number(), millis, counterparty.number());
   }
 
   void retry() {
-    if (yieldsMillis <= post.context.nowMillis()) {
-      yieldToChannel();
-      return;
-    }
-    if (onTheirWay == 0 && counterparty.isLive()) {
+    if (onTheirWay == 0) {
       keys.tryAnother();
       failures++;
     }
@@ -290,7 +242,6 @@ final class Circuit implements Conduit {
   }
 
   void receive(Parcel parcel, PairKey key, Parcel.Postmark postmark) {
-    use();
     boolean isSignal = parcel.kind() == Parcel.Kind.SIGNAL;
     if (isCalling && !isSignal) {
       insist();
@@ -369,7 +320,6 @@ final class Circuit implements Conduit {
 
   private void connect() {
     isCalling = false;
-    yieldsMillis = Timers.NEVER;
     planRetry();
     unsent.forEach(this::write);
     dropUnsent();
@@ -379,21 +329,19 @@ final class Circuit implements Conduit {
     List<byte[]> waiting = List.copyOf(unsent);
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
-          out.writeBoolean(isInUse).writeBoolean(isCalling);
-          out.writeBoolean(hasSpoken).writeBoolean(hasReached);
+          out.writeBoolean(isCalling).writeBoolean(hasSpoken).writeBoolean(hasReached);
           out.writeLong(call).writeLong(answer).writeInt(sent).writeInt(received).writeBytes(part);
           out.writeInt(onTheirWay)
               .writeInt(taken)
               .writeInt(theirBacklog)
               .writeLong(heardMillis)
               .writeInt(failures);
-          out.writeInt(counterparty.level()).writeLong(retryMillis).writeLong(yieldsMillis);
+          out.writeInt(counterparty.level()).writeLong(retryMillis);
         }),
         out -> out.writeList(waiting, (body, _) -> out.writeBytes(body)));
   }
 
   void restore(ByteReader in) {
-    isInUse = in.readBoolean();
     isCalling = in.readBoolean();
     hasSpoken = in.readBoolean();
     hasReached = in.readBoolean();
@@ -408,11 +356,7 @@ final class Circuit implements Conduit {
     heardMillis = in.readLong();
     failures = in.readInt();
     counterparty.setLevel(in.readInt());
-    retryMillis = in.readLong();
-    yieldsMillis = in.readLong();
-    if (isInUse) {
-      retryAt(retryMillis);
-    }
+    retryAt(in.readLong());
     unsent.addAll(in.readList(ByteReader::readBytes));
     post.queuedBodies += unsent.size();
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.ledger.table.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,153 +18,101 @@ import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * Decides which counterparties are reached by a {@link Circuit}. For that each side needs the
- * other's institution's key. A ledger that may have given out its card without one keeps the pair's
- * own channel and tells the key there, until a parcel shows that the other side has a circuit too.
+ * Gives each live counterparty in another institution a {@link Circuit}, once this ledger knows its
+ * own institution's key.
  */
 final class Circuits implements Switchboard.Owner {
+  /** Each may have to agree on a key. */
+  private static final int MOST_REVIEWS_AT_ONCE = 32;
+
+  private static final int MOST_TIMERS_AT_ONCE = 256;
+
   private final Post post;
-  private final IntSupplier oldestGeneration;
-  final InstitutionKey key;
+  private final InstitutionKey key;
+  private final Timers timers = new Timers();
   final Switchboard switchboard;
 
-  /**
-   * So many counterparties have been looked at since the key came, or a card of its own changed.
-   */
+  /** So many counterparties have been looked at since the key came. */
   private int reviewed;
 
   /** If so, a card that seems new may have had a session, so each new circuit calls. */
   private boolean wasRebuilt;
 
-  Circuits(Post post, Links links, IntSupplier oldestGeneration) {
+  Circuits(Post post, Links links) {
     this.post = post;
-    this.oldestGeneration = oldestGeneration;
-    this.key = new InstitutionKey(post.context, post.mailbox.house());
-    this.switchboard = new Switchboard(post, links, key, this);
-    post.circuits = this;
+    this.key = post.key;
+    this.switchboard = new Switchboard(post, links, this);
   }
 
-  /** After any change to a counterparty's cards or keys. */
-  void review(Contact contact) {
-    review(contact, null);
-    introduce(contact);
-  }
-
-  private void introduce(Contact contact) {
-    if (keyToTell() != null
-        && !contact.keys.isEmpty()
-        && contact.circuitInUse() == null
-        && !post.siblings.include(contact.number)) {
-      post.channel(contact.number).introduce();
-    }
-  }
-
-  /** Null unless a counterparty may hold a card of this ledger's without it. */
-  @Nullable CardKey keyToTell() {
-    return isOnOwnCards() ? null : key.get();
-  }
-
-  /** A note has given the key that the counterparty's card lacks. Later ones give it again. */
-  void learn(Contact contact, CardKey theirs) {
-    Counterparties.Listener listener = post.listener;
-    if (contact.circuit == null
-        && (listener == null || !listener.hasAllegements(new Counterparty(post, contact.number)))) {
-      review(contact, theirs);
-      introduce(contact);
-    }
-  }
-
-  private void review(Contact contact, @Nullable CardKey told) {
+  /**
+   * After a counterparty has got a card or a key.
+   *
+   * @param isNew whether the two cannot have spoken before
+   */
+  void review(Contact contact, boolean isNew) {
     if (!key.isKnown()) {
       return;
     }
     reviewed += contact.number == reviewed + 1 ? 1 : 0;
-    if (contact.keys.isEmpty()) {
-      return;
+    Counterparty counterparty = new Counterparty(post, contact.number);
+    if (contact.circuit != null) {
+      contact.circuit.join();
+    } else if (counterparty.isLive() && !counterparty.isInside()) {
+      Circuit circuit = open(contact.number);
+      circuit.join();
+      if (!isNew || wasRebuilt) {
+        circuit.renew();
+      }
     }
+  }
+
+  private Circuit open(int number) {
+    Circuit circuit = new Circuit(post, switchboard, timers, number);
+    new Counterparty(post, number).setCircuit(circuit);
+    return circuit;
+  }
+
+  /** After some of a counterparty's cards are revoked. */
+  void restart(Contact contact) {
     Circuit circuit = contact.circuit;
-    // An older copy of its card does not undo the move, since the other side has shut its doors.
-    CardKey theirs =
-        contact
-            .keys
-            .cards()
-            .getLast()
-            .institution()
-            .orElse(circuit == null ? told : circuit.institution);
-    if (theirs == null) {
-      return;
-    } else if (theirs.equals(key.get())) {
-      post.siblings.add(contact.number);
-      return;
-    }
-    boolean hasMoved = circuit != null && !circuit.institution.equals(theirs);
-    boolean mustCall = hasMoved || (circuit == null && wasRebuilt);
-    if (circuit == null || hasMoved) {
-      drop(contact);
-      circuit = new Circuit(post, switchboard, contact.number, theirs);
-      contact.circuit = circuit;
-    }
-    contact
-        .keys
-        .pairs()
-        .forEach(pair -> switchboard.join(Parcel.circuitOf(pair, theirs), theirs, contact.number));
-    if (hasMoved || isOnOwnCards()) {
-      circuit.use();
-    } else if (!circuit.isInUse()) {
-      circuit.probe();
-    }
-    if (mustCall && circuit.isInUse()) {
+    if (circuit != null && !contact.keys.isEmpty()) {
       circuit.renew();
+      return;
+    } else if (circuit != null) {
+      circuit.close();
     }
-    if (!needsDoors(contact)) {
-      contact.keys.shutDoors();
-    }
-  }
-
-  private boolean isOnOwnCards() {
-    return key.isOnAllCardsFrom(oldestGeneration.getAsInt());
-  }
-
-  /** They are for a counterparty that holds a card without the key, or goes back to one. */
-  boolean needsDoors(Contact contact) {
-    return !isOnOwnCards()
-        || ((contact.circuitInUse() == null || hasOnlyOldCards(contact))
-            && !post.siblings.include(contact.number));
-  }
-
-  private static boolean hasOnlyOldCards(Contact contact) {
-    return contact.keys.cards().stream().allMatch(card -> card.institution().isEmpty());
-  }
-
-  /** Its next card may be another ledger's. */
-  void drop(Contact contact) {
-    Circuit circuit = contact.circuitInUse();
-    if (circuit != null) {
-      circuit.dropUnsent();
-    }
-    contact.circuit = null;
-  }
-
-  void reviewAll() {
-    reviewed = 0;
+    post.tell(listener -> listener.restarted(new Counterparty(post, contact.number)));
   }
 
   /** A message would outdate a drained ledger's backup. */
-  boolean hasWork() {
+  private boolean hasWork() {
     return (key.isOwedToFunds() || (reviewed < post.contacts.size() && key.isKnown()))
         && !post.context.closures().isDraining();
   }
 
-  void work() {
-    if (key.isOwedToFunds()) {
-      key.tellFunds();
-    } else {
-      review(post.contact(reviewed + 1));
+  void runTimers() {
+    for (int left = MOST_REVIEWS_AT_ONCE; left > 0 && hasWork(); left--) {
+      if (key.isOwedToFunds()) {
+        key.tellFunds();
+      } else {
+        review(post.contact(reviewed + 1), false);
+      }
     }
+    for (int left = MOST_TIMERS_AT_ONCE; left > 0 && timers.isDue(post.context.nowMillis()); left--) {
+      Objects.requireNonNull(post.contact(timers.poll()).circuit).retry();
+    }
+    switchboard.trunks.runTimers();
+  }
+
+  long nextTimerMillis() {
+    return hasWork()
+        ? post.context.nowMillis()
+        : Math.min(timers.nextMillis(), switchboard.trunks.nextTimerMillis());
   }
 
   void rebuilt() {
     wasRebuilt = true;
+    switchboard.trunks.renewChannels();
     forgotten();
   }
 
@@ -229,7 +178,7 @@ final class Circuits implements Switchboard.Owner {
       if (circuit != null) {
         all.add(
             Frozen.inOrder(
-                out -> circuit.institution.write(out.writeInt(contact.number)), circuit.freeze()));
+                out -> out.writeInt(contact.number), circuit.freeze()));
       }
     }
     return Frozen.inOrder(
@@ -246,9 +195,7 @@ final class Circuits implements Switchboard.Owner {
     switchboard.restore(in);
     switchboard.trunks.restore(in);
     for (int left = in.readCount(); left > 0; left--) {
-      Contact contact = post.contact(in.readInt());
-      contact.circuit = new Circuit(post, switchboard, contact.number, CardKey.read(in));
-      contact.circuit.restore(in);
+      open(in.readInt()).restore(in);
     }
   }
 }

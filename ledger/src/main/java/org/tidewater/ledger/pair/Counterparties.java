@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.protocol.wire.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,46 +45,28 @@ public final class Counterparties {
      */
     void received(Counterparty from, ByteReader body);
 
-    /** For each body, in the order in which they were sent. */
-    default void acknowledged(Counterparty by, byte[] body) {}
-
-    /** Whether either side has an allegement of the other's, whose id a restart would change. */
-    default boolean hasAllegements(Counterparty with) {
-      return false;
-    }
-
     /** A long queue has shortened, so a body that was turned away may be sent now. */
     void hasRoom(Counterparty to);
 
     /** Bodies either way may be lost or forgotten, so both sides must say again what is open. */
     void restarted(Counterparty with);
 
-    /** What it has said may have been forged. {@link #restarted} follows. */
+    /** A card of its no longer counts, so what it has said may be forged. A restart follows. */
     void revoked(Counterparty whose);
   }
 
   private static final int MOST = 4_096;
 
   private static final int AFTER_REFUSAL_MILLIS = 5_000;
-  private static final int MOST_TIMERS_AT_ONCE = 256;
-
-  /** Each may have to agree on a key. */
-  private static final int MOST_REVIEWS_AT_ONCE = 32;
 
   private final Context context;
   private final Post post;
+  private final CardIndex index;
   private final Circuits circuits;
-  private final Post trunks;
+  private final Trunks trunks;
+  private final Leftovers leftovers;
   private final Noise noise = new Noise();
   private final List<Contact> all;
-
-  /** With the aliases of each newest card that is trusted. */
-  private final Names names;
-
-  private final LedgerNames ledgerNames = new LedgerNames();
-  private final Lineage lineage = new Lineage();
-  private final RevokedAliases revokedAliases = new RevokedAliases();
-  private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
 
   // An instruction asks for its counterparty more than once.
   private @Nullable PartyName lastSought;
@@ -96,10 +79,11 @@ public final class Counterparties {
     this.context = context;
     this.post =
         new Post(context, new Mailbox(context, links, new Sorter(), new Porter()), lagMillis);
-    this.circuits = new Circuits(post, links, () -> oldestGeneration);
-    this.trunks = circuits.switchboard.trunks.post;
+    this.index = new CardIndex(post);
+    this.circuits = new Circuits(post, links);
+    this.trunks = circuits.switchboard.trunks;
+    this.leftovers = new Leftovers(post);
     this.all = post.contacts;
-    this.names = new Names(context.hasher());
   }
 
   public Mailbox mailbox() {
@@ -113,7 +97,7 @@ public final class Counterparties {
   /** By the name on its card, or by a BIC or LEI there. */
   public @Nullable Counterparty find(PartyName name) {
     if (!name.equals(lastSought)) {
-      lastFound = numberOf(name);
+      lastFound = index.numberOf(name);
       lastSought = name;
     }
     return lastFound == 0 ? null : get(lastFound);
@@ -121,7 +105,7 @@ public final class Counterparties {
 
   /** Those whose newest trusted card is of a ledger with this name, and has another itself. */
   public Stream<Counterparty> withLedger(PartyName ledger) {
-    return ledgerNames.numbersOf(ledger).stream().map(this::get);
+    return index.withLedger(ledger).map(contact -> get(contact.number));
   }
 
   public Counterparty get(int number) {
@@ -130,16 +114,6 @@ public final class Counterparties {
 
   public int count() {
     return all.size();
-  }
-
-  private int numberOf(PartyName name) {
-    int trusted = names.numberOf(name);
-    return trusted != 0 ? trusted : revokedAliases.numberOf(name);
-  }
-
-  private @Nullable Contact contactOf(PartyName name) {
-    int number = names.numberOf(name);
-    return number == 0 ? null : post.contact(number);
   }
 
   /** As {@link Post#backlogMillis}. */
@@ -151,8 +125,8 @@ public final class Counterparties {
     return new Directory(
         generation,
         oldestGeneration,
-        all.stream().map(each -> each.toEntry(post.conduit(each.number))).toList(),
-        circuits.key.get());
+        all.stream().map(Contact::toEntry).toList(),
+        post.key.get());
   }
 
   /** Takes an instruction's entropy, for {@link #noise}. */
@@ -167,8 +141,8 @@ public final class Counterparties {
 
   /** Whether it has this card just as it is, as it does when only its own key is changing. */
   public boolean trusts(Card card) {
-    Contact known = byKey.get(card.key());
-    return known != null && known.keys.cards().contains(card);
+    Contact known = index.withKey(card.key());
+    return known != null && !known.needsNewCard() && known.keys.cards().contains(card);
   }
 
   public Result change(Carding change) {
@@ -186,135 +160,65 @@ public final class Counterparties {
 
   private @Nullable Refusal add(Carding.Add add) {
     Card card = add.card();
-    Contact holder = contactOf(card.name());
-    Contact known = holder != null && holder.name.key().equals(card.name().key()) ? holder : null;
+    Contact known = index.continuedBy(card);
     Refusal refusal = whyNot(add, known);
     if (refusal != null) {
       return refusal;
     }
     post.draws.stir(add.entropy());
-    Contact counterparty = known != null ? known : enrol(card.name());
-    boolean returns = known != null && known.keys.isEmpty();
-    boolean rotates = known != null && !returns && !byKey.containsKey(card.key());
-    unlist(counterparty);
-    List<PairKey> useful =
+    boolean isNew = known == null && index.isOfAStranger(card);
+    Contact contact = known != null ? known : post.enrol(card.name(), generation);
+    Circuit rotated = index.withKey(card.key()) == null ? contact.circuit : null;
+    index.unlist(contact);
+    contact.keys.add(
+        card,
         add.keys().stream()
             .filter(
                 key -> key.generation() >= oldestGeneration && key.generation() <= generation + 1)
-            .toList();
-    if (counterparty.keys.add(card, useful)) {
-      post.planDoors();
+            .toList());
+    contact.owner = card.owner().orElseThrow();
+    contact.names = contact.keys.cards().getLast().names();
+    list(contact);
+    circuits.review(contact, isNew);
+    if (rotated != null) {
+      rotated.greet();
     }
-    list(counterparty);
-    revokedAliases.replace(counterparty.number, card);
-    circuits.key.tookCard();
-    if (returns && card.institution().isEmpty()) {
-      circuits.drop(counterparty);
-    }
-    circuits.review(counterparty);
-    if (!post.siblings.include(counterparty.number)) {
-      post.loans.prepare();
-    }
-    counterparty.keys.knock();
-    resume(counterparty.number, returns, rotates);
     return null;
   }
 
-  private void resume(int number, boolean returns, boolean rotates) {
-    Conduit conduit = returns ? post.openConduit(number) : post.conduit(number);
-    if (conduit != null && returns) {
-      conduit.renew();
-    } else if (conduit != null && rotates) {
-      conduit.greet();
-    }
-    if (conduit instanceof Channel channel) {
-      channel.advance();
-    }
-  }
-
   private @Nullable Refusal whyNot(Carding.Add add, @Nullable Contact known) {
-    Card card = add.card();
-    if (Stream.concat(card.names().stream().map(this::contactOf), Stream.of(byKey.get(card.key())))
-        .anyMatch(holder -> holder != null && !holder.equals(known))) {
-      return Refusal.CARD_CONFLICT;
-    }
-    if (!IntStream.rangeClosed(oldestGeneration, generation)
+    Refusal unfit = index.whyNot(add.card(), known);
+    if (unfit != null) {
+      return unfit;
+    } else if (!IntStream.rangeClosed(oldestGeneration, generation)
         .allMatch(own -> add.keys().stream().anyMatch(key -> key.generation() == own))) {
       return Refusal.CARDS_CHANGED;
-    }
-    Refusal unfit = known == null ? null : known.keys.whyNot(card);
-    if (unfit == null && !byKey.containsKey(card.key())) {
-      unfit =
-          lineage.whyNot(
-              card, known, card.ledger().stream().flatMap(this::contactsAt), revokedAliases);
-    }
-    if (unfit == null && !byKey.containsKey(card.key()) && isAwaitedElsewhere(card, known)) {
-      unfit = Refusal.CARD_RENAMED;
-    }
-    if (unfit != null || known != null) {
-      return unfit;
-    }
-    if (all.size() >= MOST) {
+    } else if (known != null) {
+      return null;
+    } else if (all.size() >= MOST) {
       return Refusal.TOO_MANY_CARDS;
     }
     return context.memory().hasRoomForAccount() ? null : Refusal.MEMORY_FULL;
   }
 
-  /** Its owner's open trades wait under a revoked name, and would not follow it to another. */
-  private boolean isAwaitedElsewhere(Card card, @Nullable Contact known) {
-    List<Contact> earlier = lineage.revokedUnder(card).mapToObj(post::contact).toList();
-    return (known == null || (known.keys.isEmpty() && !earlier.contains(known)))
-        && earlier.stream().anyMatch(one -> one.keys.isEmpty());
-  }
-
-  private Stream<Contact> contactsAt(PartyName ledger) {
-    return Stream.concat(
-        Stream.ofNullable(contactOf(ledger)),
-        ledgerNames.numbersOf(ledger).stream().map(post::contact));
-  }
-
-  private Contact enrol(PartyName name) {
-    return post.enrol(name, generation);
-  }
-
-  private void list(Contact counterparty) {
+  private void list(Contact contact) {
     lastSought = null;
-    names.put(counterparty.name, counterparty.number);
-    List<Card> cards = counterparty.keys.cards();
-    cards.forEach(card -> byKey.put(card.key(), counterparty));
-    if (!cards.isEmpty()) {
-      cards.getLast().otherNames().forEach(alias -> names.put(alias, counterparty.number));
-      ledgerNames.add(cards.getLast(), counterparty.number);
-    }
-  }
-
-  private void unlist(Contact counterparty) {
-    List<Card> cards = counterparty.keys.cards();
-    cards.forEach(card -> byKey.remove(card.key()));
-    if (!cards.isEmpty()) {
-      cards.getLast().otherNames().forEach(alias -> names.put(alias, 0));
-      ledgerNames.remove(cards.getLast(), counterparty.number);
-    }
+    index.list(contact);
   }
 
   private @Nullable Refusal revoke(Carding.Revoke revoke) {
-    int number = numberOf(revoke.name());
+    int number = revoke.key() != null ? index.numberOf(revoke.key()) : index.numberOf(revoke.name());
     if (number == 0) {
       return Refusal.UNKNOWN_COUNTERPARTY;
     }
-    Contact counterparty = post.contact(number);
-    List<PartyName> known = get(number).names();
-    lineage.revoke(counterparty, revoke.upToGeneration());
-    unlist(counterparty);
-    boolean wasTrusted = counterparty.keys.revoke(revoke.upToGeneration());
-    list(counterparty);
-    if (counterparty.keys.isEmpty()) {
-      post.siblings.forget(number);
-      revokedAliases.add(known, number);
-    }
+    Contact contact = post.contact(number);
+    index.noteRevoked(contact, revoke.upToGeneration());
+    index.unlist(contact);
+    boolean wasTrusted = contact.keys.revoke(revoke.upToGeneration());
+    list(contact);
     if (wasTrusted) {
-      post.tell(listener -> listener.revoked(get(counterparty.number)));
-      resume(number, true, false);
+      post.tell(listener -> listener.revoked(get(number)));
+      circuits.restart(contact);
     }
     return null;
   }
@@ -327,18 +231,16 @@ public final class Counterparties {
       return Refusal.CARDS_CHANGED;
     }
     generation = next;
-    circuits.key.beganCard(next);
     return retire(next - Keyring.CARDS_IN_USE);
   }
 
   private @Nullable Refusal retire(int upToGeneration) {
     oldestGeneration = Math.clamp(upToGeneration + 1L, oldestGeneration, generation);
     for (Contact each : all) {
-      if (each.keys.retireBefore(oldestGeneration)) {
-        resume(each.number, false, true);
+      if (each.keys.retireBefore(oldestGeneration) && each.circuit != null) {
+        each.circuit.greet();
       }
     }
-    circuits.reviewAll();
     return null;
   }
 
@@ -346,79 +248,24 @@ public final class Counterparties {
   public void rebuilt() {
     post.draws.stir(new Secret(context.nowMillis(), 0, 0, 0));
     post.spare.forgetAll();
-    post.loans.doubt();
-    trunks.renewChannels();
-    post.renewChannels();
     circuits.rebuilt();
   }
 
   public void runTimers() {
-    long nowMillis = context.nowMillis();
-    for (int left = MOST_REVIEWS_AT_ONCE; left > 0 && circuits.hasWork(); left--) {
-      circuits.work();
-    }
-    if (post.doorsMillis <= nowMillis) {
-      post.openDoors(circuits::needsDoors);
-    }
-    if (trunks.doorsMillis <= nowMillis) {
-      trunks.openDoors(_ -> true);
-    }
-    if (post.spare.dueMillis() <= nowMillis) {
-      refill();
-    }
-    if (post.loans.dueMillis() <= nowMillis) {
-      post.loans.runTimer();
-    }
-    for (int left = MOST_TIMERS_AT_ONCE; left > 0 && post.siblings.hasQuestion(); left--) {
-      post.siblings.askNext();
-    }
-    post.runTimers(MOST_TIMERS_AT_ONCE);
-    trunks.runTimers(MOST_TIMERS_AT_ONCE);
-  }
-
-  private void refill() {
-    if (all.isEmpty()) {
-      post.stirOwnEntropy();
-    }
-    post.spare.refill();
-    if (!post.spare.areBorrowed()) {
-      post.loans.serve();
-    }
+    leftovers.work();
+    circuits.runTimers();
   }
 
   public long nextTimerMillis() {
-    return post.siblings.hasQuestion() || circuits.hasWork()
-        ? context.nowMillis()
-        : Math.min(
-            Math.min(post.nextTimerMillis(), trunks.nextTimerMillis()),
-            Math.min(post.loans.dueMillis(), post.spare.dueMillis()));
+    return leftovers.hasWork() ? context.nowMillis() : circuits.nextTimerMillis();
   }
 
   /** Hears the rest of this ledger's institution. */
   private final class Porter implements House.Listener {
     @Override
-    public void borrows(LedgerName fund, int boxes) {
-      post.loans.borrows(fund, boxes);
-    }
-
-    @Override
-    public void lent(Address box, boolean isLast) {
-      post.loans.lent(box, isLast);
-    }
-
-    @Override
-    public void returned(Address box) {
-      post.spare.add(box);
-      if (post.spare.areBorrowed()) {
-        post.spare.giveAllBack();
-      }
-    }
-
-    @Override
-    public void isInside(int label) {
-      if (label <= all.size()) {
-        post.siblings.add(label);
-      }
+    public List<Address> drawBoxes(int count) {
+      post.stirOwnEntropy();
+      return Stream.generate(() -> Address.ofBox(post.draws.next())).limit(count).toList();
     }
 
     @Override
@@ -433,7 +280,7 @@ public final class Counterparties {
 
     @Override
     public void met(Link fund, boolean isNew) {
-      circuits.key.met(fund, isNew);
+      post.key.met(fund, isNew);
     }
 
     @Override
@@ -449,31 +296,24 @@ public final class Counterparties {
       if (label == SpareBoxes.LABEL) {
         context.raise(Alarm.NOTE_UNREADABLE);
         post.spare.lose(note.address(), context.nowMillis());
-        return;
+      } else {
+        trunks.receive(label, note);
       }
-      postOf(label).receive(label - postOf(label).labels, note);
     }
 
-    private Post postOf(int label) {
-      return label > trunks.labels ? trunks : post;
-    }
-
-    /** A box that a counterparty was given is like any lost note, which it sends again. */
     @Override
     public void refused(int label, Address address) {
       long untilMillis = context.nowMillis() + AFTER_REFUSAL_MILLIS;
       if (label == SpareBoxes.LABEL) {
         post.spare.lose(address, untilMillis);
-      } else if (postOf(label).contact(label - postOf(label).labels).keys.loseDoor(address)) {
-        postOf(label).doorsMillis = Math.min(postOf(label).doorsMillis, untilMillis);
+      } else {
+        trunks.refused(label, address, untilMillis);
       }
     }
 
     @Override
     public void lostAll() {
       post.spare.forgetAll();
-      post.loans.doubt();
-      post.loseBoxes();
       trunks.loseBoxes();
     }
   }
@@ -485,32 +325,34 @@ public final class Counterparties {
   public List<Section> sections() {
     return List.of(
         post.mailbox.section(),
-        new Section("counterparties", this::freeze, this::restore),
-        post.loans.section(),
-        post.siblings.section(),
-        revokedAliases.section(),
-        lineage.section(),
+        Section.flat("counterparties", this::write, this::restore),
+        index.section(),
+        leftovers.section(),
         circuits.section());
   }
 
-  private Frozen freeze() {
-    return Frozen.inOrder(
-        Frozen.copyOf(out -> {
-          noise.write(
-              out.writeInt(generation).writeInt(oldestGeneration).writeLong(post.doorsMillis));
-          post.draws.write(out);
-          post.spare.write(out);
-        }),
-        post.freezeContacts());
+  private void write(ByteWriter out) {
+    noise.write(out.writeInt(generation).writeInt(oldestGeneration));
+    post.draws.write(out);
+    post.spare.write(out);
+    out.writeList(
+        all,
+        (contact, _) -> {
+          contact.name.write(out);
+          contact.write(out);
+        });
   }
 
   private void restore(ByteReader in) {
     generation = in.readInt();
     oldestGeneration = in.readInt();
-    post.doorsMillis = in.readLong();
     noise.restore(in);
     post.draws.restore(in);
     post.spare.restore(in);
-    post.restoreContacts(in, this::list);
+    for (int left = in.readCount(); left > 0; left--) {
+      Contact contact = post.enrol(PartyName.read(in), generation);
+      contact.restore(in);
+      list(contact);
+    }
   }
 }

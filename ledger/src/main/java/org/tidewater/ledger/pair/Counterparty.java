@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.protocol.value.Dialect;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,11 +22,11 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * A ledger that this one can trade with by name. It stays the same through every rotation. Its row
+ * A ledger that this one can trade with by name. It is that one ledger for good, whoever has its name later. Its row
  * has all that a trade needs unless it sends notes, and follows from its {@link Contact}.
  */
 public final class Counterparty extends Row {
-  public static final int BODY_BYTES = Letter.MOST_BODY_BYTES;
+  public static final int BODY_BYTES = Ciphers.TEXT_BYTES - 32;
   public static final int BODIES_A_ROUND_TRIP = Letter.MOST_BACKLOG;
 
   private static final RowLayout LAYOUT = new RowLayout();
@@ -33,6 +34,7 @@ public final class Counterparty extends Row {
   private static final RowLayout.Wide INWARD = LAYOUT.wide();
   private static final RowLayout.Field LEVEL = LAYOUT.bits(8);
   private static final RowLayout.Field LIVE = LAYOUT.flag();
+  private static final RowLayout.Field HAS_CIRCUIT = LAYOUT.flag();
   static final int WIDTH = LAYOUT.words();
 
   private final Post post;
@@ -55,35 +57,45 @@ public final class Counterparty extends Row {
     return contact().name;
   }
 
-  /** Its name, and the BICs and LEI on its newest card that is trusted. */
+  /** Its name, and the BICs and LEI on its newest card. */
   public List<PartyName> names() {
-    return isLive() ? contact().keys.cards().getLast().names() : List.of(name());
+    return contact().names;
   }
 
   /** As {@link Card#ledger}. */
   public Optional<PartyName> ledger() {
-    return isLive() ? contact().keys.cards().getLast().ledger() : Optional.of(name());
+    return isRevoked() ? Optional.of(name()) : contact().keys.cards().getLast().ledger();
   }
 
-  /** Whether it has a card that is not revoked. */
+  /** Whether it has a card to trade by name under. */
   public boolean isLive() {
     return is(LIVE);
   }
 
+  /** One that is neither this nor live has a card of 0.4.0, which still names it on tickets. */
+  public boolean isRevoked() {
+    return !isLive() && contact().keys.isEmpty();
+  }
+
   /** Whether it is in this ledger's own institution. */
   public boolean isInside() {
-    return post.siblings.include(number());
+    return isLive()
+        && mayBeInside()
+        && contact().keys.institution().equals(post.key.get());
   }
 
-  /** A card of 0.4.0 shows a sibling only by its door, which opens a moment after it is added. */
+  /** A new fund cannot tell until its parent has told it their institution's key. */
   public boolean mayBeInside() {
-    return isInside()
-        || (post.doorsMillis != Timers.NEVER
-            && contact().circuit == null
-            && !contact().keys.hasADoorOpen());
+    return !is(HAS_CIRCUIT);
   }
 
-  /** The newest that it is known to have too, or null once all its cards are revoked. */
+  void setCircuit(@Nullable Circuit circuit) {
+    contact().circuit = circuit;
+    set(HAS_CIRCUIT, circuit != null);
+    setLevel(Dialect.PRIVATE_LEVEL);
+  }
+
+  /** The newest that it is known to have too, or null if it is not live. */
   void setKey(@Nullable PairKey key) {
     set(LIVE, key != null);
     if (key != null) {
@@ -112,30 +124,30 @@ public final class Counterparty extends Row {
   /**
    * Keeps the array, of up to {@link #BODY_BYTES}, and delivers it once and in order.
    *
-   * @return false if it is revoked, or has too many waiting. The listener hears when to try again
+   * @return false if it has no circuit, or too many waiting. The listener hears when to try again
    */
   public boolean send(byte[] body) {
     Invariant.check(body.length <= BODY_BYTES, "a body does not fit in a note");
-    return isLive() && post.openConduit(number()).send(body);
+    return contact().circuit instanceof Circuit circuit && circuit.send(body);
   }
 
   /** How many bodies it has yet to acknowledge. */
   public int queued() {
-    Conduit channel = post.conduit(number());
-    return channel == null ? 0 : channel.queued();
+    Circuit circuit = contact().circuit;
+    return circuit == null ? 0 : circuit.queued();
   }
 
   /** About how many bodies it has queued for this ledger. It has boxes for as many as wait. */
   public int theirQueue() {
-    Conduit channel = post.conduit(number());
-    int backlog = channel == null ? 0 : channel.theirBacklog();
+    Circuit circuit = contact().circuit;
+    int backlog = circuit == null ? 0 : circuit.theirBacklog();
     return 2 * backlog;
   }
 
   /** How many it has acknowledged in this epoch. The count wraps around. */
   public int acknowledged() {
-    Conduit channel = post.conduit(number());
-    return channel == null ? 0 : channel.acknowledged();
+    Circuit circuit = contact().circuit;
+    return circuit == null ? 0 : circuit.acknowledged();
   }
 
   /** For this ledger's lock that pays it. It must be live, as for {@link #guess}. */
@@ -194,11 +206,5 @@ public final class Counterparty extends Row {
   private Secret guess(Secret key, MatchTerms terms) {
     terms.writeShared(post.ciphers.begin(key, Ciphers.Purpose.GUESS));
     return post.ciphers.finish();
-  }
-
-  /** Throws {@link MalformedException} if no key opens it. */
-  Letter open(Message.Note note) {
-    ByteReader text = isLive() ? post.ciphers.open(inwardKey(), note) : null;
-    return Letter.read(text != null ? text : contact().keys.open(note));
   }
 }

@@ -29,12 +29,6 @@ final class InstitutionKey {
   /** The top ledger's, once it has been worked out. */
   private @Nullable CardKey derived;
 
-  /** Whether it took a card before it had the key, and so has probably given its own without. */
-  private boolean cameLate;
-
-  /** The first of its own cards that was begun while it had the key, or 0. */
-  private int firstGeneration;
-
   private boolean hasToldFunds;
 
   InstitutionKey(Context context, House house) {
@@ -66,24 +60,9 @@ final class InstitutionKey {
     return out.toArray();
   }
 
+  /** Only a fund that runs 0.5.0 heeds it. */
   private boolean isOriginal() {
     return context.seals().marksTickets() && (told == null || told.isOriginal());
-  }
-
-  /** Whether every copy of its cards from this generation on bears the key. */
-  boolean isOnAllCardsFrom(int generation) {
-    return isKnown()
-        && ((isOriginal() && !cameLate) || (firstGeneration != 0 && generation >= firstGeneration));
-  }
-
-  void tookCard() {
-    cameLate |= !isKnown();
-  }
-
-  void beganCard(int generation) {
-    if (firstGeneration == 0 && isKnown()) {
-      firstGeneration = generation;
-    }
   }
 
   /** Null if that key is worthless. */
@@ -143,7 +122,7 @@ final class InstitutionKey {
   }
 
   void write(ByteWriter out) {
-    out.writeBoolean(cameLate).writeBoolean(hasToldFunds).writeVarint(firstGeneration);
+    out.writeBoolean(hasToldFunds);
     out.writeNullable(
         told,
         (word, _) -> {
@@ -153,9 +132,7 @@ final class InstitutionKey {
   }
 
   void restore(ByteReader in) {
-    cameLate = in.readBoolean();
     hasToldFunds = in.readBoolean();
-    firstGeneration = (int) in.readVarint();
     told = in.readNullable(_ -> new Message.Institution(CardKey.read(in), in.readBoolean()));
   }
 }

@@ -20,8 +20,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
 /**
- * One counterparty's cards, and the key that each shares with each of this ledger's own. Every key
- * has a door: the one box that the counterparty can write to without having been given it.
+ * One counterparty's cards, and the key that each shares with each of this ledger's own. A card of
+ * 0.4.0 has no key here.
  */
 final class Keyring {
   /** On each side, so that a rotation has time to reach everybody. */
@@ -29,21 +29,10 @@ final class Keyring {
 
   private static final int MOST_REVOKED = 16;
 
-  private static final class Key {
-    final int theirGeneration;
-    final PairKey pair;
-    final Address door;
-
-    /** As {@link Parcel#pairOf}. */
-    final long number;
-
-    boolean isDoorOpen;
-
-    Key(int theirGeneration, PairKey pair, Address door, Ciphers ciphers) {
-      this.number = Parcel.pairOf(door, ciphers.door(pair.outward()));
-      this.theirGeneration = theirGeneration;
-      this.pair = pair;
-      this.door = door;
+  /** {@code number} is as {@link Parcel#pairOf}. */
+  private record Key(int theirGeneration, PairKey pair, long number) {
+    Key(int theirGeneration, PairKey pair, Ciphers ciphers) {
+      this(theirGeneration, pair, Parcel.pairOf(ciphers.door(pair.inward()), ciphers.door(pair.outward())));
     }
   }
 
@@ -76,24 +65,29 @@ final class Keyring {
     return cards.isEmpty();
   }
 
-  @Nullable Refusal whyNot(Card card) {
-    if (revoked.contains(card.key())) {
-      return Refusal.CARD_REVOKED;
-    }
+  List<CardKey> revoked() {
+    return Collections.unmodifiableList(revoked);
+  }
+
+  /** It must be live. */
+  CardKey institution() {
+    return cards.getLast().institution().orElseThrow();
+  }
+
+  /** Whether it is one of these, or can be the next. */
+  boolean fits(Card card) {
     int known = placeOf(card);
-    boolean fits =
-        known >= 0
-            ? cards.get(known).generation() == card.generation()
-            : cards.isEmpty() || cards.getLast().generation() < card.generation();
-    return fits ? null : Refusal.CARD_CONFLICT;
+    return known >= 0
+        ? cards.get(known).generation() == card.generation()
+        : cards.isEmpty() || cards.getLast().generation() < card.generation();
   }
 
   private int placeOf(Card card) {
     return cards.stream().map(Card::key).toList().indexOf(card.key());
   }
 
-  /** Returns whether any key is new. */
-  boolean add(Card card, List<PairKey> pairs) {
+  void add(Card card, List<PairKey> pairs) {
+    cards.removeIf(old -> old.owner().isEmpty());
     int known = placeOf(card);
     if (known >= 0) {
       cards.set(known, card);
@@ -102,24 +96,22 @@ final class Keyring {
     }
     if (cards.size() > CARDS_IN_USE) {
       int oldest = cards.removeFirst().generation();
-      drop(key -> key.theirGeneration == oldest);
+      keys.removeIf(key -> key.theirGeneration == oldest);
     }
     usesOlderCard &= !card.equals(cards.getLast());
-    int before = keys.size();
     for (PairKey pair : pairs) {
       if (find(card.generation(), pair.generation()) == null) {
-        keys.add(new Key(card.generation(), pair, post.ciphers.door(pair.inward()), post.ciphers));
+        keys.add(new Key(card.generation(), pair, post.ciphers));
       }
     }
     keys.sort(
         Comparator.<Key>comparingInt(key -> -key.theirGeneration)
             .thenComparingInt(key -> -key.pair.generation()));
     publish();
-    return keys.size() > before;
   }
 
   boolean hasKeysFor(int ownGeneration) {
-    return cards.stream().allMatch(card -> find(card.generation(), ownGeneration) != null);
+    return keys.isEmpty() || cards.stream().allMatch(card -> find(card.generation(), ownGeneration) != null);
   }
 
   /** Returns whether it trusted any of them. */
@@ -129,23 +121,18 @@ final class Keyring {
       revoked.add(cards.removeFirst().key());
     }
     revoked.subList(0, Math.max(0, revoked.size() - MOST_REVOKED)).clear();
-    drop(key -> key.theirGeneration <= upToGeneration);
+    keys.removeIf(key -> key.theirGeneration <= upToGeneration);
     publish();
     return cards.size() < before;
   }
 
   /** Returns whether the counterparty was using one of those. */
   boolean retireBefore(int ownGeneration) {
-    boolean wasInUse = !isEmpty() && knownGeneration < ownGeneration;
-    drop(key -> key.pair.generation() < ownGeneration);
+    boolean wasInUse = !keys.isEmpty() && knownGeneration < ownGeneration;
+    keys.removeIf(key -> key.pair.generation() < ownGeneration);
     knownGeneration = Math.max(knownGeneration, ownGeneration);
     publish();
     return wasInUse;
-  }
-
-  private void drop(Predicate<Key> which) {
-    keys.stream().filter(which).forEach(key -> post.mailbox.shut(key.door));
-    keys.removeIf(which);
   }
 
   private @Nullable Key find(int theirGeneration, int ownGeneration) {
@@ -193,7 +180,7 @@ final class Keyring {
   }
 
   private void publish() {
-    new Counterparty(post, number).setKey(isEmpty() ? null : current().pair);
+    new Counterparty(post, number).setKey(keys.isEmpty() ? null : current().pair);
   }
 
   /**
@@ -211,67 +198,11 @@ final class Keyring {
     return keys.stream().map(key -> key.pair);
   }
 
-  /** The key that opens it is used from now on. Throws {@link MalformedException} if none does. */
-  ByteReader open(Message.Note note) {
-    for (Key key : keys) {
-      ByteReader text = post.ciphers.open(key.pair.inward(), note);
-      if (text != null) {
-        use(key.pair, note.address().isDoor());
-        return text;
-      }
-    }
-    throw new MalformedException("no key opens the note");
-  }
-
-  /** Returns whether the address is a door's. */
-  boolean loseDoor(Address address) {
-    for (Key key : keys) {
-      if (key.door.equals(address)) {
-        key.isDoorOpen = false;
-        return true;
-      }
-    }
-    return false;
-  }
-
-  boolean hasADoorOpen() {
-    return keys.stream().anyMatch(key -> key.isDoorOpen);
-  }
-
-  void knock() {
-    keys.forEach(
-        key -> post.mailbox.house().knock(key.door, post.ciphers.door(key.pair.outward())));
-  }
-
-  void shutDoors() {
-    keys.forEach(key -> post.mailbox.shut(key.door));
-    loseDoors();
-  }
-
-  void loseDoors() {
-    keys.forEach(key -> key.isDoorOpen = false);
-  }
-
-  void openDoors(Consumer<Address> opener) {
-    for (Key key : keys) {
-      if (!key.isDoorOpen) {
-        key.isDoorOpen = true;
-        opener.accept(key.door);
-      }
-    }
-  }
-
   void write(ByteWriter out) {
     out.writeInt(usesOlderCard ? -knownGeneration : knownGeneration)
         .writeList(cards, Card::write)
         .writeList(revoked, CardKey::write);
-    out.writeList(
-        keys,
-        (key, _) -> {
-          key.pair.write(out.writeInt(key.theirGeneration));
-          key.door.write(out);
-          out.writeBoolean(key.isDoorOpen);
-        });
+    out.writeList(keys, (key, _) -> key.pair.write(out.writeInt(key.theirGeneration)));
   }
 
   void restore(ByteReader in) {
@@ -281,8 +212,7 @@ final class Keyring {
     cards.addAll(in.readList(Card::read));
     revoked.addAll(in.readList(CardKey::read));
     for (int left = in.readCount(); left > 0; left--) {
-      keys.add(new Key(in.readInt(), PairKey.read(in), Address.read(in), post.ciphers));
-      keys.getLast().isDoorOpen = in.readBoolean();
+      keys.add(new Key(in.readInt(), PairKey.read(in), post.ciphers));
     }
     publish();
   }

@@ -15,7 +15,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param number how many bodies came before this one
  * @param backlog how many more bodies wait for a box, up to {@link #MOST_BACKLOG}
  * @param boxes new addresses to write to its sender at
- * @param body padded with zeros. Any other kind than BODY may have an {@link #institution} here
+ * @param body padded with zeros
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared, and its arrays never change.
 record Letter(
@@ -39,34 +39,14 @@ record Letter(
   static final int MOST_BACKLOG = 255;
   static final byte[] NO_BODY = {};
 
-  private static final int KEY_BYTES = 4 * Long.BYTES;
-  private static final CardKey NO_KEY = new CardKey(0, 0, 0, 0);
   private static final Kind[] KINDS = Kind.values();
   private static final int ROOM_BYTES = Ciphers.TEXT_BYTES - 16;
 
-  /** It leaves room for two boxes. */
-  static final int MOST_BODY_BYTES = ROOM_BYTES - 2 * Long.BYTES;
-
-  /** A trunk's bodies leave room for one. */
+  /** It leaves room for one box. */
   static final int PARCEL_BYTES = ROOM_BYTES - Long.BYTES;
 
   static int boxesBeside(byte[] body) {
     return (ROOM_BYTES - body.length) / Long.BYTES;
-  }
-
-  /** From a sender whose cards may lack that key. 0.4.0 neither writes nor reads it. */
-  @Nullable CardKey institution() {
-    if (kind == Kind.BODY || body.length < KEY_BYTES) {
-      return null;
-    }
-    CardKey key = CardKey.read(new ByteReader(body));
-    return key.equals(NO_KEY) ? null : key;
-  }
-
-  static byte[] bodyOf(CardKey institution) {
-    ByteWriter out = new ByteWriter(KEY_BYTES);
-    institution.write(out);
-    return out.toArray();
   }
 
   void write(ByteWriter out) {

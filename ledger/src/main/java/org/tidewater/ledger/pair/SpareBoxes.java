@@ -9,20 +9,18 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Boxes that are open and belong to no pair yet. They are opened together at a random moment and
- * given out in random order, so no hop can tell which replaces which, or which go to one pair. A
- * fund opens none, and has only the {@link Loans} that it is about to use.
+ * Boxes that are open and belong to no trunk yet. They are opened together at a random moment and
+ * given out in random order, so no hop can tell which replaces which, or which go to one trunk. A fund has none.
  */
 final class SpareBoxes {
-  /** Counterparties are numbered from 1. */
-  static final int LABEL = House.SPARE;
+  static final int LABEL = 0;
 
   private static final int FEWEST = 256;
 
   /** Any parent takes so many at once. */
-  static final int MOST = 2_048;
+  private static final int MOST = 2_048;
 
-  /** Kept for quiet pairs, so that a busy one holds none of them up. */
+  /** Kept for quiet trunks, so that a busy one holds none of them up. */
   private static final int RESERVE = FEWEST / 4;
 
   private static final int LEISURE_MILLIS = 2_000;
@@ -50,28 +48,8 @@ final class SpareBoxes {
     return spare.size();
   }
 
-  /** A fund's reserve is its institution's. */
-  int beyondReserve() {
-    return spare.size() - (areBorrowed() ? 0 : RESERVE);
-  }
-
   boolean hasPlenty() {
-    return areBorrowed() || spare.size() > RESERVE;
-  }
-
-  boolean areBorrowed() {
-    return mailbox.house().goesOnAbove();
-  }
-
-  void add(Address address) {
-    spare.add(address);
-    taken = Math.max(0, taken - 1);
-  }
-
-  void giveAllBack() {
-    while (!spare.isEmpty()) {
-      mailbox.house().giveBack(spare.removeFirst());
-    }
+    return spare.size() > RESERVE;
   }
 
   Address take(int label) {
@@ -86,7 +64,7 @@ final class SpareBoxes {
 
   /** Sees that more are on their way, if they are needed. */
   void plan() {
-    if (spare.size() <= low() && !areBorrowed()) {
+    if (spare.size() <= low() && !context.config().isFund()) {
       long atMillis =
           context.nowMillis() + 1 + draws.below(hasPlenty() ? LEISURE_MILLIS : HASTE_MILLIS);
       dueMillis = Math.max(restUntilMillis, Math.min(dueMillis, atMillis));
@@ -105,7 +83,7 @@ final class SpareBoxes {
     dueMillis = Timers.NEVER;
     full = Math.clamp(taken >= full - RESERVE ? 2L * full : full / 2, FEWEST, MOST);
     taken = 0;
-    while (spare.size() < full && !areBorrowed()) {
+    while (spare.size() < full) {
       Address address = Address.ofBox(draws.next());
       spare.add(address);
       mailbox.open(address, LABEL);

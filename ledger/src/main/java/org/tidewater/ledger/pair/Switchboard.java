@@ -53,12 +53,12 @@ final class Switchboard {
   private final Map<Long, Route> routes = new LinkedHashMap<>();
   private final Map<CardKey, List<Long>> circuitsTo = new LinkedHashMap<>();
 
-  Switchboard(Post post, Links links, InstitutionKey key, Owner owner) {
+  Switchboard(Post post, Links links, Owner owner) {
     this.context = post.context;
     this.links = links;
     this.house = post.mailbox.house();
     this.owner = owner;
-    this.trunks = new Trunks(post, key, this);
+    this.trunks = new Trunks(post, this);
   }
 
   void join(long circuit, CardKey institution, int number) {
@@ -179,7 +179,7 @@ final class Switchboard {
   }
 
   long heapBytes() {
-    return (long) ROUTE_BYTES * routes.size() + trunks.post.heapBytes();
+    return (long) ROUTE_BYTES * routes.size() + trunks.heapBytes();
   }
 
   void restore(ByteReader in) {

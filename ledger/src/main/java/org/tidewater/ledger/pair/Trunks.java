@@ -1,76 +1,105 @@
 package org.tidewater.ledger.pair;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.CardKey;
-import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * An institution's one channel to each other institution, which all their ledgers share. So its
  * doors, its boxes and its notes are the same whichever of them trade. Only its top ledger has any.
  */
-final class Trunks implements Counterparties.Listener {
-  /** The boxes of trunks are labelled from here, above those of any counterparty. */
+final class Trunks {
+  /** Added to a trunk's number, it gives the label of that trunk's boxes. */
   static final int LABELS = 1 << 20;
 
   private static final int MOST = 16_384;
-  private static final int MOST_QUEUED = 64 * Conduit.MOST_QUEUED;
-
+  private static final int MOST_WAITING = 65_536;
   private static final int MOST_MISSED = 1_024;
-  private static final PartyName NAME = new PartyName("trunk");
+  private static final int MOST_TIMERS_AT_ONCE = 256;
 
-  /** Each institution is a contact here, whose one card has that institution's key. */
-  final Post post;
+  /** With a channel at rest. */
+  private static final int TRUNK_BYTES = 2_048;
 
-  private final InstitutionKey key;
+  /** Doors wait for the rest of a directory, since their order would show whom each is for. */
+  private static final int DOORS_MILLIS = 250;
+
+  private final Post post;
   private final Switchboard switchboard;
-  private final Map<CardKey, Contact> byKey = new LinkedHashMap<>();
+  private final List<Trunk> all = new ArrayList<>();
+  private final Map<CardKey, Trunk> byInstitution = new LinkedHashMap<>();
+
+  /** One for each channel, by its trunk's number. */
+  final Timers timers = new Timers();
 
   /** Circuits whose parcels came before anybody here had joined them, the oldest first. */
   private final SequencedSet<Long> missed = new LinkedHashSet<>();
 
-  Trunks(Post pairs, InstitutionKey key, Switchboard switchboard) {
-    this.post = new Post(pairs, LABELS);
-    this.key = key;
+  private long doorsMillis = Timers.NEVER;
+
+  Trunks(Post post, Switchboard switchboard) {
+    this.post = post;
     this.switchboard = switchboard;
-    post.listener = this;
+  }
+
+  int count() {
+    return all.size();
   }
 
   void open(CardKey institution) {
-    if (byKey.containsKey(institution)) {
+    if (byInstitution.containsKey(institution)) {
       return;
     }
-    PairKey shared = byKey.size() < MOST ? key.sharedWith(institution, post.ciphers) : null;
+    PairKey shared = all.size() < MOST ? post.key.sharedWith(institution, post.ciphers) : null;
     if (shared == null) {
       post.context.raise(Alarm.BOXES_REFUSED);
       return;
     }
     post.stirOwnEntropy();
-    Contact contact = post.enrol(NAME, 1);
-    contact.keys.add(new Card(NAME, List.of(), 1, institution), List.of(shared));
-    byKey.put(institution, contact);
-    post.planDoors();
+    enrol(institution, shared);
+    doorsMillis = post.context.nowMillis() + DOORS_MILLIS;
     post.spare.plan();
+  }
+
+  private Trunk enrol(CardKey institution, PairKey key) {
+    Trunk trunk = new Trunk(all.size() + 1, institution, key, post.ciphers);
+    all.add(trunk);
+    byInstitution.put(institution, trunk);
+    return trunk;
+  }
+
+  /** Opens it if need be. */
+  Channel channelOf(Trunk trunk) {
+    if (trunk.channel == null) {
+      trunk.channel = new Channel(post, this, trunk);
+    }
+    return trunk.channel;
   }
 
   /** A return that does not fit restarts the trunk, which tells the other side of a loss too. */
   boolean send(CardKey institution, Parcel parcel) {
-    Contact contact = byKey.get(institution);
-    if (contact == null) {
+    Trunk trunk = byInstitution.get(institution);
+    if (trunk == null) {
       return false;
     }
-    Channel channel = post.channel(contact.number);
-    boolean fits = enqueue(contact.number, parcel);
+    Channel channel = channelOf(trunk);
+    boolean fits = trunk.waiting() < MOST_WAITING;
+    if (fits) {
+      trunk.add(parcel);
+      post.queuedBodies++;
+    }
     channel.offer();
     if (!fits && parcel.kind() == Parcel.Kind.RETURN) {
       post.context.later(() -> {
@@ -81,31 +110,34 @@ final class Trunks implements Counterparties.Listener {
     return fits;
   }
 
-  private boolean enqueue(int trunk, Parcel parcel) {
-    ParcelQueue queue = post.waiting.computeIfAbsent(trunk, _ -> new ParcelQueue());
-    if (queue.size() >= MOST_QUEUED) {
-      return false;
+  /** Null for a box that an earlier release opened, and that is yet to be shut. */
+  private @Nullable Trunk labelled(int label) {
+    return label > LABELS && label - LABELS <= all.size() ? all.get(label - LABELS - 1) : null;
+  }
+
+  void receive(int label, Message.Note note) {
+    Trunk trunk = labelled(label);
+    if (trunk != null) {
+      channelOf(trunk).receive(note);
     }
-    queue.add(parcel);
-    post.queuedBodies++;
-    return true;
   }
 
-  private CardKey keyOf(Counterparty institution) {
-    return post.contact(institution.number()).keys.cards().getFirst().key();
+  /** A box that the other side was given is like any lost note, which it sends again. */
+  void refused(int label, Address address, long untilMillis) {
+    Trunk trunk = labelled(label);
+    if (trunk != null && trunk.door.equals(address)) {
+      trunk.isDoorOpen = false;
+      doorsMillis = Math.min(doorsMillis, untilMillis);
+    }
   }
 
-  @Override
-  public void received(Counterparty from, ByteReader body) {
-    Parcel parcel = Parcel.of(body.readRaw(body.remaining()));
-    long circuit = Parcel.circuitOf(parcel.pair(), keyOf(from));
-    if (switchboard.leadsTo(circuit, keyOf(from))) {
-      switchboard.passDown(
-          circuit,
-          parcel,
-          new Parcel.Postmark(from.level(), post.channel(from.number()).theirBacklog()));
+  /** The next of a trunk's bodies. */
+  void received(Trunk from, Parcel parcel, Parcel.Postmark postmark) {
+    long circuit = Parcel.circuitOf(parcel.pair(), from.institution);
+    if (switchboard.leadsTo(circuit, from.institution)) {
+      switchboard.passDown(circuit, parcel, postmark);
     } else if (parcel.kind() != Parcel.Kind.RETURN) {
-      var _ = send(keyOf(from), parcel.returned());
+      var _ = send(from.institution, parcel.returned());
       if (missed.add(circuit) && missed.size() > MOST_MISSED) {
         missed.removeFirst();
       }
@@ -117,53 +149,87 @@ final class Trunks implements Counterparties.Listener {
     return missed.remove(circuit);
   }
 
-  @Override
-  public void acknowledged(Counterparty by, byte[] body) {
-    Parcel parcel = Parcel.of(body);
+  /** For each parcel, in the order in which they were sent. */
+  void acknowledged(Trunk by, Parcel parcel) {
     if (parcel.kind() != Parcel.Kind.RETURN) {
-      switchboard.tell(Parcel.circuitOf(parcel.pair(), keyOf(by)), Message.Carried.Fate.TAKEN);
+      switchboard.tell(Parcel.circuitOf(parcel.pair(), by.institution), Message.Carried.Fate.TAKEN);
     }
   }
 
-  @Override
-  public void restarted(Counterparty with) {
-    ParcelQueue dropped = post.waiting.remove(with.number());
-    post.queuedBodies -= dropped == null ? 0 : dropped.size();
-    switchboard.lostTrunk(keyOf(with));
+  /** Parcels either way may be lost. */
+  void restarted(Trunk trunk) {
+    post.queuedBodies -= trunk.waiting();
+    trunk.dropWaiting();
+    switchboard.lostTrunk(trunk.institution);
   }
 
-  /** A channel takes parcels as it has boxes for them. */
-  @Override
-  public void hasRoom(Counterparty to) {}
+  void loseBoxes() {
+    for (Trunk trunk : all) {
+      doorsMillis = post.context.nowMillis() + 1;
+      trunk.isDoorOpen = false;
+      if (trunk.channel instanceof Channel channel) {
+        channel.loseBoxes();
+        channel.advanceSoon();
+      }
+    }
+  }
 
-  /** Only a ledger's own card is ever revoked. */
-  @Override
-  public void revoked(Counterparty whose) {}
+  void renewChannels() {
+    for (Trunk trunk : all) {
+      channelOf(trunk).renew();
+      channelOf(trunk).advanceSoon();
+    }
+  }
+
+  void runTimers() {
+    long nowMillis = post.context.nowMillis();
+    if (doorsMillis <= nowMillis) {
+      openDoors();
+    }
+    if (post.spare.dueMillis() <= nowMillis) {
+      post.spare.refill();
+    }
+    for (int left = MOST_TIMERS_AT_ONCE; left > 0 && timers.isDue(nowMillis); left--) {
+      channelOf(all.get(timers.poll() - 1)).advance();
+    }
+  }
+
+  /** In the order of their addresses, which is no order. */
+  private void openDoors() {
+    doorsMillis = Timers.NEVER;
+    for (Trunk trunk :
+        all.stream()
+            .filter(one -> !one.isDoorOpen)
+            .sorted(Comparator.comparingLong(one -> one.door.bits()))
+            .toList()) {
+      trunk.isDoorOpen = true;
+      post.mailbox.open(trunk.door, trunk.label());
+    }
+  }
+
+  long nextTimerMillis() {
+    return Math.min(Math.min(doorsMillis, post.spare.dueMillis()), timers.nextMillis());
+  }
+
+  long heapBytes() {
+    return (long) TRUNK_BYTES * all.size();
+  }
 
   Frozen freeze() {
-    Map<Integer, List<Parcel>> queues = new TreeMap<>();
-    post.waiting.forEach((trunk, queue) -> queues.put(trunk, queue.toList()));
+    List<Frozen> trunks = all.stream().map(Trunk::freeze).toList();
     return Frozen.inOrder(
         Frozen.copyOf(out ->
-            out.writeLong(post.doorsMillis)
-                .writeList(missed, (circuit, _) -> out.writeLong(circuit))),
-        post.freezeContacts(),
-        out ->
-            out.writeList(
-                queues.entrySet(),
-                (queue, _) ->
-                    out.writeInt(queue.getKey())
-                        .writeList(
-                            queue.getValue(), (parcel, _) -> out.writeBytes(parcel.toBody()))));
+            out.writeLong(doorsMillis).writeList(missed, (circuit, _) -> out.writeLong(circuit))),
+        out -> out.writeList(trunks, Frozen::writeTo));
   }
 
   void restore(ByteReader in) {
-    post.doorsMillis = in.readLong();
+    doorsMillis = in.readLong();
     missed.addAll(in.readList(ByteReader::readLong));
-    post.restoreContacts(in, each -> byKey.put(each.keys.cards().getFirst().key(), each));
     for (int left = in.readCount(); left > 0; left--) {
-      int trunk = in.readInt();
-      in.readList(ByteReader::readBytes).forEach(body -> enqueue(trunk, Parcel.of(body)));
+      Trunk trunk = enrol(CardKey.read(in), PairKey.read(in));
+      trunk.restore(in, this);
+      post.queuedBodies += trunk.waiting();
     }
   }
 }

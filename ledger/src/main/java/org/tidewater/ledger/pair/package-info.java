@@ -1,4 +1,4 @@
-/** An institution's counterparties: their cards and keys, and a sealed channel to each. */
+/** An institution's counterparties: their cards and keys, and a sealed circuit to each. */
 @NullMarked
 package org.tidewater.ledger.pair;
 

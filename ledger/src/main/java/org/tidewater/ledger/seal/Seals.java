@@ -47,7 +47,7 @@ public final class Seals {
   private static final int MEMO = 1;
   private static final int MARK = 3;
 
-  private static final byte OF_A_REPLY_KEY = 4;
+  private static final byte OF_ENTROPY = 4;
   private static final byte OF_A_DECOY = 5;
   private static final byte OF_AN_INSTITUTION = 9;
 
@@ -145,12 +145,12 @@ public final class Seals {
     return key == null ? 0 : hasher.mac(key, (byte) MARK, name.toArray()).word0();
   }
 
-  /** A CLAIM shows the secret to every hop, so that is the key only while there is no other. */
-  public ReplyKey replyKey(Secret secret, Hasher hasher) {
+  /** What nobody without the key can work out from the seed. */
+  public Secret entropy(Secret seed, Hasher hasher) {
     ByteWriter over = new ByteWriter(32);
-    secret.write(over);
-    Secret mac = hasher.mac(key == null ? secret : key, OF_A_REPLY_KEY, over.toArray());
-    return new ReplyKey(mac.word0(), mac.word1());
+    seed.write(over);
+    Secret mac = hasher.mac(key == null ? seed : key, OF_ENTROPY, over.toArray());
+    return new Secret(mac.word0(), mac.word1(), 0, 0);
   }
 
   /** The secret of an issuer by ticket, with its {@link Mark} where a match by notes puts it. */

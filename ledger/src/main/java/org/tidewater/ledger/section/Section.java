@@ -61,12 +61,13 @@ public record Section(String tag, Supplier<Frozen> freezer, Consumer<ByteReader>
             out.writeRaw(json, 0, json.length);
           };
         },
-        in -> restorer.accept(parse(in.readRaw(in.remaining()), type)));
+        in -> restorer.accept(readRecord(in, type)));
   }
 
-  private static <T> T parse(byte[] json, Class<T> type) {
+  /** The whole of a section that {@link #ofRecord} made. */
+  public static <T extends Record> T readRecord(ByteReader in, Class<T> type) {
     try {
-      return JSON.readValue(json, type);
+      return JSON.readValue(in.readRaw(in.remaining()), type);
     } catch (JacksonException e) {
       throw new MalformedException(e.getOriginalMessage());
     }

@@ -27,8 +27,7 @@ record Proofs(Counterparties counterparties, Levels levels) {
 
   /** For any lock but a bid. */
   boolean isFromCounterparty(PartyRow row, Message.Locked locked) {
-    return !row.isByName()
-        || (!guessesASibling(row) && otherOf(row).hasProved(locked.attempt(), locked.proof()));
+    return !row.isByName() || otherOf(row).hasProved(locked.attempt(), locked.proof());
   }
 
   /** The tag for a seller's lock, or null if it must decline the bid. */
@@ -37,14 +36,9 @@ record Proofs(Counterparties counterparties, Levels levels) {
     if (!row.isByName()) {
       return isCarried ? BidProof.byTicket(bid.proof()).sellersTag() : Tag.NONE;
     }
-    return isCarried && !guessesASibling(row)
+    return isCarried
         ? otherOf(row).answerTo(bid.attempt(), bid.proof())
         : null;
-  }
-
-  /** It began to guess while the word that the other is a sibling was on its way. */
-  private boolean guessesASibling(PartyRow row) {
-    return row.isGuessing() && otherOf(row).isInside();
   }
 
   private boolean hasKey(PartyRow row) {

@@ -25,7 +25,7 @@ record TicketNames(PartyName ledger, Naming naming) {
 
   boolean namesRevoked(Order.Settle order) {
     Counterparty other = naming.counterpartyOf(order);
-    return other != null && !other.isLive();
+    return other != null && other.isRevoked();
   }
 
   boolean isFromCounterparty(Order.Settle order, Ticket ticket) {

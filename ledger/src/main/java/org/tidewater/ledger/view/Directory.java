@@ -21,14 +21,16 @@ public record Directory(
     this(generation, oldestGeneration, entries, null);
   }
 
-  /** How the channel to a counterparty stands. */
+  /** How the circuit to a counterparty stands. */
   public enum State {
     /** Neither side has needed it yet. */
     IDLE,
     /** The counterparty has not answered. It may not have this ledger's card. */
     CALLING,
     OPEN,
-    REVOKED
+    REVOKED,
+    /** Its card is one that 0.4.0 printed, which does not show whose it is. */
+    NEEDS_NEW_CARD
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.tidewater.network.client;
 
+import org.tidewater.protocol.value.Card;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -67,19 +69,17 @@ public final class Introductions {
         both.entrySet(),
         LEDGERS_AT_ONCE,
         each -> {
-          // Adding a known card again would drop the aliases that it was first given.
-          Set<String> known =
+          Map<String, CounterpartyCard> known =
               clients
                   .call(each.getKey(), ledger -> ledger.counterparties().list())
                   .counterparties()
                   .stream()
                   .flatMap(one -> Stream.ofNullable(one.card()))
-                  .map(CounterpartyCard::publicKey)
-                  .collect(Collectors.toSet());
+                  .collect(Collectors.toMap(CounterpartyCard::publicKey, card -> card));
           List<CounterpartyCard> theirs =
               each.getValue().stream()
                   .map(name -> requireNonNull(cards.get(name)))
-                  .filter(card -> !known.contains(card.publicKey()))
+                  .flatMap(card -> news(card, known.get(card.publicKey())))
                   .toList();
           clients.call(
               each.getKey(),
@@ -89,5 +89,16 @@ public final class Introductions {
                       .add(theirs)
                       .thenAccept(all -> all.forEach(ItemResult::orThrow)));
         });
+  }
+
+  /** A known card keeps the aliases that it was given, and gets its owner if it has none. */
+  private static Stream<CounterpartyCard> news(CounterpartyCard card, @Nullable CounterpartyCard known) {
+    if (known == null) {
+      return Stream.of(card);
+    } else if (known.aliases().stream().anyMatch(Card::isInstitution) || !known.name().equals(card.name())) {
+      return Stream.empty();
+    }
+    List<String> aliases = Stream.concat(known.aliases().stream(), card.aliases().stream()).toList();
+    return Stream.of(new CounterpartyCard(card.version(), card.name(), aliases, card.generation(), card.publicKey()));
   }
 }

@@ -5,10 +5,6 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** Under 0.5.0 it let a ticket's taker write to its issuer. */
 public record ReplyKey(long word0, long word1) {
-  public Secret toSecret() {
-    return new Secret(word0, word1, 0, 0);
-  }
-
   public void write(ByteWriter out) {
     out.writeLong(word0).writeLong(word1);
   }

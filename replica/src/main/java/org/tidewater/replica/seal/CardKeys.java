@@ -46,7 +46,9 @@ public final class CardKeys {
     List<Carding> commands = new ArrayList<>();
     for (Directory.Entry entry : directory.entries()) {
       for (Card card : entry.cards()) {
-        commands.add(add(card, directory.oldestGeneration(), next, random));
+        if (entry.state() != Directory.State.NEEDS_NEW_CARD) {
+          commands.add(add(card, directory.oldestGeneration(), next, random));
+        }
       }
     }
     commands.add(new Carding.Rotate(next));

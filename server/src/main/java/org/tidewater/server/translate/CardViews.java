@@ -73,9 +73,9 @@ public final class CardViews {
             .toList());
   }
 
-  /** A channel carries every desk's notes, so no desk is told how it stands. */
+  /** A circuit carries every desk's notes, so no desk is told how it stands. */
   private static Counterparty view(Directory.Entry entry, Subtree viewer) {
-    boolean isShown = viewer.isWhole() || entry.state() == Directory.State.REVOKED;
+    boolean isShown = viewer.isWhole() || entry.state() == Directory.State.REVOKED || entry.state() == Directory.State.NEEDS_NEW_CARD;
     return new Counterparty(
         entry.name().value(),
         entry.cards().isEmpty() ? null : view(entry.cards().getLast()),

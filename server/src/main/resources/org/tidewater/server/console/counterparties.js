@@ -25,7 +25,7 @@ export function offerCounterparties({ ledger, me }) {
     rotate: () => change('Draw a new key? Your counterparties will need your new card.', 'rotate', { generation }),
     retire: () => change('End your old cards? Whoever lacks the newest can no longer trade with you by name.', 'retire', { generation: generation - 1 }),
   };
-  const revoke = ({ name, generation: last }) => change(`Revoke ${name}? Its open trades are put on hold.`, 'revoke', { name, generation: last });
+  const revoke = ({ name, generation: last, public_key }) => change(`Revoke ${name}? Its open trades are put on hold.`, 'revoke', { name, generation: last, public_key });
   byId('show-counterparties').hidden = me.role !== 'operator';
   byId('show-counterparties').addEventListener('click', () => {
     clearProblem(form);
@@ -57,5 +57,5 @@ const row = ({ name, card, state }, place) => el('tr', {},
   el('td', { class: 'clipped' }, quoted(name)),
   el('td', { class: 'clipped' }, quoted(card?.aliases.join(' '))),
   el('td', { class: 'number' }, card && String(card.generation)),
-  el('td', {}, capitalised(state)),
+  el('td', {}, capitalised(state.replaceAll('_', ' '))),
   el('td', { class: 'number' }, card && el('button', { class: 'danger', value: place }, 'Revoke')));

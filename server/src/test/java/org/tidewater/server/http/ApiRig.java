@@ -1,5 +1,7 @@
 package org.tidewater.server.http;
 
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.ledger.command.Command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,12 +112,14 @@ final class ApiRig implements AutoCloseable {
   static ApiRig ofAnInstitution(Path folder) throws IOException, GeneralSecurityException {
     Branch custodian = new Branch(new LedgerName("custodian"), 3, List.of());
     Branch bank = new Branch(new LedgerName("bank"), 3, List.of());
-    return new ApiRig(
+    ApiRig rig = new ApiRig(
         folder,
         new LedgerConfig(
             CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
         Limits.DEFAULT,
         new Connector(1));
+    var _ = rig.csd.apply(0, new Command.SealKey(new Secret(1, 2, 3, 4)));
+    return rig;
   }
 
   private ApiRig(Path folder, LedgerConfig first, Limits limits, Connector connector)

@@ -36,7 +36,6 @@ public final class Introductions {
   private final SimulatedClients clients;
   private final Dice dice;
   private final Map<LedgerName, CardKey> institutions = new TreeMap<>();
-  private final Set<Set<LedgerName>> oldPairs = new HashSet<>();
 
   Introductions(Cluster cluster, ClientHistory history, SimulatedClients clients) {
     this.cluster = cluster;
@@ -54,11 +53,6 @@ public final class Introductions {
     return new PartyName(nameOf(ledger) + "-BIC");
   }
 
-  /** The two get each other's cards as 0.4.0 printed them, and so a channel of their own. */
-  public void useOldCards(LedgerName one, LedgerName other) {
-    oldPairs.add(Set.of(one, other));
-  }
-
   public void add(LedgerName at, LedgerName whose, int generation) {
     Card card =
         new Card(
@@ -68,7 +62,7 @@ public final class Introductions {
       later(() -> add(at, whose, generation));
       return;
     }
-    Card given = oldPairs.contains(Set.of(at, whose)) ? card : card.within(institution);
+    Card given = card.within(institution);
     change(at, directory -> List.of(keys(at).add(given, directory, dice)), () -> {});
   }
 

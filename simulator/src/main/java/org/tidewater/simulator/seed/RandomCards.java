@@ -26,13 +26,6 @@ final class RandomCards {
   }
 
   void exchange() {
-    Dice ages = dice.fork("old cards");
-    int oldPercent = ages.pick(List.of(0, 0, 30, 100));
-    for (LedgerName one : institutions) {
-      others(one).stream()
-          .filter(other -> one.compareTo(other) < 0 && ages.percent(oldPercent))
-          .forEach(other -> cards.useOldCards(one, other));
-    }
     for (LedgerName at : institutions) {
       others(at).stream()
           .filter(whose -> !late.equals(List.of(at, whose)))

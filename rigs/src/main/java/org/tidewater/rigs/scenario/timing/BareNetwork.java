@@ -1,5 +1,8 @@
 package org.tidewater.rigs.scenario.timing;
 
+import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.CardKey;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -91,13 +94,21 @@ final class BareNetwork {
   void exchangeCards() {
     CardKeys firm = new CardKeys(LedgerKey.draw(random));
     CardKeys market = new CardKeys(LedgerKey.draw(random));
+    for (LedgerName institution : List.of(FIRM, MARKET)) {
+      apply(institution, new Command.SealKey(new Secret(random.nextLong(), random.nextLong(), 0, 0)));
+    }
     introduce(FIRM, firm, MARKET, market);
     introduce(MARKET, market, FIRM, firm);
   }
 
   private void introduce(LedgerName at, CardKeys own, LedgerName whose, CardKeys theirs) {
     Card card = new Card(new PartyName(whose.value()), List.of(), 1, theirs.publicKey(1));
-    apply(at, own.add(card, requireNonNull(nodes.get(at)).ledger.directory(), random));
+    CardKey institution = requireNonNull(directoryOf(whose).institution());
+    apply(at, own.add(card.within(institution), directoryOf(at), random));
+  }
+
+  private Directory directoryOf(LedgerName ledger) {
+    return requireNonNull(nodes.get(ledger)).ledger.directory();
   }
 
   void at(long millis, Runnable action) {

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.ledger.config.Role;
+import org.tidewater.api.json.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -51,6 +53,8 @@ public final class CounterpartyEndpoints {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final String REFUSED_BEFORE =
       "nothing changed: this was refused when you last sent it; to try again, send after_refusal";
+  private static final String NO_KEY_YET =
+      "this ledger has yet to learn its institution's key, which its card must bear; a fund's parent must be up, and run 0.5.0 or later";
   private static final int CHANGES_IN_AN_ENTRY = 100;
   private static final int LOOKS_FOR_THE_KEY = 10;
   private static final int BETWEEN_LOOKS_MILLIS = 200;
@@ -89,7 +93,8 @@ public final class CounterpartyEndpoints {
             new Carding.Revoke(
                 CardViews.name("name", asked.name()),
                 CardViews.generation(asked.generation()),
-                tryOf(request)),
+                tryOf(request),
+                asked.publicKey() == null ? null : Fields.required("public_key", asked.publicKey(), CardKey::parse)),
             reply);
       }
       case ROTATE_CARD -> {
@@ -136,18 +141,19 @@ public final class CounterpartyEndpoints {
             request.parameter("aliases", names -> List.of(names.split(",", -1))),
             directory.generation(),
             keys.publicKey(directory.generation()));
+    if (job.read(ledger -> ledger.config().role() != Role.INSTITUTION)) {
+      return CardViews.view(card);
+    }
     CardKey institution = directory.institution();
-    // A new fund is about to be told. One whose parent runs 0.4.0 never is.
-    for (int left = LOOKS_FOR_THE_KEY; institution == null && isFund() && left > 0; left--) {
+    // A new fund is about to be told.
+    for (int left = LOOKS_FOR_THE_KEY; institution == null && left > 0; left--) {
       SideJob.pause(BETWEEN_LOOKS_MILLIS);
       institution = job.read(LedgerReader::directory).institution();
     }
-    return CardViews.view(
-        institution == null ? card : card.within(institution, caller.replica().name().value()));
-  }
-
-  private boolean isFund() {
-    return job.read(ledger -> ledger.config().isFund());
+    if (institution == null) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, null, NO_KEY_YET);
+    }
+    return CardViews.view(card.within(institution, caller.replica().name().value()));
   }
 
   /** A directory that all ledgers share has this one's card too, which is passed over. */
