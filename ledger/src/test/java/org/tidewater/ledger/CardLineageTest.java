@@ -1,19 +1,17 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.CardKey;
-import org.tidewater.ledger.view.Directory;
-import org.tidewater.ledger.command.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.PartyName;
 
 /** Alpha takes a card for a counterparty's next only if it is that ledger's, and is not revoked. */

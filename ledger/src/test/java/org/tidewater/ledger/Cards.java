@@ -55,7 +55,9 @@ final class Cards {
     }
     return net.ledgers.entrySet().stream()
         .filter(one -> one.getKey().hashCode() == card.key().word0())
-        .flatMap(one -> Stream.ofNullable(one.getValue().directory().institution()).map(key -> card.within(key, one.getKey())))
+        .flatMap(one ->
+            Stream.ofNullable(one.getValue().directory().institution())
+                .map(key -> card.within(key, one.getKey())))
         .findAny()
         .orElseGet(() -> card.within(new CardKey(card.key().word0(), 9, 9, 9)));
   }

@@ -58,15 +58,20 @@ class CardsTest {
     assertThat(at("alpha", "betagb2l").number()).isEqualTo(at("alpha", "Beta").number());
     assertThat(at("alpha", "gamma")).isNull();
     for (Card card :
-        List.of(
-            Cards.of("gamma", 1, "BETAGB2L"),
-            Cards.of("BETAGB2L", 1),
-            Cards.of("beta", 1))) {
+        List.of(Cards.of("gamma", 1, "BETAGB2L"), Cards.of("BETAGB2L", 1), Cards.of("beta", 1))) {
       assertThat(Cards.add(net, "alpha", card)).isEqualTo(refused(Refusal.CARD_CONFLICT));
     }
-    assertThat(Cards.add(net, "alpha", new Card(new PartyName("beta"), List.of(), 2, Cards.of("gamma", 1).key())))
+    assertThat(
+            Cards.add(
+                net,
+                "alpha",
+                new Card(new PartyName("beta"), List.of(), 2, Cards.of("gamma", 1).key())))
         .isEqualTo(refused(Refusal.CARD_OF_ANOTHER));
-    assertThat(Cards.add(net, "alpha", new Card(new PartyName("gamma"), List.of(), 2, Cards.of("beta", 2).key())))
+    assertThat(
+            Cards.add(
+                net,
+                "alpha",
+                new Card(new PartyName("gamma"), List.of(), 2, Cards.of("beta", 2).key())))
         .isEqualTo(refused(Refusal.CARD_RENAMED));
     assertThat(Cards.add(net, "alpha", Cards.of("beta", 2, "BETAGB2LXXX"))).isEqualTo(Result.DONE);
     assertThat(net.ledgers.get("alpha").directory().entries()).hasSize(1);
@@ -122,7 +127,8 @@ class CardsTest {
     Cards.rotate(net, "alpha");
     PairKey old = new PairKey(1, net.drawSecret(), net.drawSecret());
     assertThat(
-            net.apply("alpha", new Carding.Add(Cards.newest(net, "gamma"), List.of(old), old.inward())))
+            net.apply(
+                "alpha", new Carding.Add(Cards.newest(net, "gamma"), List.of(old), old.inward())))
         .isEqualTo(refused(Refusal.CARDS_CHANGED));
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.pair.Counterparty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.message.Message;

@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.Address;
-import org.tidewater.ledger.command.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.Correspondent.range;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -27,9 +25,10 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 
@@ -40,16 +39,17 @@ class FundsMailTest {
   private TestNetwork net = network();
 
   private static TestNetwork network() {
-    return Cards.withInstitutionKeys(new TestNetwork(
-        Limits.DEFAULT,
-        "cust1 M -",
-        "alpha cust1 C",
-        "beta M C",
-        "gamma M C",
-        "delta M C",
-        "fund1 alpha alpha",
-        "fund2 alpha alpha",
-        "deep fund2 fund2"));
+    return Cards.withInstitutionKeys(
+        new TestNetwork(
+            Limits.DEFAULT,
+            "cust1 M -",
+            "alpha cust1 C",
+            "beta M C",
+            "gamma M C",
+            "delta M C",
+            "fund1 alpha alpha",
+            "fund2 alpha alpha",
+            "deep fund2 fund2"));
   }
 
   @Test
@@ -178,7 +178,8 @@ class FundsMailTest {
 
   private Order trade(Side side, String other) {
     ByName id = new ByName(new CommonId("X"), 0, 0, 0);
-    return new Order.Settle(side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
+    return new Order.Settle(
+            side, split(SHARE, 1), split(EURO, 1), net.in(60_000), Scope.NETWORK, 0, null)
         .named(new PartyNames(null, new PartyName(other), id));
   }
 

@@ -154,9 +154,11 @@ class HandedOverNameTest extends NamedDesks {
     PartyNames named = new PartyNames(null, new PartyName(name), null);
     revoke();
 
-    assertThat(net.submit("beta", TestNetwork.answer(receipt.ticket(), Scope.NETWORK, 0).named(named)))
+    assertThat(
+            net.submit("beta", TestNetwork.answer(receipt.ticket(), Scope.NETWORK, 0).named(named)))
         .isEqualTo(revoked(Field.COUNTERPARTY));
-    assertThat(net.submit("beta", Orders.receipt(TestNetwork.split(EURO, 5), deadline).named(named)))
+    assertThat(
+            net.submit("beta", Orders.receipt(TestNetwork.split(EURO, 5), deadline).named(named)))
         .isEqualTo(revoked(Field.COUNTERPARTY));
   }
 }

@@ -155,19 +155,12 @@ class NamedPartyTest extends NamedDesks {
     ",The beta Trust,The beta Trust,fund1,"
   })
   void soTheyAreFromCardsUnderOtherNames(
-      String seller,
-      String sellersOther,
-      String buyer,
-      String buyersOther,
-      Refusal refusal) {
+      String seller, String sellersOther, String buyer, String buyersOther, Refusal refusal) {
     for (String whose : List.of("fund1", "beta")) {
       Card plain = Cards.of(whose, 1, bicOf(whose));
       Card card =
           new Card(new PartyName("The " + whose + " Trust"), plain.aliases(), 1, plain.key());
-      Cards.add(
-          net,
-          whose.equals("beta") ? "fund1" : "beta",
-          card);
+      Cards.add(net, whose.equals("beta") ? "fund1" : "beta", card);
     }
     Handle sale = net.instruct("fund1", sale().order().named(names(seller, sellersOther)));
 

@@ -443,7 +443,8 @@ class OverloadTest {
   @ParameterizedTest
   @ValueSource(ints = {15, 20, 30})
   void norDoesOneBetweenTwoDesks(int commitMillis) {
-    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);
+    LoadModel model =
+        new LoadModel(2, Bottleneck.ALL_PROCESSORS, 20_000, commitMillis).byName(false);
     model.restsTogether = true;
     model.offerTo("i1", 3_300, 12_000);
     model.offer(0, 21_000);

@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.client.CounterpartyClient;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.CounterpartyClient;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Counterparty;

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.CardKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
@@ -99,7 +99,8 @@ public sealed interface Carding extends Command.Request {
       case 5 -> new Revoke(PartyName.read(in), in.readInt(), Try.read(in));
       case 6 -> new Add(Card.read(in), in.readList(PairKey::read), Secret.read(in), Try.read(in));
       case 7 ->
-          new Revoke(PartyName.read(in), in.readInt(), in.readNullable(Try::read), CardKey.read(in));
+          new Revoke(
+              PartyName.read(in), in.readInt(), in.readNullable(Try::read), CardKey.read(in));
       default -> throw new MalformedException("no such change of cards: " + tag);
     };
   }

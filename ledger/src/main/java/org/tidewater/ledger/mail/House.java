@@ -1,22 +1,17 @@
 package org.tidewater.ledger.mail;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
-import org.tidewater.ledger.mail.Boxes.Box;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
-import org.tidewater.protocol.value.LedgerName;
 
-/**
- * The mail that stays inside an institution: its key, and the parcels of its funds' circuits.
- */
+/** The mail that stays inside an institution: its key, and the parcels of its funds' circuits. */
 public final class House {
   /** The part of this ledger that has circuits. */
   public interface Listener {

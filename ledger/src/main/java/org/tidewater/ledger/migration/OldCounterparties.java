@@ -56,7 +56,10 @@ final class OldCounterparties {
   }
 
   private void migrate(boolean isFund) {
-    take("revoked-generations", RevokedGenerations.class, all -> all.revoked.forEach(this::noteRevoked));
+    take(
+        "revoked-generations",
+        RevokedGenerations.class,
+        all -> all.revoked.forEach(this::noteRevoked));
     take("revoked-aliases", RevokedAliases.class, all -> all.numbers.forEach(this::noteAlias));
     List.of("loans", "siblings").forEach(sections::remove);
     ByteReader in = sections.read(TAG);
@@ -99,7 +102,11 @@ final class OldCounterparties {
     if (isFund) {
       // It keeps no spare box, and plans no refill.
       unusedBoxes.addAll(copy.in().readList(Address::read));
-      copy.zeros(Integer.BYTES).bytes(2 * Integer.BYTES).skip(Long.BYTES).out().writeLong(Timers.NEVER);
+      copy.zeros(Integer.BYTES)
+          .bytes(2 * Integer.BYTES)
+          .skip(Long.BYTES)
+          .out()
+          .writeLong(Timers.NEVER);
     } else {
       copy.list(Long.BYTES).bytes(2 * Integer.BYTES + Long.BYTES);
     }
@@ -109,7 +116,9 @@ final class OldCounterparties {
     for (int number = 1; number <= contacts.size(); number++) {
       OldContact contact = contacts.get(number - 1);
       write(number, contact, copy.out());
-      contact.keys().stream().filter(OldContact.Key::isDoorOpen).forEach(key -> unusedBoxes.add(key.door()));
+      contact.keys().stream()
+          .filter(OldContact.Key::isDoorOpen)
+          .forEach(key -> unusedBoxes.add(key.door()));
       if (contact.channel() instanceof OldContact.Channel channel) {
         unusedBoxes.addAll(channel.granted());
       }
@@ -123,7 +132,8 @@ final class OldCounterparties {
         (isRevoked ? formerOwner(number) : contact.owner()).orElse(null),
         (owner, _) -> out.writeString(owner));
     out.writeList(
-        isRevoked ? formerNames(number, contact) : contact.cards().getLast().names(), PartyName::write);
+        isRevoked ? formerNames(number, contact) : contact.cards().getLast().names(),
+        PartyName::write);
     out.writeInt(contact.knownGeneration())
         .writeList(cardsOf(contact), Card::write)
         .writeList(contact.revoked(), CardKey::write)
@@ -152,7 +162,10 @@ final class OldCounterparties {
     Card newest = contact.cards().getLast();
     String ledger = newest.ledger().orElse(newest.name()).value();
     return contact.cards().stream()
-        .map(card -> card.owner().isPresent() ? card : card.within(newest.institution().orElseThrow(), ledger))
+        .map(card ->
+            card.owner().isPresent()
+                ? card
+                : card.within(newest.institution().orElseThrow(), ledger))
         .toList();
   }
 

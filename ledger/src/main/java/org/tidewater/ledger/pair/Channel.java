@@ -1,9 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.protocol.wire.MalformedException;
-import org.tidewater.protocol.value.Dialect;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.ledger.view.Alarm;
 import static org.tidewater.ledger.pair.Letter.NO_BODY;
 
 import java.util.ArrayDeque;
@@ -11,10 +7,12 @@ import java.util.Deque;
 import java.util.List;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.ledger.view.Directory;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
-import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
 
 /**
  * Bodies to and from one institution, in order and once each, over notes that may be lost. Each
@@ -467,10 +465,7 @@ final class Channel {
         Frozen.copyOf(out -> {
           stock.write(out);
           granted.write(out);
-          out.writeInt(epoch)
-              .writeInt(theirEpoch)
-              .writeInt(level)
-              .writeBoolean(hasWritten);
+          out.writeInt(epoch).writeInt(theirEpoch).writeInt(level).writeBoolean(hasWritten);
           out.writeInt(acknowledged).writeInt(received).writeInt(theirBacklog).writeInt(failures);
           out.writeEnum(errand).writeBoolean(isCalling).writeBoolean(mustReach);
           out.writeLong(answerMillis).writeLong(retryMillis).writeLong(wakeMillis);

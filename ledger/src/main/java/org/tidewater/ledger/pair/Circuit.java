@@ -11,7 +11,6 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.message.Message.Carried.Fate;
 import org.tidewater.protocol.value.CardKey;
-import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -139,7 +138,9 @@ final class Circuit {
   /** Has the switchboard lead each pair of cards' parcels here. */
   void join() {
     keys.pairs()
-        .forEach(pair -> switchboard.join(Parcel.circuitOf(pair, institution), institution, counterparty.number()));
+        .forEach(pair ->
+            switchboard.join(
+                Parcel.circuitOf(pair, institution), institution, counterparty.number()));
   }
 
   /** Its counterparty has no card left. */

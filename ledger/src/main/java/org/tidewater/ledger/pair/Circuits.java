@@ -1,19 +1,16 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.ledger.table.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -98,7 +95,9 @@ final class Circuits implements Switchboard.Owner {
         review(post.contact(reviewed + 1), false);
       }
     }
-    for (int left = MOST_TIMERS_AT_ONCE; left > 0 && timers.isDue(post.context.nowMillis()); left--) {
+    for (int left = MOST_TIMERS_AT_ONCE;
+        left > 0 && timers.isDue(post.context.nowMillis());
+        left--) {
       Objects.requireNonNull(post.contact(timers.poll()).circuit).retry();
     }
     switchboard.trunks.runTimers();
@@ -176,9 +175,7 @@ final class Circuits implements Switchboard.Owner {
     for (Contact contact : post.contacts) {
       Circuit circuit = contact.circuit;
       if (circuit != null) {
-        all.add(
-            Frozen.inOrder(
-                out -> out.writeInt(contact.number), circuit.freeze()));
+        all.add(Frozen.inOrder(out -> out.writeInt(contact.number), circuit.freeze()));
       }
     }
     return Frozen.inOrder(

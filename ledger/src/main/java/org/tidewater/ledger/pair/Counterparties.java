@@ -1,16 +1,12 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.protocol.wire.ByteWriter;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Role;
@@ -20,19 +16,17 @@ import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.mail.House;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Card;
-import org.tidewater.protocol.value.CardKey;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
 /** Everybody whose card this ledger has taken, and the notes that come from them. */
@@ -123,10 +117,7 @@ public final class Counterparties {
 
   public Directory directory() {
     return new Directory(
-        generation,
-        oldestGeneration,
-        all.stream().map(Contact::toEntry).toList(),
-        post.key.get());
+        generation, oldestGeneration, all.stream().map(Contact::toEntry).toList(), post.key.get());
   }
 
   /** Takes an instruction's entropy, for {@link #noise}. */
@@ -207,7 +198,8 @@ public final class Counterparties {
   }
 
   private @Nullable Refusal revoke(Carding.Revoke revoke) {
-    int number = revoke.key() != null ? index.numberOf(revoke.key()) : index.numberOf(revoke.name());
+    int number =
+        revoke.key() != null ? index.numberOf(revoke.key()) : index.numberOf(revoke.name());
     if (number == 0) {
       return Refusal.UNKNOWN_COUNTERPARTY;
     }

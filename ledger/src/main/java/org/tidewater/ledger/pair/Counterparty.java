@@ -1,6 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.protocol.value.Dialect;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,19 +10,18 @@ import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.context.Invariant;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
-import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * A ledger that this one can trade with by name. It is that one ledger for good, whoever has its name later. Its row
- * has all that a trade needs unless it sends notes, and follows from its {@link Contact}.
+ * A ledger that this one can trade with by name. It is that one ledger for good, whoever has its
+ * name later. Its row has all that a trade needs unless it sends notes, and follows from its {@link
+ * Contact}.
  */
 public final class Counterparty extends Row {
   public static final int BODY_BYTES = Ciphers.TEXT_BYTES - 32;
@@ -79,9 +77,7 @@ public final class Counterparty extends Row {
 
   /** Whether it is in this ledger's own institution. */
   public boolean isInside() {
-    return isLive()
-        && mayBeInside()
-        && contact().keys.institution().equals(post.key.get());
+    return isLive() && mayBeInside() && contact().keys.institution().equals(post.key.get());
   }
 
   /** A new fund cannot tell until its parent has told it their institution's key. */

@@ -4,20 +4,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.MalformedException;
 
 /**
  * One counterparty's cards, and the key that each shares with each of this ledger's own. A card of
@@ -32,7 +26,10 @@ final class Keyring {
   /** {@code number} is as {@link Parcel#pairOf}. */
   private record Key(int theirGeneration, PairKey pair, long number) {
     Key(int theirGeneration, PairKey pair, Ciphers ciphers) {
-      this(theirGeneration, pair, Parcel.pairOf(ciphers.door(pair.inward()), ciphers.door(pair.outward())));
+      this(
+          theirGeneration,
+          pair,
+          Parcel.pairOf(ciphers.door(pair.inward()), ciphers.door(pair.outward())));
     }
   }
 
@@ -111,7 +108,8 @@ final class Keyring {
   }
 
   boolean hasKeysFor(int ownGeneration) {
-    return keys.isEmpty() || cards.stream().allMatch(card -> find(card.generation(), ownGeneration) != null);
+    return keys.isEmpty()
+        || cards.stream().allMatch(card -> find(card.generation(), ownGeneration) != null);
   }
 
   /** Returns whether it trusted any of them. */

@@ -3,7 +3,6 @@ package org.tidewater.ledger.pair;
 import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.ledger.section.Section;
-import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** What a migration of the books leaves for the running ledger to do, since it sends messages. */

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.pair;
 
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.mail.House;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Address;
@@ -10,7 +9,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Boxes that are open and belong to no trunk yet. They are opened together at a random moment and
- * given out in random order, so no hop can tell which replaces which, or which go to one trunk. A fund has none.
+ * given out in random order, so no hop can tell which replaces which, or which go to one trunk. A
+ * fund has none.
  */
 final class SpareBoxes {
   static final int LABEL = 0;

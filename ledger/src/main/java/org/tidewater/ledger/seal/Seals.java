@@ -22,7 +22,6 @@ import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
-import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Via;

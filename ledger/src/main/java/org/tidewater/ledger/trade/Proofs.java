@@ -36,9 +36,7 @@ record Proofs(Counterparties counterparties, Levels levels) {
     if (!row.isByName()) {
       return isCarried ? BidProof.byTicket(bid.proof()).sellersTag() : Tag.NONE;
     }
-    return isCarried
-        ? otherOf(row).answerTo(bid.attempt(), bid.proof())
-        : null;
+    return isCarried ? otherOf(row).answerTo(bid.attempt(), bid.proof()) : null;
   }
 
   private boolean hasKey(PartyRow row) {

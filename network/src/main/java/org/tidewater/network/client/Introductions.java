@@ -1,7 +1,5 @@
 package org.tidewater.network.client;
 
-import org.tidewater.protocol.value.Card;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -14,12 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.CounterpartyCard;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Gives ledgers each other's cards, so that they can trade by name. */
@@ -92,13 +92,18 @@ public final class Introductions {
   }
 
   /** A known card keeps the aliases that it was given, and gets its owner if it has none. */
-  private static Stream<CounterpartyCard> news(CounterpartyCard card, @Nullable CounterpartyCard known) {
+  private static Stream<CounterpartyCard> news(
+      CounterpartyCard card, @Nullable CounterpartyCard known) {
     if (known == null) {
       return Stream.of(card);
-    } else if (known.aliases().stream().anyMatch(Card::isInstitution) || !known.name().equals(card.name())) {
+    } else if (known.aliases().stream().anyMatch(Card::isInstitution)
+        || !known.name().equals(card.name())) {
       return Stream.empty();
     }
-    List<String> aliases = Stream.concat(known.aliases().stream(), card.aliases().stream()).toList();
-    return Stream.of(new CounterpartyCard(card.version(), card.name(), aliases, card.generation(), card.publicKey()));
+    List<String> aliases =
+        Stream.concat(known.aliases().stream(), card.aliases().stream()).toList();
+    return Stream.of(
+        new CounterpartyCard(
+            card.version(), card.name(), aliases, card.generation(), card.publicKey()));
   }
 }

@@ -75,7 +75,10 @@ public final class CardViews {
 
   /** A circuit carries every desk's notes, so no desk is told how it stands. */
   private static Counterparty view(Directory.Entry entry, Subtree viewer) {
-    boolean isShown = viewer.isWhole() || entry.state() == Directory.State.REVOKED || entry.state() == Directory.State.NEEDS_NEW_CARD;
+    boolean isShown =
+        viewer.isWhole()
+            || entry.state() == Directory.State.REVOKED
+            || entry.state() == Directory.State.NEEDS_NEW_CARD;
     return new Counterparty(
         entry.name().value(),
         entry.cards().isEmpty() ? null : view(entry.cards().getLast()),

@@ -1,7 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +39,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -49,6 +48,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.Credential;
@@ -112,12 +112,13 @@ final class ApiRig implements AutoCloseable {
   static ApiRig ofAnInstitution(Path folder) throws IOException, GeneralSecurityException {
     Branch custodian = new Branch(new LedgerName("custodian"), 3, List.of());
     Branch bank = new Branch(new LedgerName("bank"), 3, List.of());
-    ApiRig rig = new ApiRig(
-        folder,
-        new LedgerConfig(
-            CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
-        Limits.DEFAULT,
-        new Connector(1));
+    ApiRig rig =
+        new ApiRig(
+            folder,
+            new LedgerConfig(
+                CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
+            Limits.DEFAULT,
+            new Connector(1));
     var _ = rig.csd.apply(0, new Command.SealKey(new Secret(1, 2, 3, 4)));
     return rig;
   }

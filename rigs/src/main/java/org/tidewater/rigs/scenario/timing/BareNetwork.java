@@ -1,8 +1,5 @@
 package org.tidewater.rigs.scenario.timing;
 
-import org.tidewater.ledger.view.Directory;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.CardKey;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -17,14 +14,17 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.network.topology.LedgerConfigs;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.replica.seal.LedgerKey;
 
@@ -95,7 +95,8 @@ final class BareNetwork {
     CardKeys firm = new CardKeys(LedgerKey.draw(random));
     CardKeys market = new CardKeys(LedgerKey.draw(random));
     for (LedgerName institution : List.of(FIRM, MARKET)) {
-      apply(institution, new Command.SealKey(new Secret(random.nextLong(), random.nextLong(), 0, 0)));
+      apply(
+          institution, new Command.SealKey(new Secret(random.nextLong(), random.nextLong(), 0, 0)));
     }
     introduce(FIRM, firm, MARKET, market);
     introduce(MARKET, market, FIRM, firm);

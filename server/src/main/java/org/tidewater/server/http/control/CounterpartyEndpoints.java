@@ -1,7 +1,5 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.ledger.config.Role;
-import org.tidewater.api.json.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -19,6 +17,7 @@ import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Counterparty;
 import org.tidewater.api.json.CounterpartyCard;
 import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.LedgerReader;
@@ -26,6 +25,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
@@ -94,7 +94,9 @@ public final class CounterpartyEndpoints {
                 CardViews.name("name", asked.name()),
                 CardViews.generation(asked.generation()),
                 tryOf(request),
-                asked.publicKey() == null ? null : Fields.required("public_key", asked.publicKey(), CardKey::parse)),
+                asked.publicKey() == null
+                    ? null
+                    : Fields.required("public_key", asked.publicKey(), CardKey::parse)),
             reply);
       }
       case ROTATE_CARD -> {
