@@ -11,8 +11,10 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.protocol.value.Amount;
@@ -58,14 +60,21 @@ class CardsTest {
     assertThat(at("alpha", "betagb2l").number()).isEqualTo(at("alpha", "Beta").number());
     assertThat(at("alpha", "gamma")).isNull();
     for (Card card :
-        List.of(
-            Cards.of("gamma", 1, "BETAGB2L"),
-            Cards.of("BETAGB2L", 1),
-            Cards.of("beta", 1),
-            new Card(new PartyName("beta"), List.of(), 2, Cards.of("gamma", 1).key()),
-            new Card(new PartyName("gamma"), List.of(), 2, Cards.of("beta", 2).key()))) {
+        List.of(Cards.of("gamma", 1, "BETAGB2L"), Cards.of("BETAGB2L", 1), Cards.of("beta", 1))) {
       assertThat(Cards.add(net, "alpha", card)).isEqualTo(refused(Refusal.CARD_CONFLICT));
     }
+    assertThat(
+            Cards.add(
+                net,
+                "alpha",
+                new Card(new PartyName("beta"), List.of(), 2, Cards.of("gamma", 1).key())))
+        .isEqualTo(refused(Refusal.CARD_OF_ANOTHER));
+    assertThat(
+            Cards.add(
+                net,
+                "alpha",
+                new Card(new PartyName("gamma"), List.of(), 2, Cards.of("beta", 2).key())))
+        .isEqualTo(refused(Refusal.CARD_RENAMED));
     assertThat(Cards.add(net, "alpha", Cards.of("beta", 2, "BETAGB2LXXX"))).isEqualTo(Result.DONE);
     assertThat(net.ledgers.get("alpha").directory().entries()).hasSize(1);
     assertThat(Cards.add(net, "bank1", Cards.of("beta", 1)))
@@ -73,14 +82,19 @@ class CardsTest {
   }
 
   @Test
-  void whatEndsTrustInACardChangesTheFingerprintOfControls() {
-    long untouched = net.ledgers.get("alpha").controls();
+  void afterALossTheLedgerResumesOnlyOnceItsCardsAreConfirmed() {
     Cards.exchange(net, "alpha", "beta");
-    assertThat(net.ledgers.get("alpha").controls()).isEqualTo(untouched);
+    net.apply("alpha", new Protecting.Closed());
+    net.apply("alpha", new Command.Restrict(null, true, Revision.ANY));
 
-    net.apply("alpha", new Carding.Revoke(new PartyName("beta"), 1));
+    assertThat(net.apply("alpha", new Command.Restrict(null, false, Revision.ANY)))
+        .isEqualTo(refused(Refusal.CARDS_UNCONFIRMED));
+    assertThat(net.ledgers.get("alpha").closures().isDraining()).isTrue();
 
-    assertThat(net.ledgers.get("alpha").controls()).isNotEqualTo(untouched);
+    net.apply("alpha", new Command.Restrict(null, false, Revision.ANY, true));
+    net.apply("alpha", new Command.Restrict(null, true, Revision.ANY));
+    net.apply("alpha", new Command.Restrict(null, false, Revision.ANY));
+    assertThat(net.ledgers.get("alpha").closures().isDraining()).isFalse();
   }
 
   @Test
@@ -120,7 +134,8 @@ class CardsTest {
     Cards.rotate(net, "alpha");
     PairKey old = new PairKey(1, net.drawSecret(), net.drawSecret());
     assertThat(
-            net.apply("alpha", new Carding.Add(Cards.of("gamma", 1), List.of(old), old.inward())))
+            net.apply(
+                "alpha", new Carding.Add(Cards.newest(net, "gamma"), List.of(old), old.inward())))
         .isEqualTo(refused(Refusal.CARDS_CHANGED));
   }
 

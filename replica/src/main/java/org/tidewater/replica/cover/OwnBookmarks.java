@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
 import org.tidewater.ledger.operate.Recovery;
@@ -153,6 +152,7 @@ public final class OwnBookmarks {
       case FROM_BACKUP, HALTED -> {}
       case SERVING -> {
         if (lost.wasGivenUpBy(member.ledger())) {
+          proposer.propose(new Protecting.Closed()); // That release closed nothing after a loss.
           beginEraAfter(lost);
         } else {
           halt.run();
@@ -164,10 +164,6 @@ public final class OwnBookmarks {
   }
 
   private void beginEraAfter(Reached lost) {
-    LedgerReader ledger = member.ledger();
-    if (lost.controls() != ledger.controls() && !ledger.closures().isDraining()) {
-      proposer.propose(new Protecting.ControlsLost());
-    }
     proposer.propose(new Protecting.NewEra(lost.era() + 1));
   }
 

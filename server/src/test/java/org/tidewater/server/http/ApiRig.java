@@ -39,6 +39,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -47,6 +48,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.Credential;
@@ -110,12 +112,15 @@ final class ApiRig implements AutoCloseable {
   static ApiRig ofAnInstitution(Path folder) throws IOException, GeneralSecurityException {
     Branch custodian = new Branch(new LedgerName("custodian"), 3, List.of());
     Branch bank = new Branch(new LedgerName("bank"), 3, List.of());
-    return new ApiRig(
-        folder,
-        new LedgerConfig(
-            CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
-        Limits.DEFAULT,
-        new Connector(1));
+    ApiRig rig =
+        new ApiRig(
+            folder,
+            new LedgerConfig(
+                CSD, Role.INSTITUTION, custodian, bank, null, Ladder.DEFAULT, Limits.DEFAULT),
+            Limits.DEFAULT,
+            new Connector(1));
+    var _ = rig.csd.apply(0, new Command.SealKey(new Secret(1, 2, 3, 4)));
+    return rig;
   }
 
   private ApiRig(Path folder, LedgerConfig first, Limits limits, Connector connector)

@@ -11,6 +11,7 @@ import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Suspense;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.ledger.command.AccountPath;
@@ -18,6 +19,7 @@ import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.suspense.SuspenseEntry;
@@ -43,6 +45,38 @@ public final class RebuildEndpoints {
 
   private RebuildEndpoints() {}
 
+  public static void countFunds(Caller caller, ByteBuf body, Reply reply) {
+    ProcedureEndpoints.requireTokenOnFile(caller);
+    Integer count = Documents.read(Procedure.Funds.class, body).count();
+    Replica replica = caller.replica();
+    List<LedgerName> known = replica.inspect().recovery().children();
+    if (replica.inspect().config().role() != Role.INSTITUTION) {
+      throw Fields.invalid("count", "only an institution has funds");
+    } else if (count == null) {
+      throw Fields.invalid("count", "give the number of funds, or 0");
+    } else if (count < known.size()) {
+      throw Fields.invalid(
+          "count",
+          "the books know of more funds than that: %s. Count every fund that it has ever had"
+              .formatted(known));
+    }
+    ProcedureEndpoints.requireRestoreOnRecord(caller);
+    if (!replica.countFunds(count)) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, null, "this replica does not lead books that have lost work");
+    }
+    reply.ok(new Done(true));
+  }
+
+  private static String whyNotRebuilt(Replica replica) {
+    Recovery recovery = replica.inspect().recovery();
+    if (replica.inspect().config().role() == Role.INSTITUTION
+        && !Objects.equals(recovery.countedFunds(), recovery.children().size())) {
+      return "an institution must be told the number of its funds, and have heard from each that it has forgotten";
+    }
+    return "the keeper has not shown that it has no later books; start it, even with no data, or run 'tidewater recover'";
+  }
+
   public static void rebuild(Caller caller, Reply reply) {
     ProcedureEndpoints.requireTokenOnFile(caller);
     Replica replica = caller.replica();
@@ -57,10 +91,7 @@ public final class RebuildEndpoints {
         throw new ApiException(Refusals.of(refusal, Field.NONE));
       }
       if (!replica.rebuild()) {
-        throw new ApiException(
-            ErrorCode.UNAVAILABLE,
-            null,
-            "the keeper has not shown that it has no later books; start it, even with no data, or run 'tidewater recover'");
+        throw new ApiException(ErrorCode.UNAVAILABLE, null, whyNotRebuilt(replica));
       }
     }
     reply.ok(new Done(true));
