@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.Scope;
@@ -44,7 +45,7 @@ class RebuildTwiceTest extends RebuildFixture {
     }
     // Within an hour, the children that it had mended could be rebuilt again too.
     net.nowMillis += 7_200_000;
-    net.pass(5_000);
+    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.ClearAlarms(Revision.ANY)));
 
     rebuildTogether(List.of(root));
     net.pass(5_000);
