@@ -128,7 +128,7 @@ final class Guesses {
   }
 
   boolean mayBid(PartyRow row) {
-    return (doubt < DOUBT_TO_ASK || row.hash().word0() % PROBES == 0) && !isReadySafer(row);
+    return lag.queueMillis(Route.TRADE) < context.ladder().hopMillis() && !isReadySafer(row);
   }
 
   /** Where there is time for only one attempt. But READY's is twice as long, and may not fit. */
