@@ -15,8 +15,10 @@ A page for a peer was checked only by its checksum.
 ## Fix
 
 The giver checks each page of postings against the next, and withholds all in that reply that come before a break. The taker asks another peer or the keeper. It costs one SHA-256 for each page.
-False pages that lie more than one reply before the break still pass. Only a disk that 0.4.0 spoilt can have any.
+False pages that lie more than one reply before the break would still pass. Only a disk that 0.4.0 spoilt can have any, or one that has copied from it.
+So `upgrade` proves each replica's whole chain from its books backwards, while the old release still serves. A replica with a break refuses the release, and the message says to empty its disk.
+A replica that is down during the upgrade is not audited until the next one. A break right beside a damaged page shows only once that page is mended.
 
 ## Test
 
-`ForeignPagesTest.noPeerIsSentThePagesBeforeABreak`.
+`ForeignPagesTest.noPeerIsSentThePagesBeforeABreak` and `theAuditOfAnUpgradeFindsThemHoweverOldTheyAre`.

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.store.PostingsAudit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +82,18 @@ class ForeignPagesTest {
 
     assertThatThrownBy(() -> books.export().forEach(_ -> {})).isInstanceOf(PageLostException.class);
     assertThatThrownBy(() -> backUp(books)).isInstanceOf(PageLostException.class);
+  }
+
+  @Test
+  void theAuditOfAnUpgradeFindsThemHoweverOldTheyAre() {
+    assertThat(PostingsAudit.lastFalsePage(books, leader.disk)).isEmpty();
+    leader.disk.flipBit(leader.disk.named("postings-").getFirst(), 100);
+    assertThat(PostingsAudit.lastFalsePage(books, leader.disk)).as("plain damage").isEmpty();
+
+    leaveForeignPostings(leader.disk);
+
+    assertThat(PostingsAudit.lastFalsePage(books, leader.disk))
+        .hasValue(postingsOf(foreign).end() - 1);
   }
 
   @Test

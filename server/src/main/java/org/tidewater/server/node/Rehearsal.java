@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import org.tidewater.replica.store.PostingsAudit;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -84,6 +85,11 @@ final class Rehearsal {
       if (unfit != null) {
         throw new IOException(replica.name() + ": " + unfit);
       }
+    }
+    if (PostingsAudit.lastFalsePage(books, disk).isPresent()) {
+      throw new IOException(
+          replica.name()
+              + ": some postings on this disk are not the ledger's own. Stop this replica, move its data directory aside, and start it, so that it copies from its peers");
     }
     return books.limits().memoryMib();
   }
