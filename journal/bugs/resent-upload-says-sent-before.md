@@ -15,14 +15,16 @@ The case of 9,000 rows did not come back in four uploads on a crowded machine. I
 
 ## Fix
 
-Not made. A replica knows its own second copy by [the log's time before the first](console-repeats-called-accepted.md), and the client would have to bring that time along.
+A replica knows its own second copy by [the log's time before the first](console-repeats-called-accepted.md). The client now brings that time along. It already calls `whoami` before each upload, and the reply has the time in a header, encrypted with the ledger's key.
+Only a copy that follows an unanswered one bears it, so of two runs that overlap, the second still says `sent_before`.
 
 | Option | Why not |
 |---|---|
-| `whoami` gives the log's time | It is the time of the last entry, and would show a desk when others work |
+| `whoami` gives the log's time in clear | It is the time of the last entry, and would show a desk when others work |
+| `whoami` gives the time of this client's newest instruction | The books would have to note that with every instruction |
 | The client says how long ago it began | The replica's own time then decides, which has called a true repeat new |
 | Each row keeps a mark of its upload | It widens every row and outcome |
 
 ## Test
 
-`RefusedMeansNotDoneTest.aRowIsNewThoughTheClientSentItsFileTwice` is expected to fail.
+`RefusedMeansNotDoneTest.aRowIsNewThoughTheClientSentItsFileTwice` and `aTrueRepeatIsNotNewThoughTheClientSentItsFileTwice`.

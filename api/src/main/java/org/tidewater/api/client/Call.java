@@ -35,6 +35,7 @@ final class Call<T> implements Exchange {
   private byte @Nullable [] body;
   private CharSequence bodyType = HttpHeaderValues.APPLICATION_JSON;
   private @Nullable Supplier<byte[]> rewrite;
+  private @Nullable String began;
 
   /** What it said in tries that may have taken effect, if it has been rewritten since. */
   private final Queue<byte[]> earlierBodies = new ArrayDeque<>();
@@ -80,13 +81,25 @@ final class Call<T> implements Exchange {
   /** Adds to a path the proof that its instructions are sent after every refusal so far. */
   static CompletableFuture<String> newTry(
       Session session, Session.Lane lane, Query path, Duration allowance) {
-    return new Call<WhoAmI>(session, lane, "whoami", null, CredentialClient.CALLER)
-        .start(allowance)
-        .thenApply(me -> path.with(Wire.AFTER_REFUSAL, me.lastRefusal()).toString());
+    return whoAmI(session, lane).start(allowance).thenApply(me -> newTry(path, me));
+  }
+
+  static String newTry(Query path, WhoAmI me) {
+    return path.with(Wire.AFTER_REFUSAL, me.lastRefusal()).toString();
+  }
+
+  static Call<WhoAmI> whoAmI(Session session, Session.Lane lane) {
+    return new Call<>(session, lane, "whoami", null, CredentialClient.CALLER);
   }
 
   Call<T> sending(CharSequence type) {
     bodyType = type;
+    return this;
+  }
+
+  /** Each try that follows an unanswered one bears this as {@link Wire#BEGAN_HEADER}. */
+  Call<T> begunAt(@Nullable String start) {
+    began = start;
     return this;
   }
 
@@ -275,6 +288,9 @@ final class Call<T> implements Exchange {
     FullHttpRequest request = session.request(path, body);
     if (body != null) {
       request.headers().add(HttpHeaderNames.CONTENT_TYPE, bodyType);
+    }
+    if (inDoubt && began != null) {
+      request.headers().add(Wire.BEGAN_HEADER, began);
     }
     session.connection(lane).send(request, this);
   }

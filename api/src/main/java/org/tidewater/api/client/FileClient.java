@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import org.tidewater.api.json.WhoAmI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -100,8 +101,7 @@ public final class FileClient {
 
   /** As {@link #upload}, but gives the answer even if some rows are in doubt. */
   public CompletableFuture<Answer> offer(byte[] file, Map<String, String> options) {
-    return Call.newTry(session, Session.Lane.FILES, query("files", options), UPLOAD_ALLOWANCE)
-        .thenCompose(path -> call(path, file, UPLOAD_ALLOWANCE));
+    return send(query("files", options), file);
   }
 
   /**
@@ -109,9 +109,17 @@ public final class FileClient {
    * options and the answer are those of {@link #offer}.
    */
   public CompletableFuture<Answer> claim(byte[] file, Map<String, String> options) {
-    return Call.newTry(
-            session, Session.Lane.FILES, query("claims/files", options), UPLOAD_ALLOWANCE)
-        .thenCompose(path -> call(path, file, UPLOAD_ALLOWANCE));
+    return send(query("claims/files", options), file);
+  }
+
+  private CompletableFuture<Answer> send(Query path, byte[] file) {
+    Call<WhoAmI> first = Call.whoAmI(session, Session.Lane.FILES);
+    return first
+        .start(UPLOAD_ALLOWANCE)
+        .thenCompose(me ->
+            answerTo(
+                call(Call.newTry(path, me), file).begunAt(first.replyHeaders().get(Wire.BEGAN_HEADER)),
+                UPLOAD_ALLOWANCE));
   }
 
   /** An instruction's status as a sese.024. */
@@ -155,11 +163,14 @@ public final class FileClient {
   }
 
   private CompletableFuture<Answer> get(String path) {
-    return call(path, null, Duration.ZERO);
+    return answerTo(call(path, null), Duration.ZERO);
   }
 
-  private CompletableFuture<Answer> call(String path, byte @Nullable [] body, Duration allowance) {
-    Call<byte[]> call = new Call<>(session, Session.Lane.FILES, path, body, Function.identity());
+  private Call<byte[]> call(String path, byte @Nullable [] body) {
+    return new Call<>(session, Session.Lane.FILES, path, body, Function.identity());
+  }
+
+  private static CompletableFuture<Answer> answerTo(Call<byte[]> call, Duration allowance) {
     return call.start(allowance)
         .thenApply(bytes -> new Answer(bytes, call.replyHeaders(), call.isInDoubt()));
   }

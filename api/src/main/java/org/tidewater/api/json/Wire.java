@@ -42,6 +42,12 @@ public final class Wire {
   /** How long a replica goes on sending the rows of a file that met overload or a failover. */
   public static final int FILE_RETRY_SECONDS = 20;
 
+  /**
+   * In the reply to whoami, and then in each copy of a file that follows an unanswered one. By it a
+   * replica tells the rows of that upload from those that were sent before.
+   */
+  public static final String BEGAN_HEADER = "tidewater-began";
+
   /** In the answer to a file, whatever its format: how many instructions the ledger holds. */
   public static final String ACCEPTED_HEADER = "tidewater-accepted";
 

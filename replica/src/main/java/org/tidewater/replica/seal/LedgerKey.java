@@ -27,7 +27,9 @@ public final class LedgerKey {
     BOOKMARK("bookmark"),
     BACKUP("backup"),
     /** Old postings, for the object store. */
-    STORE("store");
+    STORE("store"),
+    /** The time at which an upload began, which its client carries. */
+    UPLOAD("upload");
 
     private final String label;
 

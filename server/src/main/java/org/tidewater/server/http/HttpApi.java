@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.server.http.upload.UploadStarts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -72,6 +73,7 @@ public final class HttpApi {
   private final CredentialEndpoints issuing;
   private final Function<LedgerName, String> metrics;
   private final Writes writes;
+  private final UploadStarts uploadStarts;
   private final byte[] openApi = readOpenApi();
   private final ProcedureEndpoints procedures = new ProcedureEndpoints();
   private final ConnectionRoom room;
@@ -94,6 +96,7 @@ public final class HttpApi {
       long descriptors) {
     this.upgrade = new UpgradeEndpoints(upgrades);
     this.writes = new Writes(keys);
+    this.uploadStarts = new UploadStarts(keys);
     this.room = new ConnectionRoom(Math.clamp(descriptors, 1, MAX_CONNECTIONS));
     this.membership = new MembershipEndpoints(knownOperators);
     this.issuing = new CredentialEndpoints(knownOperators);
@@ -135,8 +138,8 @@ public final class HttpApi {
   Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return switch (request.endpoint()) {
-      case UPLOAD -> new Upload(request, reply, writes.instructions.commands(request));
-      case CLAIM_FILE -> new Upload(request, reply, writes.claims.commands(request));
+      case UPLOAD -> new Upload(request, reply, uploadStarts, writes.instructions.commands(request));
+      case CLAIM_FILE -> new Upload(request, reply, uploadStarts, writes.claims.commands(request));
       default -> new ShortBody(caller.quota(), body -> read(request, body, reply));
     };
   }
@@ -189,7 +192,7 @@ public final class HttpApi {
       case PUBLISH_TOLERANCES -> new RulebookEndpoints(request, reply).publishTolerances(body);
       case LIST_INSTRUMENTS -> new RulebookEndpoints(request, reply).listInstruments(body);
       case LOCKS -> DeskEndpoints.locks(request, reply);
-      case WHO_AM_I -> CredentialEndpoints.whoAmI(caller, reply);
+      case WHO_AM_I -> CredentialEndpoints.whoAmI(caller, uploadStarts, reply);
       case CREDENTIALS -> CredentialEndpoints.list(caller, reply);
       case ISSUE_CREDENTIAL -> issuing.issue(caller, body, reply);
       case REVOKE_CREDENTIAL -> CredentialEndpoints.revoke(caller, body, reply);

@@ -521,20 +521,31 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
-  @ExpectedToFail(value = "resent-upload-says-sent-before", withExceptions = AssertionError.class)
   void aRowIsNewThoughTheClientSentItsFileTwice() {
+    assertThat(answerAfterAFailover(row("new", "a", ""))).contains("\"created\":true");
+  }
+
+  @Test
+  void aTrueRepeatIsNotNewThoughTheClientSentItsFileTwice() throws Exception {
+    upload(row("old", "a", ""));
+
+    assertThat(answerAfterAFailover(row("old", "a", "") + row("new", "a", "")))
+        .containsSubsequence("\"created\":false", "\"created\":true");
+  }
+
+  /** The first replica is lost once it has carried out the row "new". */
+  private String answerAfterAFailover(String rows) {
     ScriptedReplica first = rig.replicas.getFirst();
     first.answeringLate = true;
     first.submissions.set(0);
     CompletableFuture<FileClient.Answer> upload =
-        client.files().upload((HEADER + row("new", "a", "")).getBytes(UTF_8), Map.of());
+        client.files().upload((HEADER + rows).getBytes(UTF_8), Map.of());
     while (client.lookUp("new").handle((found, _) -> found).join() == null) {
       Thread.onSpinWait();
     }
     assertThat(first.submissions).as("the first replica took the file").hasPositiveValue();
     rig.loops.getFirst().close();
-
-    assertThat(upload.join().text()).contains("\"created\":true");
+    return upload.join().text();
   }
 
   @Test

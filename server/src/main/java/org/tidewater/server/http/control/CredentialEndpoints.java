@@ -1,5 +1,7 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.api.json.Wire;
+import org.tidewater.server.http.upload.UploadStarts;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -151,8 +153,15 @@ public final class CredentialEndpoints {
         all -> reply.ok(new IssuedCredential.Listing(all)));
   }
 
-  public static void whoAmI(Caller caller, Reply reply) {
-    ReadEndpoints.fresh(caller, ledger -> describe(caller, ledger), reply, reply::ok);
+  public static void whoAmI(Caller caller, UploadStarts starts, Reply reply) {
+    ReadEndpoints.fresh(
+        caller,
+        ledger -> Map.entry(describe(caller, ledger), ledger.nowMillis()),
+        reply,
+        found -> {
+          reply.headers().set(Wire.BEGAN_HEADER, starts.seal(caller, found.getValue()));
+          reply.ok(found.getKey());
+        });
   }
 
   private static WhoAmI describe(Caller caller, LedgerReader ledger) {

@@ -67,6 +67,9 @@ final class FileSubmission {
   /** The log's time before any row was sent. It tells this upload's own copy from a repeat. */
   private OptionalLong beganMillis = OptionalLong.empty();
 
+  /** The same from before an earlier copy of the whole file, which its client got no answer to. */
+  private final OptionalLong firstCopyMillis;
+
   /** The ledger's time at its latest answer. Only the loop may ask for it. */
   private volatile long nowMillis;
 
@@ -76,7 +79,9 @@ final class FileSubmission {
       SideJob sideJob,
       List<InstructionRow> rows,
       Function<InstructionRequest, Command.Request> commands,
+      OptionalLong firstCopyMillis,
       Runnable onceFresh) {
+    this.firstCopyMillis = firstCopyMillis;
     this.onceFresh = onceFresh;
     this.caller = caller;
     this.sideJob = sideJob;
@@ -215,9 +220,8 @@ final class FileSubmission {
 
   private boolean isOwn(int place, Instruction instruction) {
     Milestones timeline = instruction.timeline();
-    return unanswered.get(place)
-        && timeline != null
-        && timeline.instructedMillis() > beganMillis.orElseThrow();
+    OptionalLong since = firstCopyMillis.isEmpty() && unanswered.get(place) ? beganMillis : firstCopyMillis;
+    return since.isPresent() && timeline != null && timeline.instructedMillis() > since.getAsLong();
   }
 
   private void refuse(int place, ApiError error) {

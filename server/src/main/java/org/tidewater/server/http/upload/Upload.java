@@ -1,5 +1,6 @@
 package org.tidewater.server.http.upload;
 
+import java.util.OptionalLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -79,6 +80,7 @@ public final class Upload implements Body {
   private final Caller caller;
   private final Reply reply;
   private final Function<InstructionRequest, Command.Request> commands;
+  private final OptionalLong firstCopyMillis;
   private final boolean dryRun;
   private final Format format;
   private final Conventions conventions;
@@ -96,11 +98,12 @@ public final class Upload implements Body {
 
   /** {@code commands} is called off the loop. */
   public Upload(
-      Request request, Reply reply, Function<InstructionRequest, Command.Request> commands) {
+      Request request, Reply reply, UploadStarts starts, Function<InstructionRequest, Command.Request> commands) {
     this.request = request;
     this.caller = request.caller();
     this.reply = reply;
     this.commands = commands;
+    firstCopyMillis = starts.of(request);
     dryRun = request.flag("dry_run");
     format = Objects.requireNonNullElse(request.choice("format", Format.values()), Format.JSON);
     conventions =
@@ -246,6 +249,7 @@ public final class Upload implements Body {
             sideJob,
             SpacedReferences.resolve(rows, caller, sideJob),
             commands,
+            firstCopyMillis,
             () -> {
               if (screening.wasRefused()) {
                 throw new FileException("file", List.of(REFUSED_BEFORE));
