@@ -247,6 +247,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public long unrecordedAmendmentsMillis() {
+    return parts.archive.unrecordedAmendmentsMillis();
+  }
+
+  @Override
   public int recordsOf(LedgerName child) {
     return parts.trees.recordsOf(child);
   }

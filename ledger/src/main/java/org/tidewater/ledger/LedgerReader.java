@@ -140,6 +140,9 @@ public interface LedgerReader {
   /** The time of the last entry that an earlier release applied, or 0. */
   long upgradedMillis();
 
+  /** Until when only the record of actions shows which references were amended, or 0. */
+  long unrecordedAmendmentsMillis();
+
   /** A child's open EXPECTs and locks, in both trees. */
   int recordsOf(LedgerName child);
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.migration.VersionFour;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.migration.Migrations;
@@ -29,9 +30,7 @@ final class SnapshotCodec {
             ? StoredSections.of(books)
             : Migrations.open(header.version(), books, parts.context.config());
     stored.restore(parts.sections());
-    if (header.version() != SnapshotHeader.VERSION) {
-      parts.reception.dropEndedProposals();
-    }
+    VersionFour.complete(header.version(), parts.parties, parts.reception);
     parts.digest.resumeAt(header.digest());
   }
 }

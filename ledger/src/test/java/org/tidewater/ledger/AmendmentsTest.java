@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.migration.OldAmendments;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -112,58 +114,35 @@ class AmendmentsTest extends NamedDesks {
             Result.Accepted.class, repeat -> assertThat(repeat.created()).isFalse());
   }
 
-  /** Books of 0.4.0 lack that section. An outcome with a far deadline is on a tape of its own. */
+  /**
+   * 0.4.0 kept no record of any version. A request with another deadline stands for such a one,
+   * since these books have none of that either.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {0, 30})
-  void oneThatEndedBeforeTheUpgradeIsKeptUntilNoVersionCanAct(int hours) {
-    Handle plain = due(60 + 3_600 * hours).send();
-    Handle amended = due(20 * 86_400).send();
-    due(60 + 3_600 * hours).amend(amended, 1);
-    List.of(plain, amended).forEach(Handle::cancel);
-    passHours(hours);
-    List<byte[]> books = net.ledgers.get("alpha").snapshot();
-    net.goBack("alpha", withoutSection(books, "old-amendments"));
-    passHours(19 * 24);
-    assertThat(plain.now()).isNull();
-    assertAll(Status.CANCELLED, amended);
-    passHours(16 * 24);
-    assertThat(amended.now()).isNull();
-  }
-
-  /** Books in which 0.4.0 has forgotten it are those of a ledger that never had it. */
-  @Test
-  @ExpectedToFail(
-      value = "upgraded-amended-payment-is-paid-twice",
-      withExceptions = AssertionError.class)
-  void norDoesTheFirstVersionOfOneThatWasForgottenBeforeTheUpgradeAct() {
-    List<byte[]> books = net.ledgers.get("alpha").snapshot();
+  @CsvSource({"0, true", "48, true", "744, true", "792, false"})
+  void noVersionActsOnceALeaderHasFoundItsAmendmentAmongTheActions(int hoursAgo, boolean isBarred) {
+    Handle plain = due(60).send();
     Handle amended = due(20 * 86_400).send();
     due(60).amend(amended, 1);
-    amended.cancel();
-    net.goBack("alpha", withoutSection(books, "old-amendments"));
+    net.pass(60_000);
+    passHours(hoursAgo);
 
-    Result copy =
-        net.apply(
-            "alpha",
-            new Command.Instruct(
-                TestNetwork.CLIENT,
-                amended.first.reference(),
-                amended.first.order(),
-                net.drawSecret()));
+    List<Command.Amended.Of> found =
+        OldAmendments.in(net.ledgers.get("alpha").postings(), net.nowMillis);
+    net.apply("alpha", new Command.Amended(found, true));
+    passHours(48);
 
-    assertThat(copy instanceof Result.Accepted accepted && accepted.created()).isFalse();
+    assertThat(amended.now()).as("it is forgotten").isNull();
+    assertThat(sendUnderTheReferenceOf(plain)).isInstanceOf(Result.Accepted.class);
+    assertThat(sendUnderTheReferenceOf(amended))
+        .isInstanceOf(isBarred ? Result.Refused.class : Result.Accepted.class);
   }
 
-  private static List<byte[]> withoutSection(List<byte[]> books, String unwanted) {
-    ByteWriter out = new ByteWriter();
-    ByteReader in = new ByteReader(books.get(1));
-    for (String tag = in.readString(); !tag.isEmpty(); tag = in.readString()) {
-      byte[] piece = in.readBytes();
-      if (!tag.equals(unwanted)) {
-        out.writeString(tag).writeBytes(piece);
-      }
-    }
-    return List.of(books.getFirst(), out.writeString("").toArray());
+  private Result sendUnderTheReferenceOf(Handle earlier) {
+    return net.apply(
+        "alpha",
+        new Command.Instruct(
+            TestNetwork.CLIENT, earlier.first.reference(), due(600).order(), net.drawSecret()));
   }
 
   /** A new instruction then makes the ledger forget what it has kept long enough. */

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.ship.AmendmentSearch;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class HostedReplica {
   private final Uplink uplink;
   private final ClientCalls clients;
   private final Shipper shipper;
+  private final AmendmentSearch amendmentSearch;
   private final RandomGenerator tags;
   private @Nullable Leadership leadership;
   private Position awaitedOnDisk = Position.START;
@@ -85,6 +87,7 @@ final class HostedReplica {
     shipper =
         new Shipper(
             new ServedReplica(loop, this), config, loop.store().of(name), loop.ports(), this::wake);
+    amendmentSearch = new AmendmentSearch(new ServedReplica(loop, this), loop.ports().background(), loop.ports().clock());
     uplink.meet(member.ledger().joined(), this::met);
   }
 
@@ -321,6 +324,7 @@ final class HostedReplica {
   long step(long nowMillis) {
     member.beginTurn(nowMillis);
     shipper.step(nowMillis);
+    amendmentSearch.step(nowMillis);
     uplink.meet(member.ledger().joined(), this::met);
     long due = submissions.step(member, peers, nowMillis);
     due = Math.min(due, reads.step(member, peers, nowMillis));

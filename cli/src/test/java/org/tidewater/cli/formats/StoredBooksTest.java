@@ -82,17 +82,27 @@ class StoredBooksTest {
     aBackupRestores(Samples.FIFTH_RELEASE + name);
   }
 
+  @Test
+  void onlyBooksThatTheFourthReleaseKeptAreSearchedForAmendments() throws IOException {
+    LedgerReader books = restore(Samples.FOURTH_RELEASE + "alder", scratch.resolve("fourth"));
+    assertThat(books.unrecordedAmendmentsMillis()).isEqualTo(books.nowMillis());
+    books = restore(Samples.FIFTH_RELEASE + "alder", scratch.resolve("fifth"));
+    assertThat(books.unrecordedAmendmentsMillis()).isZero();
+  }
+
   @ParameterizedTest
   @FieldSource(LEDGERS)
   void aBackupRestores(String name) throws IOException {
+    assertSaysTheSame(name, restore(name, scratch));
+  }
+
+  private LedgerReader restore(String name, Path folder) throws IOException {
     HostConfig config = Samples.config(Samples.file(name));
     try (InputStream in = Files.newInputStream(Samples.file(name + "/backup.twb"));
-        DataDirectory data = DataDirectory.lock(scratch)) {
-      assertSaysTheSame(
-          name,
-          new BackupFile(in)
-              .open(ledger -> keyOf(ledger, name))
-              .restore(config.replicas().getFirst().ledger(), data.disk(config.id())));
+        DataDirectory data = DataDirectory.lock(folder)) {
+      return new BackupFile(in)
+          .open(ledger -> keyOf(ledger, name))
+          .restore(config.replicas().getFirst().ledger(), data.disk(config.id()));
     }
   }
 

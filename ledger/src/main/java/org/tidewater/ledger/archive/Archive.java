@@ -41,9 +41,6 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** Every client's finished instructions, which are its events. */
 public final class Archive {
-  /** So long after an amendment, every version that it replaced is past its deadline. */
-  public static final long ANY_VERSION_MILLIS = Ladder.HORIZON_MILLIS + SettlementDate.DAY_MILLIS;
-
   private final Context context;
   private final ByteWriter scratch = new ByteWriter();
   private final Keys keys = new Keys();
@@ -55,12 +52,11 @@ public final class Archive {
   /** Second copies, so that one far deadline does not keep all the outcomes after it. */
   private final Outcomes lasting;
 
-  private final OldAmendments amendedRecently;
-  private final OldAmendments amendedLasting;
   private final Register register;
   private final Indexes indexes;
 
   private long added;
+  private long unrecordedAmendmentsMillis;
 
   private final RetentionClock clock;
 
@@ -78,8 +74,6 @@ public final class Archive {
     trails = new OutcomeTrails(book, outcomes);
     recent = new Outcomes(outcomes, trails::append, indexes.add(OUTCOMES), clock, scratch);
     lasting = new Outcomes(copies, copies::append, indexes.add(LASTING), clock, scratch);
-    amendedRecently = new OldAmendments(outcomes);
-    amendedLasting = new OldAmendments(copies);
     register = new Register(tape.apply(REGISTER), indexes.add(REGISTER), keys, scratch);
     events = new EventLog(clients, recent, keys, pageBytes);
   }
@@ -103,7 +97,7 @@ public final class Archive {
     long before = client.events.last();
     long event = client.events.next(events.base());
     long digest = keys.ofReference(id, ending.reference());
-    long toDeadlineMillis = Math.max(0, ending.copiesUntilMillis() - nowMillis);
+    long toDeadlineMillis = Math.max(0, ending.deadlineMillis() - nowMillis);
     long forgetAfterMillis = clock.keptUntil(clock.millis() + toDeadlineMillis);
     if (toDeadlineMillis > context.limits().keepMillis()) {
       long page = lasting.add(client.number, event, ending, nowMillis, forgetAfterMillis);
@@ -316,21 +310,16 @@ public final class Archive {
 
   /** Forgets what has been kept long enough, and returns the weight of what remains. */
   public long trim() {
-    return amendedLasting.readOn(context.nowMillis(), this::outlastAnyVersion)
-            && amendedRecently.readOn(context.nowMillis(), this::outlastAnyVersion)
-        ? recent.trim() + lasting.trim()
-        : keptWeight();
+    return recent.trim() + lasting.trim();
   }
 
-  private void outlastAnyVersion(StoredOutcome amended, byte[] record) {
-    Instruction done = amended.instruction();
-    long leftMillis = done.finishedMillis() + ANY_VERSION_MILLIS - context.nowMillis();
-    long page =
-        lasting.addCopy(
-            record,
-            done.order().weight(),
-            clock.keptUntil(clock.millis() + Math.max(0, leftMillis)));
-    indexTrade(lasting, digestOf(amended, clients.all()), amended.usedHash(), page);
+  /** As {@link org.tidewater.ledger.LedgerReader#unrecordedAmendmentsMillis}. */
+  public long unrecordedAmendmentsMillis() {
+    return unrecordedAmendmentsMillis;
+  }
+
+  public void noteAmendmentsRecorded() {
+    unrecordedAmendmentsMillis = 0;
   }
 
   /** What {@link #trim} would return. */
@@ -411,15 +400,9 @@ public final class Archive {
         Section.flat("indexes", this::writeIndexes, this::restoreIndexes),
         trails.section(),
         Section.flat(
-            "old-amendments",
-            out -> {
-              amendedRecently.write(out);
-              amendedLasting.write(out);
-            },
-            in -> {
-              amendedRecently.restore(in);
-              amendedLasting.restore(in);
-            }));
+            "unrecorded-amendments",
+            out -> out.writeLong(unrecordedAmendmentsMillis),
+            in -> unrecordedAmendmentsMillis = in.readLong()));
   }
 
   private void write(ByteWriter out) {
@@ -434,9 +417,6 @@ public final class Archive {
     clients.restore(in);
     recent.restore(in);
     lasting.restore(in);
-    amendedRecently.tapeRestored();
-    amendedLasting.tapeRestored();
-
     resuming = in.readBoolean();
     events.goOnAfter(in.readLong());
     clock.restore(in);

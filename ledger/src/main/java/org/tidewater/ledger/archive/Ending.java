@@ -17,7 +17,6 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param hash absent for moves, issuance and redemption, as is {@code timeline}
  * @param deadlineMillis 0 if it had none
  * @param match present exactly if it went by name
- * @param copiesUntilMillis until when only this outcome keeps a copy of its request from acting
  */
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 public record Ending(
@@ -31,14 +30,13 @@ public record Ending(
     boolean cancelRequested,
     @Nullable Milestones timeline,
     @Nullable Match match,
-    SettlementDate takersDate,
-    long copiesUntilMillis) {
+    SettlementDate takersDate) {
 
   /** Of a move, an issue or a redemption, which ends at once. */
   public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
-        reference, stored, 1, null, false, 0, status, false, null, null, SettlementDate.NONE, 0);
+        reference, stored, 1, null, false, 0, status, false, null, null, SettlementDate.NONE);
   }
 
   @Nullable HashLock usedHash() {

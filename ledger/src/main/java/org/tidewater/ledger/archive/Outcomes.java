@@ -53,19 +53,8 @@ final class Outcomes {
   long add(int client, long event, Ending ending, long nowMillis, long forgetAfterMillis) {
     scratch.clear();
     StoredOutcome.write(client, event, ending, nowMillis, scratch);
-    return appendScratch(ending.weight(), forgetAfterMillis);
-  }
-
-  /** The same, for a record that a tape has already. */
-  long addCopy(byte[] record, int weight, long forgetAfterMillis) {
-    scratch.clear();
-    scratch.writeRaw(record, 0, record.length);
-    return appendScratch(weight, forgetAfterMillis);
-  }
-
-  private long appendScratch(int weight, long forgetAfterMillis) {
     long page = append.applyAsLong(scratch);
-    spans.add(tape.end(), weight, clock.millis(), forgetAfterMillis);
+    spans.add(tape.end(), ending.weight(), clock.millis(), forgetAfterMillis);
     return page;
   }
 

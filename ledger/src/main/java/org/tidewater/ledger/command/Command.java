@@ -34,6 +34,7 @@ public sealed interface Command {
           Command.RequireTotals,
           Command.SetPause,
           Command.Shipped,
+          Command.Amended,
           Command.Publish,
           Command.MemoryShare,
           Command.ClearAlarms {}
@@ -196,6 +197,25 @@ public sealed interface Command {
    * @param tag in the objects' names, since restored books use the numbers of pages again
    */
   record Shipped(long tag, long firstPage, long endPage) implements Request {}
+
+  /**
+   * A leader has found these instructions' amendments in the record of actions, from a time when
+   * the books kept nothing of a replaced version. No new instruction may take their references.
+   *
+   * @param isLast whether it has found no others
+   */
+  record Amended(List<Of> instructions, boolean isLast) implements Request {
+    public record Of(ClientId client, Reference reference) {
+      void write(ByteWriter out) {
+        client.write(out);
+        reference.write(out);
+      }
+
+      static Of read(ByteReader in) {
+        return new Of(ClientId.read(in), Reference.read(in));
+      }
+    }
+  }
 
   /**
    * The depository's operator publishes something for the whole network.

@@ -79,6 +79,8 @@ public final class CommandCodec {
       }
       case Command.Shipped(long tag, long first, long end) ->
           out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
+      case Command.Amended(var instructions, boolean isLast) ->
+          out.writeByte(29).writeList(instructions, Command.Amended.Of::write).writeBoolean(isLast);
       case Command.MemoryShare share ->
           out.writeByte(26).writeLong(share.roomBytes()).writeLong(share.takenBytes());
       case Command.Levelling.Promise _ -> out.writeByte(71);
@@ -200,6 +202,7 @@ public final class CommandCodec {
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
       case 26 -> new Command.MemoryShare(in.readLong(), in.readLong());
       case 28 -> new Command.Shipped(in.readLong(), in.readLong(), in.readLong());
+      case 29 -> new Command.Amended(in.readList(Command.Amended.Of::read), in.readBoolean());
       case 27 ->
           new Command.SetPause(
               Subtree.read(in),

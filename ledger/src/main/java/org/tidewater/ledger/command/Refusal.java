@@ -164,7 +164,7 @@ public enum Refusal {
   REFERENCE_REFUSED(
       "this reference was used up when a different request was refused under it; use a new one, or for an instruction send after_refusal"),
   REFERENCE_CONTROLLED(
-      "this reference was used up by a cancel, a hold, a release or a priority that could otherwise act on this instruction"),
+      "this reference was used up by a cancel, a hold, a release or a priority that could otherwise act on this instruction, or by an amendment from before an upgrade"),
   NAMES_DIFFER(
       "this instruction was accepted with its parties named otherwise, and stands as it was first sent; to change them, cancel it and use a new reference"),
   INVALID_ITEM("the item is invalid"),

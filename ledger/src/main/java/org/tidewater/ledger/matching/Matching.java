@@ -464,13 +464,12 @@ public final class Matching {
     return outgoing.waitMillis(to, deadline, nowMillis);
   }
 
-  /** {@code restored} runs once the stored listings are back. */
-  public List<Section> sections(Runnable restored) {
+  public List<Section> sections() {
     if (context.config().role() != Role.INSTITUTION) {
-      return List.of(section(restored));
+      return List.of(section());
     }
     return List.of(
-        section(restored),
+        section(),
         outgoing.section(),
         room.section(),
         crossings.section(),
@@ -481,14 +480,13 @@ public final class Matching {
         Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
   }
 
-  private Section section(Runnable restored) {
+  private Section section() {
     return new Section(
         "matching",
         () -> Frozen.inOrder(Frozen.copyOf(pace::write), listings.freeze()),
         in -> {
           pace.restore(in);
           listings.restore(in, outgoing::restored);
-          restored.run();
         });
   }
 }

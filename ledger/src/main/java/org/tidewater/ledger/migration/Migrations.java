@@ -22,7 +22,7 @@ public final class Migrations {
             ? cutIntoSections(version, chunks, config)
             : StoredSections.of(chunks);
 
-    // Steps from version 4, which 0.4.0 wrote, to version 5.
+    VersionFour.askForAmendments(sections);
 
     // Steps from version 5, which 0.5.0 wrote, to version 6.
     new OldQuarantine(sections).migrate();

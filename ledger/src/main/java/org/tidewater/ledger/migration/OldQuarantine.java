@@ -29,6 +29,7 @@ final class OldQuarantine {
   private static final List<Integer> HOLDS = List.of(0, 1, 2, 1, 1, 3, 4);
 
   private static final Set<Integer> DOUBTED_HOLDS = Set.of(3, 4);
+  private static final int PHASE_SHADOWED = 7;
   private static final int PHASE_ENDING = 13;
   private static final int PAIRING_FOUND = 5;
   private static final int HAS_EARLIER_VERSIONS = 0x80;
@@ -110,7 +111,7 @@ final class OldQuarantine {
     old.out().writeByte(stops & ~DOUBTS);
     Milestones.read(old.bytes(1).in()).write(old.out());
     boolean seeksItsLegs =
-        copyByte(old.bytes(Long.BYTES)) == PHASE_ENDING && !isExpecting && wasRebuilt;
+        copyPhase(old.bytes(Long.BYTES)) == PHASE_ENDING && !isExpecting && wasRebuilt;
     // Its patience, and then its claim on funds.
     varints(old.bytes(2), 4);
     varints(old.bytes(4), 5);
@@ -123,6 +124,13 @@ final class OldQuarantine {
     if ((stops & DOUBTS) != 0 || DOUBTED_HOLDS.contains(hold) || seeksItsLegs || isFound) {
       doubted.add(number);
     }
+  }
+
+  /** Version 6 lacks the phase in which 0.4.0 kept a ticket's second user, which is now just due. */
+  private static int copyPhase(Transcript old) {
+    int phase = old.in().readByte();
+    old.out().writeByte(phase < PHASE_SHADOWED ? phase : phase == PHASE_SHADOWED ? 0 : phase - 1);
+    return phase;
   }
 
   /** Returns its pairing. */

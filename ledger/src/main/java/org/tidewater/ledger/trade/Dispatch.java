@@ -69,6 +69,7 @@ record Dispatch(
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> parties.allocator().pauses().policies().change(change, book);
       case Command.Shipped pages -> journal.note(pages);
+      case Command.Amended found -> refusals.note(found);
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());

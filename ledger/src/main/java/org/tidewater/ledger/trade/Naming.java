@@ -333,11 +333,11 @@ public final class Naming implements Principals {
   }
 
   List<Section> sections() {
-    return matching.sections(this::enterTheRest);
+    return matching.sections();
   }
 
-  /** Version 4 stored no listing for an instruction that had sent no note. */
-  private void enterTheRest() {
+  /** Gives a listing to each open instruction that lacks its own. It visits them all. */
+  public void enterAll() {
     for (PartyRow row :
         PartyTable.oldestFirst(
             table.rows(),

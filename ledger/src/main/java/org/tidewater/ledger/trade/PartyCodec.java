@@ -55,7 +55,6 @@ final class PartyCodec {
         .writeBoolean(row.course() == Course.FINISHED);
     out.writeByte(row.failures()).writeLong(row.restsUntilMillis()).writeLong(row.timerMillis());
     row.hold().write(out);
-    // Version 4 had only the lowest bit.
     out.writeByte(
         (row.isDecoy() ? DECOY : 0)
             | (row.isTagged() ? TAGGED : 0)

@@ -486,15 +486,6 @@ final class PartyRow extends NamedRow {
         isCancelRequested(),
         timeline(expiryMillis),
         match(),
-        takersDate(),
-        copiesUntilMillis());
-  }
-
-  /** 0.4.0 kept no record of the versions that it replaced, which may have had any deadline. */
-  private long copiesUntilMillis() {
-    boolean hasUnknownVersions = isByName() && original() != 0 && earlier() == null;
-    return hasUnknownVersions
-        ? instructedMillis() + Archive.ANY_VERSION_MILLIS
-        : instructedDeadlineMillis();
+        takersDate());
   }
 }

@@ -70,7 +70,7 @@ final class PartyViews {
     Wait wait = waitOf(row, nowMillis);
     boolean isAsking =
         switch (row.phase()) {
-          case ASKING, RESTING, SHADOWED -> row.has(OUT) && row.giving() == PartyRow.Giving.OPEN;
+          case ASKING, RESTING -> row.has(OUT) && row.giving() == PartyRow.Giving.OPEN;
           default -> false;
         };
     return isAsking && row.isOpen() && !isCovered.test(row) ? shortOf(row) : wait;
@@ -91,7 +91,7 @@ final class PartyViews {
       case PAUSED -> new Wait(Status.PENDING, Standing.Cause.PAUSE, row.pauseEndMillis(), 0);
       case CHANGING_DAY, STALLED, NO_ROOM, IN_CROWD, IN_LINE -> STRANDED;
       case ENDING -> row.getting() == PartyRow.Getting.EXPECTING ? READY : SOUGHT;
-      case DUE, SHADOWED, ASKING -> READY;
+      case DUE, ASKING -> READY;
     };
   }
 

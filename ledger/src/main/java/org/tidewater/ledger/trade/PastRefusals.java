@@ -90,6 +90,17 @@ final class PastRefusals {
     }
   }
 
+  /** Their first versions are unknown, so any new instruction may be a copy of one. */
+  Result note(Command.Amended found) {
+    for (Command.Amended.Of one : found.instructions()) {
+      keep(Subject.reference(one.client(), one.reference()), USED_BY_CONTROL);
+    }
+    if (found.isLast()) {
+      archive.noteAmendmentsRecorded();
+    }
+    return Result.DONE;
+  }
+
   /** A number that was never given out shows nothing of when its request was sent. */
   private boolean isNewTry(ClientId client, long afterRefusal, StoredRefusal latest) {
     return latest.number() <= afterRefusal && afterRefusal <= archive.lastRefusal(client);

@@ -15,8 +15,6 @@ enum Phase {
   STALLED,
   /** Its parent has no room for its EXPECT. */
   NO_ROOM,
-  /** Only in books of version 4 or less, where a ticket's second user made no attempts. */
-  SHADOWED,
   /** It backs off after a failure, or makes way for a moment. */
   RESTING,
   /** It fell due with others, and waits for its turn in their {@link Crowd}. */

@@ -78,7 +78,6 @@ record Phases(Party party, Parties parties, Context context, PartyRow row) {
       case SHORT -> waitWhile(row.claim() == Claim.WAITING);
       case PAUSED -> waitWhile(row.claim() == Claim.PAUSED);
       case STALLED, NO_ROOM, IN_CROWD, IN_LINE -> waitWhile(true);
-      case SHADOWED -> Phase.DUE;
       case RESTING -> resting();
       case ASKING -> asking();
       case LOCKED -> row.hasLock() ? locked() : Phase.DUE;

@@ -148,6 +148,7 @@ public final class Reception implements Clerk {
   private static boolean isTheServersOwn(Command.Request request) {
     return request instanceof Command.MemoryShare
         || request instanceof Command.Shipped
+        || request instanceof Command.Amended
         || request instanceof Command.InOrder;
   }
 
@@ -241,11 +242,6 @@ public final class Reception implements Clerk {
     PartyRow row = requireNonNull(parties.table().find(client, reference));
     row.setHold(row.hold().approved());
     return lifts ? controls.lift(row) : Result.DONE;
-  }
-
-  /** 0.4.0 kept the request of an instruction that had ended unapproved. */
-  public void dropEndedProposals() {
-    proposals().dropWaiting(one -> parties.table().find(one.client(), one.reference()) == null);
   }
 
   public LostWork lostWork() {
