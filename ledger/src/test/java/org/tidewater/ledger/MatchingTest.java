@@ -107,8 +107,8 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
-  void buyersStopBiddingWhileSellersComeLateAndStartAgainAfterwards() {
-    assertThat(bidsFor(0, true)).isLessThan(45);
+  void buyersGoOnBiddingThoughSellersComeLate() {
+    assertThat(bidsFor(0, true)).isEqualTo(100);
     bidsFor(100, false);
     assertThat(bidsFor(200, false)).isEqualTo(100);
     assertThat(net.balance("beta", SHARE)).isEqualTo(300);

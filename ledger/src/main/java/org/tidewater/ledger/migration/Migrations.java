@@ -26,9 +26,19 @@ public final class Migrations {
 
     // Steps from version 5, which 0.5.0 wrote, to version 6.
     new OldQuarantine(sections).migrate();
+    dropCountOfFailedBids(sections);
     var _ = OldDateDoors.migrate(sections);
 
     return sections;
+  }
+
+  private static void dropCountOfFailedBids(StoredSections sections) {
+    if (sections.has("guesses")) {
+      ByteReader in = sections.read("guesses");
+      var _ = in.readInt();
+      byte[] rest = in.readRaw(in.remaining());
+      sections.put("guesses", out -> out.writeRaw(rest, 0, rest.length));
+    }
   }
 
   private static StoredSections cutIntoSections(

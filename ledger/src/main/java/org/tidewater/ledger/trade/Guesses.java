@@ -6,8 +6,8 @@ import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.section.Section;
 
 /**
- * How guesses have lately fared here, and so how long the next lasts and whether it bids. In a
- * backlog the two sides arrive far apart, and notes or futile bids would only lengthen it.
+ * How guesses have lately fared here, and so how long the next lasts. In a backlog the two sides
+ * arrive far apart, and notes would only lengthen it.
  */
 final class Guesses {
   /** Two sides of one execution seldom instruct further apart. */
@@ -17,14 +17,6 @@ final class Guesses {
 
   /** A bid that comes back, and then an attempt by READY, on a deep route. */
   private static final long LAGS_FOR_A_SECOND_TRY = 30;
-
-  /** A bid that fails costs about three times the messages that one saves. */
-  private static final int DOUBT_A_REFUND = 3;
-
-  private static final int DOUBT_TO_ASK = 64;
-
-  /** One in so many still bids, to find out when sellers are in time again. */
-  private static final int PROBES = 8;
 
   /** Between two guesses that end while there is a queue. Each second of calm halves it. */
   private static final long GAP_MILLIS = 1_000;
@@ -41,9 +33,6 @@ final class Guesses {
 
   /** How long guesses have taken to settle here. */
   private final RecentTime settling = new RecentTime();
-
-  /** Rises with each guessed bid that comes back, and falls with each that settles. */
-  private int doubt;
 
   Guesses(Context context, Lag lag, Pacer pacer) {
     this.pacer = pacer;
@@ -127,8 +116,9 @@ final class Guesses {
     return context.headroom().expiryMillis(row.scope(), row.deadline());
   }
 
+  /** Banks see which purchases bid, so this must not follow from how one fund's have fared. */
   boolean mayBid(PartyRow row) {
-    return lag.queueMillis(Route.TRADE) < context.ladder().hopMillis() && !isReadySafer(row);
+    return !isReadySafer(row);
   }
 
   /** Where there is time for only one attempt. But READY's is twice as long, and may not fit. */
@@ -139,17 +129,7 @@ final class Guesses {
         && LAGS_A_TRADE * lag.syncs().lagMillis() < context.ladder().longestAttemptMillis();
   }
 
-  /** Before its failure is counted. */
-  void refunded(PartyRow row) {
-    doubt = Math.min(doubt + (isOnItsBid(row) ? DOUBT_A_REFUND : 0), DOUBT_TO_ASK + PROBES);
-  }
-
-  private static boolean isOnItsBid(PartyRow row) {
-    return row.hasBid() && row.failures() == 0;
-  }
-
   void settled(PartyRow row) {
-    doubt = Math.max(0, doubt - (isOnItsBid(row) ? 1 : 0));
     settling.note(context.nowMillis() - row.instructedMillis(), context.nowMillis());
     nextEndMillis -= GAP_MILLIS / SETTLED_A_GAP;
   }
@@ -161,9 +141,8 @@ final class Guesses {
   Section section() {
     return Section.flat(
         "guesses",
-        out -> settling.write(out.writeInt(doubt).writeLong(nextEndMillis)),
+        out -> settling.write(out.writeLong(nextEndMillis)),
         in -> {
-          doubt = in.readInt();
           nextEndMillis = in.readLong();
           settling.restore(in);
         });

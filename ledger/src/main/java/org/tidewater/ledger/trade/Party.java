@@ -228,9 +228,6 @@ final class Party implements Holder.Owner {
         Backoff.rest(row, parties.parents().staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
-      if (row.isGuessing()) {
-        parties.naming().guesses().refunded(row);
-      }
       parties.pacer().refunded(row);
       readiness().refunded(row);
       allocator().refunded(row);
