@@ -6,7 +6,6 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 |---|---|
 | Clocks | A payer whose clocks are over 4 s ahead has its locks refused |
 | Rebuilds | A move that was refused as `unknown_account` is booked, if the lost accounts are opened before it is sent again |
-| Privacy | Each fund judges alone whether its guesses bid, so a run without bids may be one fund's |
 | Cards | If a copy of a new card loses its `institution:` alias, the pair stays `calling`, and nothing says why |
 | Cards | A pair whose old card is retired too early waits up to 20 s after the new one is added |
 | Rebuilds | Seen: a rebuilt fund with a debit in suspense shows a new purchase as waiting for the other side |

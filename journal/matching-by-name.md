@@ -34,6 +34,8 @@ By ticket a buyer cannot come before its seller. By name it can, by many seconds
 | Buyers ask first while a quarter of guessed bids come back | 14.5 s, 15.6 s | 535 µs, 548 µs |
 | By ticket, to compare | 14.5 s | 543 µs |
 
+The third rule has since [been deleted](bugs/bids-show-a-fund.md).
+
 ## Terms
 
 Deadlines need not be equal, since two desks that each say "in ten minutes" never agree. The earlier binds. The tolerance is T2S's, in whole units of any currency, unless the depository publishes another.

@@ -16,7 +16,7 @@ The case of 9,000 rows did not come back in four uploads on a crowded machine. I
 ## Fix
 
 A replica knows its own second copy by [the log's time before the first](console-repeats-called-accepted.md). The client now brings that time along. It already calls `whoami` before each upload, and the reply has the time in a header, encrypted with the ledger's key.
-Only a copy that follows an unanswered one bears it, so of two runs that overlap, the second still says `sent_before`.
+Only a copy that follows an unanswered one bears it, so of two runs that overlap, the second still says `sent_before`. An amended instruction keeps its `instructed_at`, so its answer now also has the time of its present version.
 
 | Option | Why not |
 |---|---|

@@ -14,20 +14,20 @@ A version was known by its deadline, and a settlement time's default deadline no
 
 ## Fix
 
-A version is known by its times in UTC. The outcome of an instruction whose last amendment 0.4.0 took is kept for 32 days, which outlasts any deadline.
+A version is known by its times in UTC.
 
-After the upgrade a ledger also reads once through the outcomes that it keeps, and keeps the amended ones as long. It reads a page with each new instruction, at most one a millisecond, and forgets nothing until it is through. 
-**One that 0.4.0 had already forgotten stays open.** Its reference is free again by that release's rules, so the copy is also a valid new instruction.
-The record of actions still shows that the reference was amended, but not its terms. These ways to use that were weighed, and none was built:
+0.5.0 also kept for 32 days the outcome of each instruction that 0.4.0 had amended. That missed those which 0.4.0 had already forgotten. The record of actions still shows that their references were amended, though not the terms.
+So after an upgrade of books that 0.4.0 once kept, the leader reads the last 32 days of actions off its loop, and logs each amended reference. That uses it up for good, as a cancel does. The scan of outcomes is deleted.
 
 | Option | Verdict |
 |---|---|
-| The ledger reads 32 days of actions itself, as it does outcomes | They lie among the postings, whose old pages may be only in an object store. An entry cannot wait for that |
-| The leader reads them, and logs each reference | It is possible. It needs a new kind of entry, every new instruction by name must wait until it is through, and a rightful new use of such a reference is refused |
-| Hold every instruction by name for 32 days | It stops the main job |
+| The ledger reads the actions itself | They lie among the postings, whose old pages may be only in an object store. An entry cannot wait for that |
+| `upgrade` lists the references, and an operator uses each up | A step that can be forgotten, and that a restored backup would need too |
+| **The leader reads them** | Chosen. A new leader begins again, since logging a reference twice is harmless |
+| New instructions by name wait until it is through | We first thought this necessary. But 0.4.0 takes such a copy right up to the switch, so the reading only ends that a little later. Waiting would let an absent object store stop trading |
 
-A desk can protect itself: a cancel uses up its reference for good, even if it finds no instruction. So cancel each amended reference that has ended, before you send old requests again.
+The cost: a rightful new use of such a reference is refused. Books of 0.5.0 do not say when they came from 0.4.0, so there the amendments of 0.5.0's last 32 days count too. If postings are kept for less than 32 days, older amendments are not found.
 
 ## Test
 
-`DatesInZonesTest.aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt` and `AmendmentsTest.oneThatEndedBeforeTheUpgradeIsKeptUntilNoVersionCanAct`. `norDoesTheFirstVersionOfOneThatWasForgottenBeforeTheUpgradeAct` is expected to fail.
+`DatesInZonesTest.aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt`, `AmendmentsTest.noVersionActsOnceALeaderHasFoundItsAmendmentAmongTheActions`, `AmendmentSearchTest`, and `StoredBooksTest.onlyBooksThatTheFourthReleaseKeptAreSearchedForAmendments`.

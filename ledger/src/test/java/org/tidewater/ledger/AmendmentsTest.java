@@ -222,6 +222,20 @@ class AmendmentsTest extends NamedDesks {
     assertAll(Status.SETTLED, oldest);
   }
 
+  @Test
+  void itsAnswerSaysWhenItsPresentVersionWasTakenEvenOnceItHasEnded() {
+    Handle sale = sale().send();
+    assertThat(sale.now().takenMillis()).isEqualTo(net.nowMillis);
+    talk();
+    long amendedMillis = net.nowMillis;
+    sale().shares(11).amend(sale, 1);
+    talk();
+    assertThat(sale.now().takenMillis()).isEqualTo(amendedMillis);
+    sale.cancel();
+    talk();
+    assertThat(sale.now().takenMillis()).isEqualTo(amendedMillis);
+  }
+
   private Draft due(int seconds) {
     return sale().with(draft -> draft.until = net.in(1_000L * seconds));
   }

@@ -16,6 +16,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  *     come. That taker may be matched.
  * @param original once it is amended, a checksum of its first order, by which a repeat of that is
  *     known
+ * @param amendedMillis when its present version was taken, or 0 if that is its first or is unknown
  * @param nearest only in a read of the whole order of one that is open and unmatched
  */
 public record Match(
@@ -23,6 +24,7 @@ public record Match(
     boolean isUnconfirmed,
     boolean counterpartyCancels,
     int original,
+    long amendedMillis,
     @Nullable NearMiss nearest) {
   /**
    * What settles, which may differ from what this side instructed.
@@ -52,6 +54,9 @@ public record Match(
   /** The allegement that is most like an instruction, and the terms that keep the two apart. */
   public record NearMiss(Allegement allegement, List<Field> differences) {}
 
+  private static final int COUNTERPARTY_CANCELS = 1;
+  private static final int AMENDED = 2;
+
   /** Outcomes store one by its place here. */
   private enum Stage {
     UNMATCHED,
@@ -70,16 +75,23 @@ public record Match(
     } else {
       out.writeEnum(isUnconfirmed ? Stage.UNCONFIRMED : Stage.UNMATCHED);
     }
-    out.writeBoolean(counterpartyCancels).writeVarint(Integer.toUnsignedLong(original));
+    out.writeByte((counterpartyCancels ? COUNTERPARTY_CANCELS : 0) | (amendedMillis != 0 ? AMENDED : 0));
+    out.writeVarint(Integer.toUnsignedLong(original));
+    if (amendedMillis != 0) {
+      out.writeVarint(amendedMillis);
+    }
   }
 
   public static Match read(long deadlineMillis, ByteReader in) {
     Stage stage = in.readEnum(Stage.values());
+    Agreed agreed = stage == Stage.MATCHED ? Agreed.read(deadlineMillis, in) : null;
+    int flags = in.readByte();
     return new Match(
-        stage == Stage.MATCHED ? Agreed.read(deadlineMillis, in) : null,
+        agreed,
         stage == Stage.UNCONFIRMED,
-        in.readBoolean(),
+        (flags & COUNTERPARTY_CANCELS) != 0,
         (int) in.readVarint(),
+        (flags & AMENDED) != 0 ? in.readVarint() : 0,
         null);
   }
 }

@@ -217,12 +217,14 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     if (!isByName()) {
       return null;
     }
+    EarlierVersions earlier = earlier();
     boolean hasConfirmed = is(PAIRING, Pairing.PAIRED) || is(PAIRING, Pairing.UNANSWERED);
     return new Match(
         isMatched() ? agreed() : null,
         hasConfirmed && !isMatched(),
         is(COUNTERPARTY_CANCELS),
         original(),
+        earlier == null ? 0 : earlier.replacedMillis(),
         null);
   }
 

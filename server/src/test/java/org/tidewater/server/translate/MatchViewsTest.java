@@ -14,7 +14,7 @@ class MatchViewsTest {
   @ParameterizedTest
   @CsvSource({"true, UNCONFIRMED", "false, UNMATCHED"})
   void onlyAnOutcomeSaysUnconfirmed(boolean lacksLastAnswer, Matching told) {
-    Match match = new Match(null, lacksLastAnswer, false, 0, null);
+    Match match = new Match(null, lacksLastAnswer, false, 0, 0, null);
     Notice expiry = new Notice(1, new Reference("sale"), Status.EXPIRED, 1, match);
 
     assertThat(InstructionViews.outcome(expiry).matching()).isEqualTo(told);

@@ -57,6 +57,7 @@ class MatchJudgeTest {
             agreedCash == UNCONFIRMED,
             false,
             0,
+            0,
             null);
     Instruction shown =
         new Instruction(

@@ -219,9 +219,8 @@ final class FileSubmission {
   }
 
   private boolean isOwn(int place, Instruction instruction) {
-    Milestones timeline = instruction.timeline();
     OptionalLong since = firstCopyMillis.isEmpty() && unanswered.get(place) ? beganMillis : firstCopyMillis;
-    return since.isPresent() && timeline != null && timeline.instructedMillis() > since.getAsLong();
+    return since.isPresent() && instruction.takenMillis() > since.getAsLong();
   }
 
   private void refuse(int place, ApiError error) {
