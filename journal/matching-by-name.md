@@ -34,7 +34,7 @@ By ticket a buyer cannot come before its seller. By name it can, by many seconds
 | Buyers ask first while a quarter of guessed bids come back | 14.5 s, 15.6 s | 535 µs, 548 µs |
 | By ticket, to compare | 14.5 s | 543 µs |
 
-The third rule has since [been deleted](bugs/bids-show-a-fund.md).
+The third rule has since [been replaced](bugs/bids-show-a-fund.md).
 
 ## Terms
 

@@ -14,17 +14,17 @@ Thirty purchases of one fund met a seller that came 300 ms late. Of that fund's 
 
 ## Fix
 
-The count is deleted. It had once halved the time of an auction, but no longer gains anything that we could measure. It is likely that [a bid's longer wait in a queue](../pacing-by-window.md) has since removed most futile bids.
+The count is deleted. A guess now asks first while the links above it queue for a hop's margin, which all funds see alike. Futile bids do no harm where there is no queue.
 
 These are runs of `bench --by-name` on `medium-auction --rate 700 --seed 7`, with 0.5.0 and only that rule changed. They took turns on 4 cores of a busy machine.
 
 | Rule | Burst settled in | CPU a trade |
 |---|---|---|
 | Ask first while this ledger's bids come back | 26.8 s | 1.18 ms |
-| Ask first while the links above queue for 250 ms, which all funds see alike | 31.8 s | 1.34 ms |
-| **Always bid** | 26.9 s | 1.23 ms |
+| **Ask first while the links above queue for 250 ms** | 31.8 s | 1.34 ms |
+| Always bid | 26.9 s | 1.23 ms |
 
-We had expected to need the second. A third way was not built: the institution counts for all its funds, and tells them in a new message.
+Always bidding looked best, but lost 16 trades in `OverloadByNameTest.evenAtManyTimesWhatItsCustodianCanCarry`. So did thresholds of 500 ms, 1 s and 2 s. Another way was not built: the institution counts for all its funds, and tells them in a new message.
 
 How long a guess lasts still follows from how its own ledger's have fared. That is one of the [hints in timing](side-channels.md).
 

@@ -107,7 +107,7 @@ class MatchingTest extends NamedDesks {
   }
 
   @Test
-  void buyersGoOnBiddingThoughSellersComeLate() {
+  void withNoQueueBuyersGoOnBiddingThoughSellersComeLate() {
     assertThat(bidsFor(0, true)).isEqualTo(100);
     bidsFor(100, false);
     assertThat(bidsFor(200, false)).isEqualTo(100);

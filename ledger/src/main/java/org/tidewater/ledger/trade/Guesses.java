@@ -116,9 +116,13 @@ final class Guesses {
     return context.headroom().expiryMillis(row.scope(), row.deadline());
   }
 
-  /** Banks see which purchases bid, so this must not follow from how one fund's have fared. */
+  /**
+   * In a queue the two sides arrive far apart, and a bid that fails costs about three times the
+   * messages that one saves. Banks see which purchases bid, so this goes by the lag above, which
+   * all funds see alike, and not by how this ledger's own bids have fared.
+   */
   boolean mayBid(PartyRow row) {
-    return !isReadySafer(row);
+    return lag.queueMillis(Route.TRADE) < context.ladder().hopMillis() && !isReadySafer(row);
   }
 
   /** Where there is time for only one attempt. But READY's is twice as long, and may not fit. */
