@@ -8,8 +8,10 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
@@ -52,15 +54,20 @@ class KeepingTimeTest {
   }
 
   @Test
-  void noneGoesAfterALossUntilTheOperatorHasHadTheChanceToRaiseItAgain() {
+  void noneGoesAfterALossUntilTheOperatorHasStatedAKeepingTime() {
     liveUntil(() -> ledger.oldPostings().expiring());
     apply(new Command.Restored());
+    apply(new Protecting.Closed());
     config.neighbours().forEach(one -> apply(new Command.Compared(one, 0, 0)));
+    long epoch = ledger.loss().epoch();
+    apply(Command.InEpoch.of(epoch, new Command.Restrict(null, false, Revision.ANY)));
+    apply(Command.InEpoch.of(epoch, new Command.ClearAlarms(ledger.alarmRevision())));
 
     liveUntil(() -> day == 600);
     assertThat(ledger.postings().keptFromMillis()).isZero();
 
-    apply(new Command.ClearAlarms(ledger.alarmRevision()));
+    int days = ledger.limits().of(Limit.POSTINGS_DAYS);
+    apply(Command.InEpoch.of(epoch, new Command.RaiseLimit(Limit.POSTINGS_DAYS, days)));
     liveUntil(() -> day == 660);
     assertThat(ledger.postings().keptFromMillis()).isPositive();
   }

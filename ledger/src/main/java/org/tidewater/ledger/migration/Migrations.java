@@ -22,12 +22,12 @@ public final class Migrations {
             ? cutIntoSections(version, chunks, config)
             : StoredSections.of(chunks);
 
-    VersionFour.askForAmendments(sections);
+    VersionFour.askForAmendments(sections, config);
 
     // Steps from version 5, which 0.5.0 wrote, to version 6.
     new OldQuarantine(sections).migrate();
     dropCountOfFailedBids(sections);
-    var _ = OldDateDoors.migrate(sections);
+    OldCounterparties.migrate(sections, config, OldDateDoors.migrate(sections));
 
     return sections;
   }

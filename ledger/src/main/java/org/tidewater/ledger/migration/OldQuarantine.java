@@ -63,7 +63,13 @@ final class OldQuarantine {
               "askedUntilMillis", isInQuarantine ? Long.MAX_VALUE : Math.max(1, movesUntilMillis)));
     }
     dropItsSweep();
-    List.of("quarantine-sweep", "doubtful-moves", "mutual-moves", "new-rules")
+    List.of(
+            "quarantine-sweep",
+            "doubtful-moves",
+            "mutual-moves",
+            "new-rules",
+            "unanswered",
+            "lost-matches")
         .forEach(sections::remove);
   }
 
@@ -88,6 +94,7 @@ final class OldQuarantine {
               .put("fromMillis", span.path("fromMillis").asLong(0))
               .put("untilMillis", Math.min(nowMillis, span.path("untilMillis").asLong(nowMillis)))
               .put("isRebuilt", isRebuilt));
+      put("closures", json("closures").put("keepsAllPostings", true));
     }
     return isRestored || isRebuilt;
   }

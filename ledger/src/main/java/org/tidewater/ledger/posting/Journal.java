@@ -20,7 +20,6 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
@@ -162,13 +161,12 @@ public final class Journal {
   }
 
   /**
-   * Keeps the newest checkpoint from which the whole keeping time can be stated. In quarantine it
+   * Keeps the newest checkpoint from which the whole keeping time can be stated. After a loss it
    * keeps all, since a raise of that time may have been lost.
    */
   private void forgetOld() {
     while (!readings.isEmpty()
-        && !context.isRaised(Alarm.REBUILT)
-        && !context.isRaised(Alarm.RESTORED)
+        && !context.closures().keepsAllPostings()
         && clock.surelyPassedMillis() - readings.getFirst() >= keepMillis()) {
       droppedUnderMillis = keepMillis();
       readings.removeFirst();

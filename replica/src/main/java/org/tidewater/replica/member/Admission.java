@@ -1,9 +1,6 @@
 package org.tidewater.replica.member;
 
-import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +47,6 @@ public final class Admission {
   private final @Nullable Comeback comeback;
   private final FitnessMachine fitness;
   private final Start start;
-
-  /** The fingerprint in each peer's latest mark. */
-  private final Map<Integer, Long> peersControls = new HashMap<>();
 
   private long standsFromMillis;
   private long nextProbeMillis;
@@ -184,13 +178,6 @@ public final class Admission {
     return context.store().losses().since(log.ledger().recovery().protection().startedTerm());
   }
 
-  /** Whether every process of the group remembers just the controls that these books have. */
-  public boolean remembersControls() {
-    long controls = log.ledger().controls();
-    return log.mark().controls() == controls
-        && Collections.frequency(peersControls.values(), controls) == context.size() - 1;
-  }
-
   /** Returns false if the disk is known to be damaged, old or empty. */
   boolean vouch() {
     if (rejoin.isVoting()) {
@@ -287,7 +274,6 @@ public final class Admission {
       context.store().save(context.store().losses().withThoseOf(standing.losses()));
       rejoin.report(peer, round, standing, now());
       raft().clock().reportSaved(peer, standing.savedMillis());
-      peersControls.put(peer, standing.mark().controls());
       raft().locate(peer);
       crossCheck.reportSoon();
     }

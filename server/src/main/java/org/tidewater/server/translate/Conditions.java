@@ -12,6 +12,7 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.Health;
@@ -39,6 +40,12 @@ public final class Conditions {
         stage(replica),
         ledger.closures().isDraining(),
         fresh ? ledger.closures().of(null).revision().number() : null,
+        ledger.closures().holdsCards() ? true : null,
+        ledger.closures().keepsAllPostings() ? true : null,
+        ledger.config().role() == Role.INSTITUTION
+            ? new Condition.Funds(
+                ledger.recovery().children().size(), ledger.recovery().countedFunds())
+            : null,
         Alarms.raised(replica, health),
         fresh ? ledger.alarmRevision().number() : null,
         ledger.totalsRule().required(),

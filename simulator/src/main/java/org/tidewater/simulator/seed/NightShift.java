@@ -1,11 +1,11 @@
 package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,15 +16,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.oversight.Proposal;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.ladder.Ladder;
@@ -56,9 +57,6 @@ final class NightShift {
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
 
-  /** Those that have suspended a child, or that went back unnoticed by their marks. */
-  private final Set<LedgerName> mayHaveLostAControl = new HashSet<>();
-
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
     this.simulation = simulation;
@@ -80,14 +78,10 @@ final class NightShift {
   private void attend(Replica leader) {
     LedgerReader books = leader.inspect();
     Recovery recovery = books.recovery();
-    if (recovery.isServing() && books.closures().isDraining()) {
-      if (!mayHaveLostAControl.contains(leader.name())) {
-        throw Promise.PROGRESS.broken(
-            leader.name() + " is drained, though nothing was ever forbidden there");
-      }
-      leader.submit(
-          List.of(new Command.Restrict(null, false, books.closures().of(null).revision())),
-          _ -> {});
+    resumeAfterLoss(leader);
+    if (books.config().role() == Role.INSTITUTION && recovery.mayBeRebuilt()) {
+      LedgerConfig config = cluster.layout().config(leader.name());
+      leader.countFunds((int) config.neighbours().stream().filter(not(config::trusts)).count());
     }
     if (recovery.stage() == Recovery.Stage.BEHIND
         && books.health(books.nowMillis()).alarms().containsKey(Alarm.OMNIBUS_MISMATCH)) {
@@ -101,7 +95,6 @@ final class NightShift {
             yield recovery.standingAlarms().containsKey(Alarm.CHILD_AHEAD);
           }
           case HALTED -> {
-            mayHaveLostAControl.add(leader.name());
             leader.acceptLoss();
             yield false;
           }
@@ -109,19 +102,32 @@ final class NightShift {
           case BEHIND -> true;
           case FROM_BACKUP, REBUILDING -> false;
         };
-    if (rebuilds && !recovery.protection().isAdrift()) {
-      mayHaveLostAControl.add(leader.name());
-    }
     if (rebuilds && leader.rebuild()) {
       simulation.faults().count(FaultKind.REBUILD);
       waitedMillis.remove(leader.name());
     } else if (recovery.stage() == Recovery.Stage.REBUILDING && waited > PATIENCE_MILLIS) {
       books.rebuild().absent().stream()
           .filter(child -> recovery.whyNotExcusable(child) == null && !recovery.isExcused(child))
-          .forEach(child -> {
-            mayHaveLostAControl.add(leader.name());
-            leader.excuse(child);
-          });
+          .forEach(leader::excuse);
+    }
+  }
+
+  /** Books that have given work up must be closed until their operator opens them. */
+  private void resumeAfterLoss(Replica leader) {
+    LedgerReader books = leader.inspect();
+    Closures closures = books.closures();
+    Recovery.Stage stage = books.recovery().stage();
+    if (stage == Recovery.Stage.CONFIRMING || stage == Recovery.Stage.REBUILDING) {
+      if (!closures.isDraining() || !closures.keepsAllPostings()) {
+        throw Promise.CONSERVATION.broken(leader.name() + " has lost work, and is not closed");
+      }
+    } else if (stage == Recovery.Stage.SERVING && closures.isDraining()) {
+      if (!closures.keepsAllPostings()) {
+        throw Promise.PROGRESS.broken(leader.name() + " is drained, though it has lost nothing");
+      }
+      Command.Request resume =
+          new Command.Restrict(null, false, closures.of(null).revision(), true);
+      leader.submit(List.of(Command.InEpoch.of(books.loss().epoch(), resume)), _ -> {});
     }
   }
 
@@ -144,7 +150,17 @@ final class NightShift {
     }
   }
 
-  /** It lifts every quarantine and suspension. */
+  /** While desks claim. */
+  void attendTo(BooleanSupplier isDone) {
+    for (int waited = 0; !isDone.getAsBoolean(); waited += POLL_MILLIS) {
+      if (waited > LIMIT_MILLIS) {
+        throw Promise.PROGRESS.broken("some claims never get a final answer");
+      }
+      workFor(POLL_MILLIS);
+    }
+  }
+
+  /** It also lifts every suspension. */
   void clearAlarms() {
     simulation.runUntil("every group is whole", cluster::isWhole);
     cluster.topology().names().forEach(this::reopen);
@@ -193,7 +209,7 @@ final class NightShift {
         .forEach(held -> words.merge(held.hash(), held.saidSettled(), Boolean::logicalOr));
     words.forEach((hash, settled) -> {
       simulation.faults().count(FaultKind.HELD_ATTEMPT);
-      clients.call(ledger, new Clearing.Decide(hash, settled), _ -> {});
+      clients.operate(ledger, new Clearing.Decide(hash, settled));
     });
   }
 
@@ -223,39 +239,17 @@ final class NightShift {
               route.get(up) + " could not place " + hash + ", though its child lost nothing");
         }
         simulation.faults().count(FaultKind.LEG_HANDED_DOWN);
-        clients.call(
+        clients.operate(
             route.get(up),
             new Clearing.Allocate(
-                hash, leg.asset(), direction, AccountPath.omnibusOf(route.get(up - 1))),
-            _ -> {});
+                hash, leg.asset(), direction, AccountPath.omnibusOf(route.get(up - 1))));
         return true;
       }
     }
     return false;
   }
 
-  /** Asks the desks what each waiting move was first told. */
-  void decideMoves() {
-    Map<LedgerName, List<Order.Move>> before;
-    Map<LedgerName, List<Order.Move>> waiting = Map.of();
-    do {
-      before = waiting;
-      waiting = new TreeMap<>();
-      simulation.runUntil("every group is whole", cluster::isWhole);
-      for (LedgerName ledger : cluster.topology().names()) {
-        LedgerReader books = cluster.books(ledger);
-        for (Proposal one : books.proposals().waiting("", books.nowMillis()).toList()) {
-          Command.Instruct move = (Command.Instruct) one.request();
-          waiting.computeIfAbsent(ledger, _ -> new ArrayList<>()).add((Order.Move) move.order());
-          clients.call(
-              ledger, new Approving.Decide(one.id(), clients.wasBooked(move.reference())), _ -> {});
-        }
-      }
-      simulation.runUntil("every move is decided", clients::isAnswered);
-    } while (!waiting.equals(before));
-  }
-
-  /** Once clients have sent everything again, only what is {@code excused} may be left. */
+  /** Once desks have made their claims, only what is {@code excused} may be left. */
   void demandEmptySuspense(Predicate<SuspenseEntry> excused) {
     Supplier<List<String>> left =
         () ->
@@ -282,10 +276,10 @@ final class NightShift {
     if (!EXPECTED.containsAll(alarms)) {
       throw Promise.CONSERVATION.broken("after a disaster, " + ledger + " raised " + alarms);
     }
-    clients.call(ledger, new Command.ClearAlarms(books.alarmRevision()), _ -> {});
+    clients.operate(ledger, new Command.ClearAlarms(books.alarmRevision()));
     for (Link link : books.links().all()) {
       if (books.closures().isSuspended(link.neighbour())) {
-        clients.call(ledger, new Command.Restrict(link.neighbour(), false, Revision.ANY), _ -> {});
+        clients.operate(ledger, new Command.Restrict(link.neighbour(), false, Revision.ANY));
       }
     }
   }

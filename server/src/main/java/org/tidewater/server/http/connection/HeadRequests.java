@@ -5,6 +5,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -44,6 +46,7 @@ public final class HeadRequests extends ChannelDuplexHandler {
       isAnswered = true;
       HttpResponse head =
           new DefaultHttpResponse(reply.protocolVersion(), reply.status(), reply.headers());
+      head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
       ReferenceCountUtil.release(part);
       var _ =
           context.writeAndFlush(head, promise.unvoid()).addListener(ChannelFutureListener.CLOSE);
