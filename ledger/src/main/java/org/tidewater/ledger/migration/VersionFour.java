@@ -1,5 +1,7 @@
 package org.tidewater.ledger.migration;
 
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.section.StoredSections;
@@ -19,10 +21,10 @@ public final class VersionFour {
    * the record of actions. 0.5.0 has not done that for the books that it took over, and they do not
    * say when that was.
    */
-  static void askForAmendments(StoredSections sections) {
+  static void askForAmendments(StoredSections sections, LedgerConfig config) {
     sections.remove("old-amendments");
     boolean beganLater = sections.has("ticket-marks") && sections.read("ticket-marks").readBoolean();
-    if (!beganLater && sections.has("matching")) {
+    if (config.role() == Role.INSTITUTION && !beganLater && sections.has("matching")) {
       ByteReader context = sections.read("context");
       long nowMillis =
           new JsonMapper().readTree(context.readRaw(context.remaining())).path("nowMillis").asLong();
