@@ -1,9 +1,9 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.migration.VersionFour;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.migration.Migrations;
+import org.tidewater.ledger.migration.VersionFour;
 import org.tidewater.ledger.section.StoredSections;
 
 /** Puts a ledger's {@link Parts#sections} in a {@link Snapshot}, and takes them out. */

@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.ship.AmendmentSearch;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.read.FreshReads;
+import org.tidewater.replica.ship.AmendmentSearch;
 import org.tidewater.replica.ship.Shipper;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
@@ -87,7 +87,9 @@ final class HostedReplica {
     shipper =
         new Shipper(
             new ServedReplica(loop, this), config, loop.store().of(name), loop.ports(), this::wake);
-    amendmentSearch = new AmendmentSearch(new ServedReplica(loop, this), loop.ports().background(), loop.ports().clock());
+    amendmentSearch =
+        new AmendmentSearch(
+            new ServedReplica(loop, this), loop.ports().background(), loop.ports().clock());
     uplink.meet(member.ledger().joined(), this::met);
   }
 

@@ -27,9 +27,9 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.ship.AmendmentSearch;
 import org.tidewater.replica.ship.Shipper;
-import org.tidewater.replica.answer.ReplicaStatus;
 
 /** The rig gives a leader's standing, and the books are an institution's, fresh from an upgrade. */
 class AmendmentSearchTest implements Shipper.Owner {
@@ -58,7 +58,8 @@ class AmendmentSearchTest implements Shipper.Owner {
   private Ledger withAmendments() {
     Ledger old = new Ledger(Rig.ledger(Rig.SELLER));
     Secret key = new Secret(1, 2, 3, 4);
-    Card card = new Card(BUYER, List.of(), 1, new CardKey(1, 1, 0, 0)).within(new CardKey(2, 2, 0, 0));
+    Card card =
+        new Card(BUYER, List.of(), 1, new CardKey(1, 1, 0, 0)).within(new CardKey(2, 2, 0, 0));
     old.apply(rig.wallMillis(), new Command.SealKey(key));
     old.apply(rig.wallMillis(), Orders.open("main"));
     old.apply(rig.wallMillis(), new Carding.Add(card, List.of(new PairKey(1, key, key)), key));
@@ -87,7 +88,8 @@ class AmendmentSearchTest implements Shipper.Owner {
     for (String tag = in.readString(); !tag.isEmpty(); tag = in.readString()) {
       byte[] piece = in.readBytes();
       boolean asks = tag.equals("unrecorded-amendments");
-      out.writeString(tag).writeBytes(asks ? new ByteWriter().writeLong(old.nowMillis()).toArray() : piece);
+      out.writeString(tag)
+          .writeBytes(asks ? new ByteWriter().writeLong(old.nowMillis()).toArray() : piece);
     }
     List<byte[]> changed = List.of(chunks.getFirst(), out.writeString("").toArray());
     return Ledger.restore(old.config(), changed, old.shelf(), Salt.NONE);

@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.store.PostingsAudit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.replica.store.PostingsAudit;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** Pages of a course that the books never took have the right numbers and checksums. */

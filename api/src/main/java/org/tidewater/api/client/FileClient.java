@@ -1,6 +1,5 @@
 package org.tidewater.api.client;
 
-import org.tidewater.api.json.WhoAmI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.FileReport;
+import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.json.Wire;
 
 /** A ledger's files: instructions in as CSV or sese.023, and ISO 20022 messages out. */
@@ -118,7 +118,8 @@ public final class FileClient {
         .start(UPLOAD_ALLOWANCE)
         .thenCompose(me ->
             answerTo(
-                call(Call.newTry(path, me), file).begunAt(first.replyHeaders().get(Wire.BEGAN_HEADER)),
+                call(Call.newTry(path, me), file)
+                    .begunAt(first.replyHeaders().get(Wire.BEGAN_HEADER)),
                 UPLOAD_ALLOWANCE));
   }
 

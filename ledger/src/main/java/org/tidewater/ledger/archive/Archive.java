@@ -33,9 +33,7 @@ import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

@@ -87,7 +87,12 @@ public record Instruction(
         order,
         standing,
         new Match(
-            own.agreed(), own.isUnconfirmed(), own.counterpartyCancels(), own.original(), own.amendedMillis(), found));
+            own.agreed(),
+            own.isUnconfirmed(),
+            own.counterpartyCancels(),
+            own.original(),
+            own.amendedMillis(),
+            found));
   }
 
   /** What it pays. Once a purchase is matched, that is its seller's amount. */
@@ -118,7 +123,8 @@ public record Instruction(
   /** When its present version was taken, or 0 if it has no timeline. */
   public long takenMillis() {
     return Math.max(
-        timeline == null ? 0 : timeline.instructedMillis(), match == null ? 0 : match.amendedMillis());
+        timeline == null ? 0 : timeline.instructedMillis(),
+        match == null ? 0 : match.amendedMillis());
   }
 
   public boolean isUnmatched() {

@@ -75,7 +75,8 @@ public record Match(
     } else {
       out.writeEnum(isUnconfirmed ? Stage.UNCONFIRMED : Stage.UNMATCHED);
     }
-    out.writeByte((counterpartyCancels ? COUNTERPARTY_CANCELS : 0) | (amendedMillis != 0 ? AMENDED : 0));
+    out.writeByte(
+        (counterpartyCancels ? COUNTERPARTY_CANCELS : 0) | (amendedMillis != 0 ? AMENDED : 0));
     out.writeVarint(Integer.toUnsignedLong(original));
     if (amendedMillis != 0) {
       out.writeVarint(amendedMillis);

@@ -29,7 +29,8 @@ public final class OldAmendments {
         .map(JournalLine.Acted::action)
         .filter(action -> action.verb() == Action.Verb.AMEND)
         .map(action ->
-            new Command.Amended.Of(requireNonNull(action.client()), new Reference(action.subject())))
+            new Command.Amended.Of(
+                requireNonNull(action.client()), new Reference(action.subject())))
         .distinct()
         .toList();
   }

@@ -133,7 +133,9 @@ final class OldQuarantine {
     }
   }
 
-  /** Version 6 lacks the phase in which 0.4.0 kept a ticket's second user, which is now just due. */
+  /**
+   * Version 6 lacks the phase in which 0.4.0 kept a ticket's second user, which is now just due.
+   */
   private static int copyPhase(Transcript old) {
     int phase = old.in().readByte();
     old.out().writeByte(phase < PHASE_SHADOWED ? phase : phase == PHASE_SHADOWED ? 0 : phase - 1);

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.migration;
 
-import org.tidewater.ledger.config.Role;
-import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.section.StoredSections;
 import org.tidewater.ledger.trade.Parties;
 import org.tidewater.ledger.trade.Reception;
@@ -23,11 +23,15 @@ public final class VersionFour {
    */
   static void askForAmendments(StoredSections sections, LedgerConfig config) {
     sections.remove("old-amendments");
-    boolean beganLater = sections.has("ticket-marks") && sections.read("ticket-marks").readBoolean();
+    boolean beganLater =
+        sections.has("ticket-marks") && sections.read("ticket-marks").readBoolean();
     if (config.role() == Role.INSTITUTION && !beganLater && sections.has("matching")) {
       ByteReader context = sections.read("context");
       long nowMillis =
-          new JsonMapper().readTree(context.readRaw(context.remaining())).path("nowMillis").asLong();
+          new JsonMapper()
+              .readTree(context.readRaw(context.remaining()))
+              .path("nowMillis")
+              .asLong();
       sections.put("unrecorded-amendments", out -> out.writeLong(nowMillis));
     }
   }

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;

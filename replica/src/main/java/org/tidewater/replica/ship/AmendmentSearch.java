@@ -1,7 +1,5 @@
 package org.tidewater.replica.ship;
 
-import org.tidewater.replica.port.Clock;
-import org.tidewater.replica.port.Background;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
@@ -15,7 +13,8 @@ import org.tidewater.ledger.migration.OldAmendments;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.replica.answer.Answer;
-import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.port.Background;
+import org.tidewater.replica.port.Clock;
 
 /**
  * Once after an upgrade, a leader reads {@link OldAmendments} off the loop and logs them. No entry
@@ -48,17 +47,17 @@ public final class AmendmentSearch {
     }
     dueMillis = Long.MAX_VALUE;
     Postings postings = books.postings();
-    AtomicReference<Optional<List<Command.Amended.Of>>> found = new AtomicReference<>(Optional.empty());
-    background
-        .executeApart(
-            () -> {
-              try {
-                found.set(Optional.of(OldAmendments.in(postings, untilMillis)));
-              } catch (PageLostException | UncheckedIOException _) {
-                // The page is being mended, or the store is away. Either has its own alarm.
-              }
-            },
-            () -> requireNonNull(found.get()).ifPresentOrElse(this::log, this::rest));
+    AtomicReference<Optional<List<Command.Amended.Of>>> found =
+        new AtomicReference<>(Optional.empty());
+    background.executeApart(
+        () -> {
+          try {
+            found.set(Optional.of(OldAmendments.in(postings, untilMillis)));
+          } catch (PageLostException | UncheckedIOException _) {
+            // The page is being mended, or the store is away. Either has its own alarm.
+          }
+        },
+        () -> requireNonNull(found.get()).ifPresentOrElse(this::log, this::rest));
   }
 
   private void log(List<Command.Amended.Of> left) {

@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.server.http.upload.UploadStarts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -54,6 +53,7 @@ import org.tidewater.server.http.read.ReadSteps;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.route.Router;
 import org.tidewater.server.http.upload.Upload;
+import org.tidewater.server.http.upload.UploadStarts;
 import org.tidewater.server.http.write.Writes;
 import org.tidewater.server.metrics.ProcessUse;
 import org.tidewater.server.translate.Documents;
@@ -138,7 +138,8 @@ public final class HttpApi {
   Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return switch (request.endpoint()) {
-      case UPLOAD -> new Upload(request, reply, uploadStarts, writes.instructions.commands(request));
+      case UPLOAD ->
+          new Upload(request, reply, uploadStarts, writes.instructions.commands(request));
       case CLAIM_FILE -> new Upload(request, reply, uploadStarts, writes.claims.commands(request));
       default -> new ShortBody(caller.quota(), body -> read(request, body, reply));
     };

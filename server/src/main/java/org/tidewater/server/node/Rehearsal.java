@@ -1,6 +1,5 @@
 package org.tidewater.server.node;
 
-import org.tidewater.replica.store.PostingsAudit;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.Disk;
+import org.tidewater.replica.store.PostingsAudit;
 import org.tidewater.replica.store.Store;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.FixedSettings;

@@ -1,7 +1,5 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.api.json.Wire;
-import org.tidewater.server.http.upload.UploadStarts;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -18,6 +16,7 @@ import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.WhoAmI;
+import org.tidewater.api.json.Wire;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.access.Credentials;
@@ -31,6 +30,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
+import org.tidewater.server.http.upload.UploadStarts;
 import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;

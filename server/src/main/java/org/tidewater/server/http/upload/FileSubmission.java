@@ -28,7 +28,6 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
@@ -219,7 +218,8 @@ final class FileSubmission {
   }
 
   private boolean isOwn(int place, Instruction instruction) {
-    OptionalLong since = firstCopyMillis.isEmpty() && unanswered.get(place) ? beganMillis : firstCopyMillis;
+    OptionalLong since =
+        firstCopyMillis.isEmpty() && unanswered.get(place) ? beganMillis : firstCopyMillis;
     return since.isPresent() && instruction.takenMillis() > since.getAsLong();
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.upload;
 
-import java.util.OptionalLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -21,6 +20,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
@@ -98,7 +98,10 @@ public final class Upload implements Body {
 
   /** {@code commands} is called off the loop. */
   public Upload(
-      Request request, Reply reply, UploadStarts starts, Function<InstructionRequest, Command.Request> commands) {
+      Request request,
+      Reply reply,
+      UploadStarts starts,
+      Function<InstructionRequest, Command.Request> commands) {
     this.request = request;
     this.caller = request.caller();
     this.reply = reply;
