@@ -26,12 +26,19 @@ class RebuildTwiceTest extends RebuildFixture {
   void aRootFindsATradeThatBothRootsHadRebuilt(String root, boolean isInItsBackup) {
     Order order =
         new Order.Settle(
-            Side.DELIVER, split(SHARE, 40), split(EURO, 400), net.in(60_000), Scope.NETWORK, 0, null);
+            Side.DELIVER,
+            split(SHARE, 40),
+            split(EURO, 400),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null);
     Command.Instruct sale =
         new Command.Instruct(CLIENT, new Reference("sale"), order, net.drawSecret());
     Ticket ticket = ((Result.Accepted) net.apply("alpha", sale)).instruction().ticket();
     net.run();
-    TestNetwork.Handle purchase = net.instruct("beta", TestNetwork.answer(ticket, Scope.NETWORK, 0));
+    TestNetwork.Handle purchase =
+        net.instruct("beta", TestNetwork.answer(ticket, Scope.NETWORK, 0));
     net.run();
     String hub = root.equals("C") ? "bank" : "cust";
     rebuildTogether(List.of("M", "C", hub + 1, hub + 2, "alpha", "beta"));
