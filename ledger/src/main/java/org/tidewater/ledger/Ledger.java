@@ -79,7 +79,6 @@ import org.tidewater.protocol.value.Tree;
 public final class Ledger implements StateMachine {
   private final Parts parts;
   private final Applier applier;
-  private final Controls controls;
 
   /** A ledger with no disk, whose history stays on the heap, and no secret salt. */
   public Ledger(LedgerConfig config) {
@@ -89,7 +88,6 @@ public final class Ledger implements StateMachine {
   public Ledger(LedgerConfig config, Shelf shelf, Salt salt) {
     parts = new Parts(config, shelf, salt);
     applier = new Applier(parts);
-    controls = new Controls(parts);
   }
 
   @Override
@@ -119,13 +117,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public List<Result> applyAll(long timeMillis, List<Command> commands) {
-    commands.forEach(controls::mayChangeBy);
     return applier.applyAll(timeMillis, commands);
-  }
-
-  @Override
-  public long controls() {
-    return controls.fingerprint();
   }
 
   @Override
@@ -244,6 +236,11 @@ public final class Ledger implements StateMachine {
   @Override
   public long upgradedMillis() {
     return parts.context.upgradedMillis();
+  }
+
+  @Override
+  public long unrecordedAmendmentsMillis() {
+    return parts.archive.unrecordedAmendmentsMillis();
   }
 
   @Override

@@ -140,6 +140,9 @@ public interface LedgerReader {
   /** The time of the last entry that an earlier release applied, or 0. */
   long upgradedMillis();
 
+  /** Until when only the record of actions shows which references were amended, or 0. */
+  long unrecordedAmendmentsMillis();
+
   /** A child's open EXPECTs and locks, in both trees. */
   int recordsOf(LedgerName child);
 
@@ -237,9 +240,6 @@ public interface LedgerReader {
 
   /** Grows with every outcome of any client: a cheap way to see that there are new events. */
   long outcomeCount();
-
-  /** A positive fingerprint of all that its operators have forbidden. */
-  long controls();
 
   /** For status calls. {@code wallMillis} judges what is overdue. */
   Health health(long wallMillis);

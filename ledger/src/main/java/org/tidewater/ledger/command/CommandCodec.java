@@ -79,6 +79,8 @@ public final class CommandCodec {
       }
       case Command.Shipped(long tag, long first, long end) ->
           out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
+      case Command.Amended(var instructions, boolean isLast) ->
+          out.writeByte(29).writeList(instructions, Command.Amended.Of::write).writeBoolean(isLast);
       case Command.MemoryShare share ->
           out.writeByte(26).writeLong(share.roomBytes()).writeLong(share.takenBytes());
       case Command.Levelling.Promise _ -> out.writeByte(71);
@@ -90,7 +92,8 @@ public final class CommandCodec {
       }
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
-        out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
+        out.writeByte(restrict.confirmsCards() ? 38 : 30)
+            .writeNullable(restrict.child(), LedgerName::write);
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
       case Command.RequireTotals rule ->
@@ -200,14 +203,15 @@ public final class CommandCodec {
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
       case 26 -> new Command.MemoryShare(in.readLong(), in.readLong());
       case 28 -> new Command.Shipped(in.readLong(), in.readLong(), in.readLong());
+      case 29 -> new Command.Amended(in.readList(Command.Amended.Of::read), in.readBoolean());
       case 27 ->
           new Command.SetPause(
               Subtree.read(in),
               in.readNullable(from -> from.readEnum(PausePolicy.values())),
               Revision.read(in));
-      case 30 ->
+      case 30, 38 ->
           new Command.Restrict(
-              in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
+              in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in), tag == 38);
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
       case 39 -> new Command.Restored(in.readList(Newcomer::read), in.readLong());
       case 40 -> new Command.Widen(in.readLong(), in.readLong());

@@ -22,13 +22,23 @@ public final class Migrations {
             ? cutIntoSections(version, chunks, config)
             : StoredSections.of(chunks);
 
-    // Steps from version 4, which 0.4.0 wrote, to version 5.
+    VersionFour.askForAmendments(sections, config);
 
     // Steps from version 5, which 0.5.0 wrote, to version 6.
     new OldQuarantine(sections).migrate();
-    var _ = OldDateDoors.migrate(sections);
+    dropCountOfFailedBids(sections);
+    OldCounterparties.migrate(sections, config, OldDateDoors.migrate(sections));
 
     return sections;
+  }
+
+  private static void dropCountOfFailedBids(StoredSections sections) {
+    if (sections.has("guesses")) {
+      ByteReader in = sections.read("guesses");
+      var _ = in.readInt();
+      byte[] rest = in.readRaw(in.remaining());
+      sections.put("guesses", out -> out.writeRaw(rest, 0, rest.length));
+    }
   }
 
   private static StoredSections cutIntoSections(

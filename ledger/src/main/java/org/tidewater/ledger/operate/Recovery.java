@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
@@ -55,7 +56,7 @@ public final class Recovery {
   private final Links links;
   private final Children children;
   private final Roster roster;
-
+  private final BooleanSupplier hasCards;
   private final Protection protection;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
 
@@ -78,13 +79,18 @@ public final class Recovery {
   /** Admitted after the backup. Like {@link Stage#FROM_BACKUP}, this is not replicated. */
   private List<Newcomer> forgotten = List.of();
 
+  /** What an operator has said since the books went back in time, if anything. */
+  private @Nullable Integer countedFunds;
+
   private Stage stage = Stage.SERVING;
   private long restoredMillis;
 
   /** The books' time when they began to wait for a parent, until they serve unhindered; or 0. */
   private long unprovedMillis;
 
-  public Recovery(Context context, Links links, Children children, Roster roster) {
+  public Recovery(
+      Context context, Links links, Children children, Roster roster, BooleanSupplier hasCards) {
+    this.hasCards = hasCards;
     this.roster = roster;
     this.children = children;
     this.context = context;
@@ -252,9 +258,23 @@ public final class Recovery {
     };
   }
 
-  /** {@code admitted} is every child that is known to have joined, before the backup or after. */
-  public void markFromBackup(List<Newcomer> admitted) {
+  /** How many funds its operator says that an institution had when its books were lost. */
+  public @Nullable Integer countedFunds() {
+    return countedFunds;
+  }
+
+  /** The children that these books know. */
+  public List<LedgerName> children() {
+    return neighbours().filter(neighbour -> !context.config().trusts(neighbour)).toList();
+  }
+
+  /**
+   * @param admitted every child that is known to have joined, before the backup or after
+   * @param funds as {@link #countedFunds}
+   */
+  public void markFromBackup(List<Newcomer> admitted, @Nullable Integer funds) {
     stage = Stage.FROM_BACKUP;
+    countedFunds = funds;
     forgotten = admitted.stream().filter(child -> links.find(child.name()) == null).toList();
   }
 
@@ -272,6 +292,7 @@ public final class Recovery {
     if (stage == Stage.FROM_BACKUP) {
       stage = Stage.SERVING;
       forgotten = List.of();
+      countedFunds = null;
     }
     return isServing() || command instanceof Command.Recovering;
   }
@@ -294,7 +315,8 @@ public final class Recovery {
           admitted.forEach(roster::admit);
         }
       }
-      case Protecting.ControlsLost() -> context.closures().set(null, true);
+      case Protecting.Closed() -> context.closures().closeAfterLoss(hasCards.getAsBoolean());
+      case Protecting.FundsCounted(int funds) -> countedFunds = funds;
       case Protecting.Started started -> protection.apply(started);
       case Protecting.NewEra era -> protection.apply(era);
       case Protecting change -> {
@@ -326,6 +348,14 @@ public final class Recovery {
   private void followParents() {
     context.setAwaitingParent(awaitsParent());
     unprovedMillis = isServing() && !awaitsParent() ? 0 : unprovedMillis;
+    forgetStaleCount();
+  }
+
+  /** A count answers for one loss. More funds may join before the next. */
+  private void forgetStaleCount() {
+    if (isServing() && !mayBeRebuilt()) {
+      countedFunds = null;
+    }
   }
 
   private void note(Command.Compared comparison) {
@@ -377,12 +407,14 @@ public final class Recovery {
       excused.clear();
       unwitnessed.clear();
       disputed.clear();
+      countedFunds = null;
       context.noteLoss(/* isRebuilt= */ false);
     }
   }
 
   void endDispute(LedgerName child) {
     compared.remove(child);
+    forgetStaleCount();
   }
 
   /** Whether there is reason to think that these books have gone back in time. */
@@ -409,6 +441,7 @@ public final class Recovery {
     stage = Stage.SERVING;
     excused.clear();
     unprovedMillis = 0;
+    countedFunds = null;
     context.noteLoss(/* isRebuilt= */ true);
   }
 
@@ -433,7 +466,8 @@ public final class Recovery {
       List<LedgerName> disputed,
       List<Newcomer> forgotten,
       long restoredMillis,
-      long unprovedMillis) {}
+      long unprovedMillis,
+      @Nullable Integer countedFunds) {}
 
   public List<Section> sections() {
     return List.of(
@@ -451,7 +485,8 @@ public final class Recovery {
         List.copyOf(disputed),
         List.copyOf(forgotten),
         restoredMillis,
-        unprovedMillis);
+        unprovedMillis,
+        countedFunds);
   }
 
   private void restore(Stored stored) {
@@ -464,6 +499,7 @@ public final class Recovery {
     forgotten = stored.forgotten();
     restoredMillis = stored.restoredMillis();
     unprovedMillis = stored.unprovedMillis();
+    countedFunds = stored.countedFunds();
     context.setAwaitingParent(awaitsParent());
   }
 }

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -185,8 +184,9 @@ final class PartyRow extends NamedRow {
     return pairing() == Pairing.MATCHED || pairing() == Pairing.FOUND || hasBookedALeg();
   }
 
+  /** By its own desk. A match that was denied ends with no such request. */
   boolean isCancelRequested() {
-    return course() == Course.CANCELLING || asksToCancel();
+    return asksToCancel() || (course() == Course.CANCELLING && !counterpartyCancels());
   }
 
   boolean isFinished() {
@@ -486,15 +486,6 @@ final class PartyRow extends NamedRow {
         isCancelRequested(),
         timeline(expiryMillis),
         match(),
-        takersDate(),
-        copiesUntilMillis());
-  }
-
-  /** 0.4.0 kept no record of the versions that it replaced, which may have had any deadline. */
-  private long copiesUntilMillis() {
-    boolean hasUnknownVersions = isByName() && original() != 0 && earlier() == null;
-    return hasUnknownVersions
-        ? instructedMillis() + Archive.ANY_VERSION_MILLIS
-        : instructedDeadlineMillis();
+        takersDate());
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.operate.Recovery;
@@ -128,6 +129,7 @@ public final class Hearing {
     OptionalLong agreed = isToBegin ? member.raft().agreedMillis() : OptionalLong.empty();
     if (agreed.isPresent()) {
       isToBegin = false;
+      proposer.propose(new Protecting.Closed());
       proposer.propose(new Rebuilding.Begin(agreed.getAsLong(), uplink.admitted()));
     }
     if (rebuild.isBooking()) {
