@@ -28,6 +28,7 @@ import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.LostReadsJudge;
 import org.tidewater.simulator.oracle.RebuildJudge;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 import org.tidewater.simulator.world.Drive;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
@@ -228,11 +229,16 @@ public final class LostBooks {
   }
 
   private Set<LedgerName> drawFreshVictims() {
-    if (dice.percent(25)) {
+    if (dice.percent(Draw.WIDE_LOSS, 25)) {
       List<LedgerName> all = dice.shuffled(cluster.topology().names());
       return new LinkedHashSet<>(all.subList(0, dice.between(1, all.size())));
     }
-    List<LedgerName> victims = new ArrayList<>(List.of(dice.pick(cluster.topology().names())));
+    LedgerName first =
+        dice.unless(
+            Draw.CASH_ROOT_LOST,
+            cluster.topology().root(Tree.CASH),
+            dice.pick(cluster.topology().names()));
+    List<LedgerName> victims = new ArrayList<>(List.of(first));
     while (dice.percent(45)) {
       victims.add(
           dice.pick(

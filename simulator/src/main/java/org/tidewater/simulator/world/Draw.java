@@ -44,5 +44,9 @@ public enum Draw {
   /** A ledger or link is out until every deadline has passed. */
   OUTAGE,
   /** After the healing, every machine loses power. */
-  BLACKOUT
+  BLACKOUT,
+  /** Books are lost at any number of ledgers, not only at a few neighbours. */
+  WIDE_LOSS,
+  /** The first ledger to lose its books is the cash root. */
+  CASH_ROOT_LOST
 }
