@@ -101,7 +101,8 @@ final class FaultSchedule {
     skewClocks(dice.unless(Draw.SKEW, 3_000, dice.pick(List.of(0, 100, 3_000))));
     List<Function<LedgerName, Fault>> repertoire = new ArrayList<>(draws.onOneLedger());
     draws.onOneMachine().forEach(strike -> repertoire.add(ledger -> strike.apply(victim(ledger))));
-    List<Function<LedgerName, Fault>> chosen = dice.unless(Draw.VOUCHES, List.of(draws::vouchWithLeaderDown), someOf(repertoire));
+    List<Function<LedgerName, Fault>> chosen =
+        dice.unless(Draw.VOUCHES, List.of(draws::vouchWithLeaderDown), someOf(repertoire));
     int longestMillis = dice.pick(List.of(1_000, 5_000, 15_000));
     for (int left = dice.unless(Draw.MANY_FAULTS, 40, dice.between(3, 40)); left > 0; left--) {
       ambush(

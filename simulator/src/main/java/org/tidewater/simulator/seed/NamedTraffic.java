@@ -80,7 +80,8 @@ final class NamedTraffic {
     this.idle = dice.fork("idle amendments");
     this.cards = new RandomCards(simulation, dice.fork("cards"));
     this.controls = new RandomControls(simulation, dice.fork("meddling"));
-    boolean tradesByName = dice.percent(Draw.BY_NAME, 60) || !simulation.oracle().trust().isMailSafe();
+    boolean tradesByName =
+        dice.percent(Draw.BY_NAME, 60) || !simulation.oracle().trust().isMailSafe();
     this.deals = tradesByName ? dice.between(10, 40) : 0;
     this.scale = holders.hasLargeAmounts() ? dice.anyScale(LEAST_LARGE_SCALE, 1L << 33) : 1;
     this.tolerance = holders.hasLargeAmounts() ? LARGE_TOLERANCE : TOLERANCE;

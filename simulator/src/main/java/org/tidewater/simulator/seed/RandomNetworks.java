@@ -124,7 +124,10 @@ final class RandomNetworks {
 
   private Layout place(Layout unpacked) {
     int fivePercent = dice.unless(Draw.SMALL, 0, dice.pick(List.of(0, 0, 0, 0, 30, 30, 100)));
-    List<HostId> pool = dice.percent(Draw.SHARED_MACHINES, 30) ? Layout.hostsCalled("rig", dice.between(5, 12)) : null;
+    List<HostId> pool =
+        dice.percent(Draw.SHARED_MACHINES, 30)
+            ? Layout.hostsCalled("rig", dice.between(5, 12))
+            : null;
     Layout layout = unpacked;
     for (LedgerName ledger : unpacked.topology().names()) {
       int size = dice.percent(Draw.FIVES, fivePercent) ? 5 : 3;

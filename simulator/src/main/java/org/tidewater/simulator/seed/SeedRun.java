@@ -65,7 +65,8 @@ public final class SeedRun {
       layout = layout.placing(cheater.value(), Layout.hostsCalled(cheater.value(), size));
     }
     Dice keepers = dice.fork("keepers");
-    layout = keepers.percent(Draw.KEEPERS, KEPT_PERCENT) ? layout.kept(keepers.percent(30)) : layout;
+    layout =
+        keepers.percent(Draw.KEEPERS, KEPT_PERCENT) ? layout.kept(keepers.percent(30)) : layout;
     simulation = new Simulation(layout, seed);
     timeline = simulation.world().timeline();
     badPostman = postman.map(custodian -> new BadPostman(simulation, custodian, mail));
@@ -203,7 +204,8 @@ public final class SeedRun {
       able.removeAll(topology.route(spared, tree));
     }
     able.removeAll(layout.config(able.getFirst()).neighbours());
-    return able.subList(0, dice.percent(Draw.CHEATERS, 30) ? Math.min(able.size(), dice.between(1, 2)) : 0);
+    return able.subList(
+        0, dice.percent(Draw.CHEATERS, 30) ? Math.min(able.size(), dice.between(1, 2)) : 0);
   }
 
   /** Returns how long they last. */

@@ -63,7 +63,8 @@ public final class PlantedCheck {
 
   private void requireHeader(PlantedBug bug) throws PlantedBug.Stale {
     if (!rates && !Search.isPromise(bug.promise())) {
-      throw new PlantedBug.Stale("it needs 'Promise:' and one of " + Arrays.toString(Promise.values()));
+      throw new PlantedBug.Stale(
+          "it needs 'Promise:' and one of " + Arrays.toString(Promise.values()));
     }
     try {
       var _ = Aim.parse(bug.aim());
@@ -86,7 +87,8 @@ public final class PlantedCheck {
       report(bug, "caught", "seed " + found.get().seed() + " " + found.get().failure());
     } else {
       String seeds = "seeds " + firstSeed + "-" + lastSeed;
-      report(bug, "MISSED", seeds + " keep " + bug.promise() + "; they fail as " + byKind(failures));
+      report(
+          bug, "MISSED", seeds + " keep " + bug.promise() + "; they fail as " + byKind(failures));
     }
   }
 
@@ -105,7 +107,8 @@ public final class PlantedCheck {
     if (takes("control " + found.seed() + " " + bug.aim())) {
       try {
         Search.run(bug.aim(), found.seed(), found.seed(), 1, "")
-            .forEach((seed, how) -> report(bug, "BROKEN", "seed " + seed + " fails unplanted: " + how));
+            .forEach(
+                (seed, how) -> report(bug, "BROKEN", "seed " + seed + " fails unplanted: " + how));
       } catch (InterruptedException e) {
         throw new IllegalStateException(e);
       }
