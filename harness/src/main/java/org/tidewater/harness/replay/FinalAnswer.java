@@ -1,6 +1,7 @@
 package org.tidewater.harness.replay;
 
 import java.util.Locale;
+import org.tidewater.api.json.InstructionStatus;
 
 /** A party's final answer. */
 public enum FinalAnswer {
@@ -9,7 +10,18 @@ public enum FinalAnswer {
   SETTLED,
   /** Expired with nothing moved. */
   REFUNDED,
-  REFUSED;
+  REFUSED,
+  /** Its ledger lost work while it was open, and nothing moved. */
+  LOST;
+
+  static FinalAnswer of(InstructionStatus outcome) {
+    return switch (outcome) {
+      case SETTLED -> SETTLED;
+      case EXPIRED, CANCELLED -> REFUNDED;
+      case LOST -> LOST;
+      default -> throw new IllegalStateException("an instruction ended " + outcome);
+    };
+  }
 
   /** As outcomes.csv spells it. */
   public String label() {

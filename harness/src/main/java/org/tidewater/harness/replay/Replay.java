@@ -93,7 +93,7 @@ public final class Replay implements PreparedReplay {
   private int datedTrades;
   private long dateMillis;
   private int heldTrades;
-  private @Nullable Resending resending;
+  private @Nullable DeskAfterLoss desk;
   private Pairing pairing = Pairing.BY_TICKET;
   private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
@@ -154,9 +154,9 @@ public final class Replay implements PreparedReplay {
   }
 
   /** For a ledger that will lose some of its books. Call it before {@link #run}. */
-  public Resending resendingAt(LedgerName ledger) {
-    resending = new Resending(ledger, clients, this::onOutcome);
-    return resending;
+  public DeskAfterLoss expectLossAt(LedgerName ledger) {
+    desk = new DeskAfterLoss(ledger, trades, clients, job, this::onAnswer);
+    return desk;
   }
 
   /** Of a seller that has instructed on hold. Any thread may call it. */
@@ -302,8 +302,8 @@ public final class Replay implements PreparedReplay {
     var _ =
         CompletableFuture.supplyAsync(() -> requests(batch, held), client.executor())
             .thenCompose(
-                resending != null && resending.ledger().equals(sendQueue.ledger)
-                    ? resending::offer
+                desk != null && desk.ledger().equals(sendQueue.ledger)
+                    ? desk::offer
                     : client::offer)
             .whenComplete((results, failure) -> {
               long atMillis = now();
@@ -401,27 +401,25 @@ public final class Replay implements PreparedReplay {
   }
 
   private void onOutcome(String reference, InstructionStatus status) {
-    long atMillis = now();
     int instruction = job.number(reference);
-    FinalAnswer answer =
-        switch (status) {
-          case SETTLED -> FinalAnswer.SETTLED;
-          case EXPIRED, CANCELLED -> FinalAnswer.REFUNDED;
-          default ->
-              throw new IllegalStateException(
-                  "trade " + trades.get(TradeSide.tradeOf(instruction)).id() + " ended " + status);
-        };
+    boolean mayBeLost = desk != null && desk.sends(instruction);
+    if (status == InstructionStatus.IRREGULAR || (status == InstructionStatus.LOST && !mayBeLost)) {
+      throw new IllegalStateException(
+          "trade " + trades.get(TradeSide.tradeOf(instruction)).id() + " ended " + status);
+    } else if (desk != null && mayBeLost) {
+      desk.hear(instruction, status);
+    } else {
+      onAnswer(instruction, FinalAnswer.of(status));
+    }
+  }
+
+  private void onAnswer(int instruction, FinalAnswer answer) {
+    long atMillis = now();
     mailbox.add(
         () -> tell(TradeSide.tradeOf(instruction), TradeSide.of(instruction), answer, atMillis));
   }
 
   private void tell(int trade, TradeSide party, FinalAnswer answer, long atMillis) {
-    if (resending != null
-        && answer == FinalAnswer.REFUNDED
-        && answers.isSettled(trade)
-        && resending.bookAgain(trades.get(trade))) {
-      return;
-    }
     report.tell(trade, party, answer, atMillis);
     share.told(trade, party, answer);
   }

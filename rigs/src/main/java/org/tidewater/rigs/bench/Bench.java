@@ -54,7 +54,7 @@ import org.tidewater.protocol.value.LedgerName;
 
 /** One run from start to end: fund, warm up, replay, read the books, and check. */
 public final class Bench {
-  private static final ClientOptions PATIENT =
+  static final ClientOptions PATIENT =
       ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
 
   /** Enough for the spikes of 100,000 trades a second, and for reading the books afterwards. */

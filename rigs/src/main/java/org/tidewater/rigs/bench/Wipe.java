@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,15 +15,17 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.Cover;
 import org.tidewater.cli.Tidewater;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.harness.replay.DeskAfterLoss;
 import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.Replay;
-import org.tidewater.harness.replay.Resending;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -42,7 +45,7 @@ final class Wipe implements Scenario {
   private final boolean withKeeper;
   private final boolean isCashRoot;
   private final long dueMillis;
-  private @Nullable Resending resending;
+  private @Nullable DeskAfterLoss desk;
   private volatile long mendedMillis;
 
   Wipe(Workload workload, LedgerName ledger, boolean withKeeper) {
@@ -55,7 +58,7 @@ final class Wipe implements Scenario {
   @Override
   public void prepare(PreparedReplay replay) {
     if (withKeeper) {
-      resending = ((Replay) replay).resendingAt(ledger);
+      desk = ((Replay) replay).expectLossAt(ledger);
     }
   }
 
@@ -92,25 +95,42 @@ final class Wipe implements Scenario {
     }
     Duration outage = Duration.between(wiped, Instant.now());
     mendedMillis = Duration.between(began, Instant.now()).toMillis();
-    if (resending != null) {
-      tidewater(network, out, "clear-alarms");
-      out.accept("  sent " + resending.sendAllAgain() + " instructions again");
-      // Purchases take their legs only on the operator's word that all has been sent.
-      tidewater(network, out, "clear-alarms");
-      mendedMillis = Duration.between(began, Instant.now()).toMillis();
-      replayEnded.await();
-      out.accept(
-          "  booked "
-              + resending.bookedAgain()
-              + " lost trades between its own accounts again, as moves");
-      tidewater(network, out, "suspense", "list");
+    if (desk != null) {
+      claim(desk, began, network, replayEnded, out);
     }
+    if (withKeeper || isCashRoot) {
+      tidewater(network, out, "clear-alarms");
+    }
+    replayEnded.await();
+    network.awaitCovered();
+    tidewater(network, out, "next-step");
     return String.format(
         Locale.ROOT,
         "wiped %s at %d s, and it served again %.1f s later",
         ledger,
         dueMillis / 1_000,
         outage.toMillis() / 1e3);
+  }
+
+  private void claim(
+      DeskAfterLoss desk,
+      Instant began,
+      LocalNetwork network,
+      CountDownLatch replayEnded,
+      Consumer<String> out)
+      throws IOException, InterruptedException {
+    out.accept("  sent " + desk.sendAllAgain() + " old requests again, and each got books_lost");
+    Path profile = network.folder().path().resolve("after-loss.json");
+    tidewater(network, out, "new-profile", "--out", profile.toString());
+    try (Connector connector = new Connector(1)) {
+      out.accept("  " + desk.claim(connector.client(ClientProfile.read(profile), Bench.PATIENT)));
+      mendedMillis = Duration.between(began, Instant.now()).toMillis();
+      replayEnded.await();
+      out.accept(
+          "  booked %d lost trades between its own accounts again, as moves"
+              .formatted(desk.awaitBookedAgain()));
+    }
+    tidewater(network, out, "suspense", "list");
   }
 
   private void recover(LocalNetwork network, Consumer<String> out) throws IOException {
