@@ -32,6 +32,17 @@ class ClientProfileTest {
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
+  @Test
+  void hasAnEpochOnlyAfterALoss() throws IOException {
+    Path file = folder.resolve("alder.json");
+    ClientProfile first = new ClientProfile("alder", List.of("h:1"), folder.resolve("ca"), "secret");
+
+    first.write(file);
+    assertThat(file).content().doesNotContain("epoch");
+    first.inEpoch(7).at(List.of("h:2")).write(file);
+    assertThat(ClientProfile.read(file).epoch()).isEqualTo(7);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -137,6 +139,15 @@ public final class LiveNetwork implements AutoCloseable {
   /** Calls this ledger by another profile from now on. */
   public void reach(LedgerName ledger, ClientProfile profile) {
     clients.put(ledger, connector.client(profile));
+  }
+
+  /** After a loss, puts a new profile in the place of the ledger's own, as an operator may. */
+  public void renewProfile(LedgerName ledger) throws IOException {
+    Path own = network.folder().profileFile(ledger);
+    Path renewed = own.resolveSibling("renewed.json");
+    succeed("new-profile --timeout 120 --ledger " + ledger, "--out", renewed.toString());
+    Files.move(renewed, own, StandardCopyOption.REPLACE_EXISTING);
+    reach(ledger, ClientProfile.read(own));
   }
 
   /** Counts in a ledger that has joined. Whoever started its processes stops them. */

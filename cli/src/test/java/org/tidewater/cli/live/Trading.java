@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Receipt;
@@ -154,7 +155,8 @@ public final class Trading implements AutoCloseable {
     }
   }
 
-  /** Calls until the ledger itself answers, and throws if that is a refusal. */
+  /** Calls until the ledger itself answers, and throws if that is a refusal. After a loss that left
+   * nothing to claim, it goes on once the test has {@linkplain LiveNetwork#renewProfile renewed} its profile. */
   private <T> T insist(LedgerName ledger, Function<LedgerClient, CompletableFuture<T>> call)
       throws InterruptedException {
     while (true) {
@@ -165,7 +167,7 @@ public final class Trading implements AutoCloseable {
         if (error == null) {
           throw e;
         }
-        if (!error.code().isWorthRetrying()) {
+        if (!error.code().isWorthRetrying() && error.code() != ErrorCode.BOOKS_LOST) {
           throw new ApiException(error);
         }
         Thread.sleep(PAUSE);
