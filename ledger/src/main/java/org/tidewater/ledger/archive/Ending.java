@@ -34,22 +34,11 @@ public record Ending(
     SettlementDate takersDate,
     long copiesUntilMillis) {
 
-  /** Of a move, an issue or a redemption, which is done at once. */
-  public static Ending local(Reference reference, Order order, ByteWriter scratch) {
+  /** Of a move, an issue or a redemption, which ends at once. */
+  public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
-        reference,
-        stored,
-        1,
-        null,
-        false,
-        0,
-        Status.SETTLED,
-        false,
-        null,
-        null,
-        SettlementDate.NONE,
-        0);
+        reference, stored, 1, null, false, 0, status, false, null, null, SettlementDate.NONE, 0);
   }
 
   @Nullable HashLock usedHash() {
