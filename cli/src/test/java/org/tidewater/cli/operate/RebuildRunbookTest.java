@@ -1,17 +1,28 @@
 package org.tidewater.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
+import static org.tidewater.cli.live.LiveNetwork.CASH;
+import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Json;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
@@ -19,85 +30,266 @@ import org.tidewater.cli.live.Trading;
 import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.manual.Manual;
 import org.tidewater.cli.manual.Terminal;
+import org.tidewater.cli.runbook.Step;
+import org.tidewater.cli.runbook.Step.Kind;
 import org.tidewater.harness.generate.Networks;
+import org.tidewater.protocol.value.LedgerName;
 
-/** The runbook's rebuild, as written, on running processes. */
-@Timeout(300)
+/** The runbook's rebuild, as it is written and as next-step prints it, on running processes. */
+@Timeout(480)
+@SuppressWarnings("NullAway.Init")
 class RebuildRunbookTest {
   private static final Pattern HASH = Pattern.compile("(?m)^[0-9a-f]{64}");
+  private static final Instant DEADLINE =
+      Instant.now().plusSeconds(3_600).truncatedTo(ChronoUnit.SECONDS);
+  private static final String DESK = " --profile growth-desk.json";
+  private static final String RESTORED_DESK = " --profile growth-desk-restored.json";
+  private static final String BALANCES = "balances --ledger alder ";
+  private static final String PAID =
+      "transfer --ledger alder --reference paid --to growth/a --asset USD --amount 3 --deadline ";
+  private static final String REFUSED_MOVE =
+      "move --ledger alder --reference refused --from growth/a --to growth/b --asset USD --amount 1";
+
+  /** It is run again after the loss, with the whole ledger's profile. */
+  private static final List<String> SCRIPT =
+      List.of(
+          "release --ledger alder held",
+          REFUSED_MOVE,
+          PAID + DEADLINE,
+          "cancel --ledger alder held");
+
+  @TempDir Path folder;
+  private LiveNetwork live;
+  private Terminal terminal;
 
   @Test
-  void anOldBackupIsRebuiltAndItsSuspenseAllocated(@TempDir Path folder) throws Exception {
-    try (LiveNetwork live =
-            LiveNetwork.start(
-                folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
-        Terminal terminal = new Terminal(folder)) {
-      trade(live);
-      follow(terminal, "backups", "Back up");
-      trade(live);
-      String balances = "balances --ledger alder " + LiveNetwork.ACCOUNT;
-      String before = live.succeed(balances);
+  void anOldBackupIsRebuiltAndItsSuspenseClaimedOrAllocated() throws Exception {
+    try (LiveNetwork _ =
+            live =
+                LiveNetwork.start(
+                    folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
+        Terminal _ = terminal = new Terminal(folder)) {
+      trade();
+      workBeforeTheBackup();
+      follow("backups", "Back up");
+      workThatWillBeLost();
+      Map<String, String> before = balances();
       assertThat(live.succeed("rebuild --ledger alder")).contains("Nothing was rebuilt");
+      assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
 
-      follow(terminal, "backups", "Restore a backup");
-      terminal.type("./tidewater up");
-      live.adoptProcesses();
-      assertThat(live.fail("rebuild --ledger alder")).contains("add --accept-local-loss");
-      assertThat(follow(terminal, "disaster", "Rebuild a ledger")).contains("alder is rebuilt");
+      restoreAndRebuild();
+      assertThat(steps(ALDER))
+          .extracting(Step.Document::step)
+          .containsExactly(Kind.DRAINED, Kind.TOKENS, Kind.CLAIMS, Kind.SUSPENSE, Kind.ANEW);
+      assertThat(live.fail("resume --ledger alder")).contains("--confirm-cards");
+      take(ALDER, Kind.DRAINED);
+      follow("backups", "Let the desks back in");
+      assertThat(take(ALDER, Kind.TOKENS)).contains("auditor").doesNotContain("growth-desk");
+      live.succeed("open --ledger alder growth/b");
 
-      assertThat(live.fail(balances)).contains("in suspense");
-      assertThat(live.succeed(balances + " --as-it-stands")).contains("may lack a settlement");
-      String export = folder.resolve("alder.audit").toString();
-      live.succeed("audit export --ledger alder", export);
-      assertThat(live.succeed("audit verify", export)).contains("VERIFIED with debits in suspense");
-      String hashes =
-          HASH.matcher(follow(terminal, "disaster", "After a loss"))
-              .results()
-              .map(MatchResult::group)
-              .distinct()
-              .collect(Collectors.joining(" "));
-      assertThat(live.fail("suspense allocate --ledger alder --to nowhere " + hashes))
-          .contains("no such account");
-      String allocate =
-          "suspense allocate --ledger alder --to " + LiveNetwork.ACCOUNT + " " + hashes;
-      live.succeed(allocate + " --side credit");
-      assertThat(live.fail(balances)).contains("in suspense");
-      live.succeed(allocate);
+      assertNothingOldActs();
+      claim();
+      allocateTheRest();
+      assertThat(balances()).isEqualTo(before);
+      instructAnew();
       live.succeed("clear-alarms --ledger alder");
-      assertThat(live.succeed(balances)).isEqualTo(before);
-      trade(live);
+      assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
+      assertNothingOldActs();
+      live.renewProfile(ALDER);
+      trade();
 
-      recoverFromAKeeperThatWasBehind(live);
+      recoverFromAKeeperThatWasBehind();
     }
   }
 
+  private void workBeforeTheBackup() throws IOException {
+    live.succeed("open --ledger alder growth/a");
+    String fund = "move --ledger alder --to growth/a --amount 100 --from " + ACCOUNT + " --asset";
+    live.succeed(fund, SHARES.code());
+    live.succeed(fund, CASH.code());
+    tidewater("credential issue --ledger alder auditor --role reader --out auditor.json");
+    tidewater(
+        "credential issue --ledger alder growth-desk --role trader --account growth --out growth-desk.json");
+    writeSales("friday.csv", "bought-later", "never-bought");
+    tidewater("instruct friday.csv" + DESK);
+    InstructionRequest owed = InstructionRequest.receive("held", DEADLINE).leg(CASH, 7_00, ACCOUNT).build();
+    String ticket = live.client(BIRCH).instruct(owed).join().ticket();
+    live.succeed(
+        "transfer --ledger alder --reference held --from growth/a --asset USD --amount 7 --hold --ticket",
+        ticket);
+  }
+
+  private void workThatWillBeLost() throws Exception {
+    writeSales("monday.csv", "sold", "unsold");
+    tidewater("instruct monday.csv" + DESK);
+    buy("sold", "growth-desk.json");
+    buy("bought-later", "growth-desk.json");
+    live.succeed(PAID + DEADLINE);
+    String ticket = live.client(ALDER).lookUp("paid").join().ticket();
+    live.succeed("transfer --ledger birch --asset USD --amount 3 --wait --from " + ACCOUNT + " --ticket", ticket);
+    assertThat(live.fail(REFUSED_MOVE)).contains("unknown_account");
+    live.succeed("open --ledger alder growth/b");
+    live.succeed("cancel --ledger alder held");
+    trade();
+  }
+
+  private void restoreAndRebuild() throws Exception {
+    follow("backups", "Restore a backup");
+    assertThat(steps(ALDER).getFirst().commands())
+        .containsExactly("tidewater up", "tidewater recover --ledger alder");
+    terminal.type("./tidewater up");
+    live.adoptProcesses();
+    assertThat(live.fail("rebuild --ledger alder")).contains("add --accept-local-loss");
+    awaitStep(ALDER, Kind.REBUILD);
+    assertThat(steps(ALDER).getFirst().commands())
+        .containsExactly("tidewater rebuild --ledger alder --accept-local-loss");
+    assertThat(follow("disaster", "Rebuild a ledger")).contains("alder is rebuilt", "next-step");
+
+    assertThat(live.fail(BALANCES + ACCOUNT)).contains("in suspense");
+    assertThat(live.succeed(BALANCES + ACCOUNT + " --as-it-stands"))
+        .contains("may lack a settlement");
+    String export = folder.resolve("alder.audit").toString();
+    live.succeed("audit export --ledger alder", export);
+    assertThat(live.succeed("audit verify", export)).contains("VERIFIED with debits in suspense");
+  }
+
+  private void assertNothingOldActs() {
+    String before = live.succeed(BALANCES + "growth --as-it-stands");
+    for (String line : SCRIPT) {
+      assertThat(live.fail(line)).containsPattern("lost its changes from 2.* to 2.*books_lost");
+    }
+    String monday = folder.resolve("monday.csv").toString();
+    assertThat(live.fail("instruct --ledger alder", monday))
+        .contains("books_lost", "0 accepted, 2 refused");
+    assertThat(live.fail("instruct " + monday + " --profile " + folder.resolve("growth-desk.json")))
+        .contains("unauthenticated");
+    assertThat(live.fail("new-profile --ledger alder --out " + folder.resolve("growth-desk.json")))
+        .contains("give --out a new file");
+    assertThat(live.succeed(BALANCES + "growth --as-it-stands")).isEqualTo(before);
+  }
+
+  private void claim() throws IOException {
+    assertThat(tidewater("instruct monday.csv --dry-run" + RESTORED_DESK + " || true"))
+        .contains("claim that one first");
+    assertThat(follow("disaster", "Claim"))
+        .containsPattern("sold +settled")
+        .contains("1 accepted, 1 with nothing to claim");
+    assertThat(follow("disaster", "Claim")).contains("sent before");
+    assertThat(tidewater("claim friday.csv" + RESTORED_DESK))
+        .containsPattern("bought-later +settled")
+        .containsPattern("never-bought +lost");
+    assertThat(live.fail(PAID + "10m --claim")).contains("not from now");
+    assertThat(live.succeed(PAID + DEADLINE + " --claim")).contains("settled");
+    assertThat(live.succeed("lookup --ledger alder held")).contains("lost");
+    assertThat(tidewater("advice never-bought" + RESTORED_DESK)).contains("CANS", "lost");
+  }
+
+  private void allocateTheRest() throws IOException {
+    String hashes =
+        HASH.matcher(follow("disaster", "Clear suspense"))
+            .results()
+            .map(MatchResult::group)
+            .distinct()
+            .collect(Collectors.joining(" "));
+    assertThat(live.fail("suspense allocate --ledger alder --to nowhere " + hashes))
+        .contains("no such account");
+    String allocate = "suspense allocate --ledger alder --to " + ACCOUNT + " " + hashes;
+    live.succeed(allocate + " --side credit");
+    assertThat(live.fail(BALANCES + ACCOUNT)).contains("in suspense");
+    live.succeed(allocate);
+    assertThat(steps(ALDER)).extracting(Step.Document::step).containsExactly(Kind.ANEW);
+  }
+
+  private void instructAnew() throws Exception {
+    assertThat(follow("disaster", "Instruct anew")).contains("1 lost", "1 accepted");
+    assertThat(follow("disaster", "Instruct anew")).contains("sent before");
+    buy("never-bought-anew", "growth-desk-restored.json");
+    assertThat(live.succeed("lost --ledger alder")).contains("held").doesNotContain("bought");
+  }
+
   /** The old machines' marks survive, and are past the keeper's run. */
-  private static void recoverFromAKeeperThatWasBehind(LiveNetwork live) throws Exception {
+  private void recoverFromAKeeperThatWasBehind() throws Exception {
     live.network().awaitCovered();
     LocalProcess.killAll(live.network().keepers());
     live.succeed("open --ledger birch --timeout 120 opened/last");
+    assertThat(steps(BIRCH)).extracting(Step.Document::step).containsExactly(Kind.KEEPER);
     LocalProcess.killAll(live.network().processesOf(BIRCH));
 
     try {
       assertThat(live.fail("recover --ledger birch --wait 120"))
           .contains("none of their disks holds", "run this again with --accept-local-loss");
-      assertThat(live.succeed("recover --ledger birch --accept-local-loss --rebuild"))
-          .contains("After a loss");
+      take(BIRCH, Kind.HALTED);
     } finally {
       live.adoptProcesses();
     }
+    awaitStep(BIRCH, Kind.DRAINED);
+    take(BIRCH, Kind.DRAINED);
     live.succeed("clear-alarms --ledger birch");
-    trade(live);
+    live.renewProfile(BIRCH);
+    trade();
   }
 
-  private static void trade(LiveNetwork live) throws Exception {
+  private void writeSales(String file, String... references) throws IOException {
+    StringBuilder rows = new StringBuilder("reference,side,isin,quantity,amount,currency,deadline,securities_account\n");
+    for (String reference : references) {
+      rows.append("%s,deliver,%s,2,5.00,USD,%s,growth/a\n".formatted(reference, SHARES, DEADLINE));
+    }
+    Files.writeString(folder.resolve(file), rows);
+  }
+
+  private void buy(String reference, String profile) throws Exception {
+    String lookUp = "lookup --json --profile " + folder.resolve(profile) + " " + reference;
+    String ticket = Json.MAPPER.readTree(live.succeed(lookUp)).get("ticket").asString();
+    InstructionRequest.Builder purchase = InstructionRequest.receive(reference, DEADLINE).ticket(ticket);
+    live.client(BIRCH).instruct(purchase.leg(SHARES, 2, ACCOUNT).leg(CASH, 5_00, ACCOUNT).build()).join();
+    LiveNetwork.await(
+        reference + " settles",
+        () -> live.client(BIRCH).lookUp(reference).join().status() == InstructionStatus.SETTLED);
+  }
+
+  private Map<String, String> balances() {
+    return Map.of(
+        ACCOUNT, live.succeed(BALANCES + ACCOUNT), "growth/a", live.succeed(BALANCES + "growth/a"));
+  }
+
+  private List<Step.Document> steps(LedgerName ledger) throws IOException {
+    return tidewater("next-step --json --ledger " + ledger + " || true")
+        .lines()
+        .map(line -> Json.MAPPER.readValue(line, Step.Document.class))
+        .toList();
+  }
+
+  private void awaitStep(LedgerName ledger, Kind kind) throws InterruptedException {
+    LiveNetwork.await(
+        "the next step is " + kind,
+        () ->
+            live.run("next-step --json --ledger " + ledger)
+                .out()
+                .startsWith("{\"step\":\"" + Json.name(kind)));
+  }
+
+  /** Runs the commands of the next step as they are printed, at a ledger with no funds. */
+  private String take(LedgerName ledger, Kind kind) throws IOException {
+    Step.Document next = steps(ledger).getFirst();
+    assertThat(next.step()).as(next.text()).isEqualTo(kind);
+    return terminal.type(
+        next.commands().stream()
+            .map(command -> "./" + command.replace("--funds N", "--funds 0"))
+            .collect(Collectors.joining("\n")));
+  }
+
+  private void trade() throws Exception {
     try (Trading trading = live.trade(ALDER, BIRCH)) {
       trading.awaitMoreSettled();
       trading.finish();
     }
   }
 
-  private static String follow(Terminal terminal, String page, String heading) throws IOException {
+  private String tidewater(String command) throws IOException {
+    return terminal.type("./tidewater " + command);
+  }
+
+  private String follow(String page, String heading) throws IOException {
     return terminal.follow(Manual.read("docs/operate/" + page + ".md").under(heading));
   }
 }
