@@ -40,6 +40,8 @@ class Api:
         self.connection = http.client.HTTPSConnection(profile["addresses"][replica], context=trust, timeout=30)
         self.prefix = f"/v1/ledgers/{profile['ledger']}/"
         self.headers = {"Authorization": "Bearer " + profile["token"], "Content-Type": "application/json"}
+        if "epoch" in profile:
+            self.headers["Tidewater-Epoch"] = str(profile["epoch"])
 
     def send(self, path: str, body: object = None) -> Any:
         method, text = ("GET", None) if body is None else ("POST", json.dumps(body))

@@ -52,6 +52,13 @@ def kill(process: Path) -> None:
     os.kill(int((process / "node.pid").read_text()), signal.SIGKILL)
 
 
+def renew_profile(ledger: str, release: Path | str) -> None:
+    """After a loss, so that the calls from here on count as new."""
+    renewed = NETWORK / "clients/renewed.json"
+    run(release, "new-profile", "--ledger", ledger, "--out", renewed)
+    renewed.replace(NETWORK / f"clients/{ledger}.json")
+
+
 def lose_and_rebuild(ledger: str, release: Path | str) -> None:
     for process in NETWORK.glob(f"nodes/{ledger}-*"):
         kill(process)

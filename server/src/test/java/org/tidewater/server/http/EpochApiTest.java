@@ -36,7 +36,7 @@ class EpochApiTest {
   private static final Asset SHARES = Asset.of(ApiRig.ISIN);
   private static final Instant DEADLINE = Instant.now().plusSeconds(3_600);
   private static final byte[] FILE =
-      "reference,side,isin,quantity,deadline,securities_account\nnew,receive,%s,5,%s,a\n"
+      "reference,side,isin,quantity,amount,currency,deadline,securities_account\nnew,receive,%s,5,,,%s,a\n"
           .formatted(ApiRig.ISIN, DEADLINE)
           .getBytes(UTF_8);
 
