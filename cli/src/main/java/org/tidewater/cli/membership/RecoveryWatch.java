@@ -107,8 +107,7 @@ final class RecoveryWatch {
                   ledger,
                   unproved.contains(ledger)
                       ? ledger
-                          + " is serving, and no neighbour has a message that it lacks. Now follow 'After a loss' in "
-                          + RUNBOOK
+                          + " is serving, and no neighbour has a message that it lacks. Run 'tidewater next-step' for what is left to do"
                       : ledger + " is serving, with nothing lost.")
               + notes.get(ledger));
     }

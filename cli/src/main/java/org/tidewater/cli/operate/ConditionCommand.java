@@ -159,14 +159,11 @@ public final class ConditionCommand extends LedgerCommand {
     }
     return "\nalarms: "
         + String.join(", ", now.alarms().keySet().stream().map(Remedies::explain).toList())
-        + (now.alarms().containsKey("rebuilt")
-            ? "\nIt was rebuilt. Until 'clear-alarms', every new trade and transfer starts on hold"
-            : "")
         + (now.alarms().containsKey("suspense")
             ? "\n'tidewater suspense list' shows what is left open"
             : "")
-        + (now.alarms().containsKey("restored")
-            ? "\nIt was restored from a backup, or from its keeper without proof: any later changes that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/operate/disaster.md"
+        + (now.alarms().containsKey("restored") || now.alarms().containsKey("rebuilt")
+            ? "\nIt was rebuilt, or restored from a backup or from its keeper without proof, so later changes that no neighbour saw are lost; run 'tidewater next-step'"
             : "")
         + RebuildWatch.drainNote(now);
   }

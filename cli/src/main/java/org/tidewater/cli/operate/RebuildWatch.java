@@ -89,7 +89,7 @@ public final class RebuildWatch {
 
   /** Of a ledger that serves again. */
   public static String summary(String ledger, Suspense left) {
-    return "%s is rebuilt, and serving. %s%nNow follow 'After a loss' in docs/operate/disaster.md"
+    return "%s is rebuilt, and serving. %s%nRun 'tidewater next-step' for what is left to do"
         .formatted(ledger, SuspenseCommand.describe(left));
   }
 }

@@ -93,7 +93,7 @@ public final class RestoreCommand extends Subcommand {
         }
         out()
             .println(
-                "restored " + what + "; start the replicas, then run 'tidewater condition --wait'");
+                "restored " + what + "; start the replicas, then run 'tidewater next-step'");
       } else {
         throw misuse(
             "this is a backup of "

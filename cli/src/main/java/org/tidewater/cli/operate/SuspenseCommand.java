@@ -97,7 +97,7 @@ public final class SuspenseCommand {
     }
   }
 
-  @Command(name = "allocate", description = "Books legs whose instructions cannot be sent again.")
+  @Command(name = "allocate", description = "Books legs that no desk claims.")
   static final class Allocate extends ProcedureCommand {
     @Parameters(paramLabel = "HASH", arity = "1..*", description = "As 'suspense list' shows it.")
     private List<String> hashes = List.of();

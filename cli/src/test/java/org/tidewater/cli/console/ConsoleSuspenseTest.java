@@ -46,6 +46,14 @@ class ConsoleSuspenseTest extends ConsoleFixture {
     String hash = before.legs().getFirst().hash();
 
     signIn(ALDER, live.network().profile(ALDER).token());
+    browser.sees("#old-profile", "takes no change from this profile");
+    browser.sees("#suspense", hash);
+    browser.fill("#suspense", "hash", hash, "account", LiveNetwork.ACCOUNT);
+    browser.click("#suspense", "Allocate");
+    browser.sees("#suspense", "the ledger lost its changes from");
+    assertThat(operator.suspense(null).join().legCount()).isEqualTo(before.legCount());
+
+    signInFromANewProfile(ALDER);
     browser.sees("#suspense", "that no neighbour saw are lost", hash);
     assertThat(browser.find("#suspense-decide").isDisplayed()).isFalse();
     browser.fill("#suspense", "hash", hash, "account", LiveNetwork.ACCOUNT);
@@ -79,9 +87,8 @@ class ConsoleSuspenseTest extends ConsoleFixture {
         () -> live.fail(rebuild + " --wait 1").matches("(?s).*is being rebuilt.*birch.*"));
     live.succeed("excuse --ledger meridian --child birch --timeout 60");
     live.succeed(rebuild);
-    depository.cancel("owed").join();
 
-    signIn(MERIDIAN, live.network().profile(MERIDIAN).token());
+    signInFromANewProfile(MERIDIAN);
     browser.sees("#suspense", "Not heard yet: birch", hash, "Sought by meridian");
     decide("ab".repeat(32), "refunded");
     browser.sees("#suspense-decide", "with this hash is in suspense or held");
@@ -91,8 +98,20 @@ class ConsoleSuspenseTest extends ConsoleFixture {
     decide(hash, "refunded");
 
     browser.eventually(() -> assertThat(browser.find("#suspense-decide").isDisplayed()).isFalse());
-    assertThat(depository.lookUp("owed").join().status()).isEqualTo(InstructionStatus.CANCELLED);
+    assertThat(depository.lookUp("owed").join().status()).isEqualTo(InstructionStatus.LOST);
     live.succeed("suspense decide --ledger meridian --as refunded", hash);
+  }
+
+  private static void signInFromANewProfile(LedgerName ledger) {
+    String profile = folder.resolve(ledger + "-renewed.json").toString();
+    live.succeed("new-profile --ledger " + ledger, "--out", profile);
+    visit(ledger);
+    browser.find("#profile").sendKeys(profile);
+    browser.eventually(
+        () -> assertThat(browser.find("[name=token]").getDomProperty("value")).isNotEmpty());
+    browser.click("#sign-in", "Sign in");
+    browser.sees("header", ledger.value());
+    assertThat(browser.find("#old-profile").isDisplayed()).isFalse();
   }
 
   private static void decide(String hash, String outcome) {

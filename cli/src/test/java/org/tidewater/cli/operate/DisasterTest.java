@@ -123,6 +123,13 @@ class DisasterTest {
     assertThat(live.fail("recover --ledger " + CASH_ROOT)).contains("--accept-local-loss");
 
     assertThat(follow("Recover the cash root")).contains("Going on with the recovery");
+
+    // Its new epoch binds only its own clients, so the institutions' profiles trade on.
+    assertThat(live.fail("next-step --ledger " + CASH_ROOT)).contains("clear-alarms");
+    live.succeed("clear-alarms --ledger " + CASH_ROOT);
+    for (LedgerName party : List.of(ALDER, BIRCH)) {
+      assertThat(live.client(party).credentials().whoAmI().join().loss()).isNull();
+    }
   }
 
   @Test

@@ -110,7 +110,8 @@ class BenchCommandTest {
             .toList();
 
     assertThat(bench(trades, trades.size(), "--wipe=alder", "--wipe-keeper"))
-        .contains("alder is rebuilt", "Legs in suspense: 0. Records held: 0.");
+        .contains("alder is rebuilt", "Legs in suspense: 0. Records held: 0.")
+        .contains("each got books_lost", "nothing is left to do");
   }
 
   @Test
