@@ -2,6 +2,8 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Protecting;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
@@ -52,15 +54,20 @@ class KeepingTimeTest {
   }
 
   @Test
-  void noneGoesAfterALossUntilTheOperatorHasHadTheChanceToRaiseItAgain() {
+  void noneGoesAfterALossUntilTheOperatorHasStatedAKeepingTime() {
     liveUntil(() -> ledger.oldPostings().expiring());
     apply(new Command.Restored());
+    apply(new Protecting.Closed());
     config.neighbours().forEach(one -> apply(new Command.Compared(one, 0, 0)));
+    long epoch = ledger.loss().epoch();
+    apply(Command.InEpoch.of(epoch, new Command.Restrict(null, false, Revision.ANY)));
+    apply(Command.InEpoch.of(epoch, new Command.ClearAlarms(ledger.alarmRevision())));
 
     liveUntil(() -> day == 600);
     assertThat(ledger.postings().keptFromMillis()).isZero();
 
-    apply(new Command.ClearAlarms(ledger.alarmRevision()));
+    int days = ledger.limits().of(Limit.POSTINGS_DAYS);
+    apply(Command.InEpoch.of(epoch, new Command.RaiseLimit(Limit.POSTINGS_DAYS, days)));
     liveUntil(() -> day == 660);
     assertThat(ledger.postings().keptFromMillis()).isPositive();
   }

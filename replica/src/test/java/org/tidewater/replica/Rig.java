@@ -266,8 +266,25 @@ public final class Rig {
         }
       }
       keeper.tick();
+      if (nowMillis % 100 == 0) {
+        countFunds();
+      }
       machines.values().stream().filter(Machine::isRunning).forEach(Machine::tick);
       replaced.values().forEach(Machine::tick);
+    }
+  }
+
+  /** An operator tells each institution that has lost work that it had no funds. */
+  private void countFunds() {
+    for (Machine machine : machines.values()) {
+      LedgerReader books = machine.isRunning() ? machine.host.replica(machine.ledger()).inspect() : null;
+      if (books != null
+          && books.config().role() == Role.INSTITUTION
+          && !books.recovery().isServing()
+          && books.recovery().mayBeRebuilt()
+          && books.recovery().countedFunds() == null) {
+        machine.replica().countFunds(0);
+      }
     }
   }
 

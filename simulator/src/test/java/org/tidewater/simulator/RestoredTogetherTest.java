@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
+import org.tidewater.ledger.config.LedgerConfig;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -83,7 +84,7 @@ class RestoredTogetherTest {
     sim.runUntil(
         "the fund is resumed",
         () -> !sim.cluster().books(sim.ledger("alice")).closures().isSuspended(FUND));
-    clearAlarms("alice", "fund");
+    reopen("alice", "fund");
     subscribe();
     assertThat(sim.balance("fund", SHARES)).isEqualTo(20);
   }
@@ -118,7 +119,7 @@ class RestoredTogetherTest {
     restore(backUp(ring), List.of());
 
     await(Stage.SERVING, ring);
-    clearAlarms(ring);
+    reopen(ring);
     Deal deal = sim.trade("alice", "bob", 1, 100);
     sim.runUntil("they trade again", deal::isSettled);
   }
@@ -164,7 +165,7 @@ class RestoredTogetherTest {
     restore(current, List.of(), sim.faults().cutPower(FUND));
 
     await(Stage.SERVING, "alice", "fund");
-    clearAlarms("alice");
+    reopen("alice");
     subscribe();
   }
 
@@ -188,6 +189,7 @@ class RestoredTogetherTest {
             replica -> {
               assertThat(replica.keeper().obstacle()).isEqualTo(KeeperStatus.Obstacle.FUND_MISSING);
               assertThat(replica.acceptLoss()).isTrue();
+              assertThat(replica.countFunds(0)).isTrue();
             });
     await(Stage.SERVING, "alice");
   }
@@ -198,7 +200,6 @@ class RestoredTogetherTest {
   }
 
   @Test
-  @ExpectedToFail(value = "forgotten-fund", withExceptions = AssertionFailedError.class)
   void norIfBothParentsHave() throws IOException {
     assertWaitsForItsFund(true);
   }
@@ -263,10 +264,10 @@ class RestoredTogetherTest {
     sim.fund("alice", SHARES, 100);
   }
 
-  private void clearAlarms(String... ledgers) {
+  private void reopen(String... ledgers) {
     for (String ledger : ledgers) {
       sim.clients()
-          .submit(sim.ledger(ledger), List.of(new Command.ClearAlarms(Revision.ANY)), _ -> {});
+          .submit(sim.ledger(ledger), List.of(new Command.ClearAlarms(Revision.ANY), new Command.Restrict(null, false, Revision.ANY, true)), _ -> {});
       sim.runUntil(
           "its quarantine ends", () -> !sim.health(ledger).alarms().containsKey(Alarm.RESTORED));
     }
@@ -307,8 +308,10 @@ class RestoredTogetherTest {
       outages.add(sim.faults().cutPower(ledger));
       List<SimulatedMachine> group = sim.cluster().group(ledger);
       group.forEach(machine -> machine.drive().wipe());
+      LedgerConfig whole = layout.config(ledger);
+      int funds = (int) whole.neighbours().stream().filter(one -> !whole.trusts(one)).count();
       new BackupReader(new ByteArrayInputStream(backup.getValue()))
-          .restore(layout.config(ledger, layout.latecomers()), group.getFirst().mount(), admitted);
+          .restore(layout.config(ledger, layout.latecomers()), group.getFirst().mount(), admitted, funds);
     }
     outages.forEach(Fault::heal);
     sim.runUntil("every ledger has a leader", sim.cluster()::isWhole);

@@ -153,6 +153,7 @@ public final class OwnBookmarks {
       case FROM_BACKUP, HALTED -> {}
       case SERVING -> {
         if (lost.wasGivenUpBy(member.ledger())) {
+          proposer.propose(new Protecting.Closed()); // That release closed nothing after a loss.
           beginEraAfter(lost);
         } else {
           halt.run();
@@ -164,10 +165,6 @@ public final class OwnBookmarks {
   }
 
   private void beginEraAfter(Reached lost) {
-    LedgerReader ledger = member.ledger();
-    if (lost.controls() != ledger.controls() && !ledger.closures().isDraining()) {
-      proposer.propose(new Protecting.ControlsLost());
-    }
     proposer.propose(new Protecting.NewEra(lost.era() + 1));
   }
 
