@@ -56,6 +56,7 @@ import org.tidewater.cli.operate.DrainCommand;
 import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
+import org.tidewater.cli.operate.NextStepCommand;
 import org.tidewater.cli.operate.PauseCommand;
 import org.tidewater.cli.operate.RebuildCommand;
 import org.tidewater.cli.operate.RequireTotalsCommand;
@@ -160,6 +161,7 @@ final class Commands {
           new Group(
               "After a disaster",
               List.of(
+                  NextStepCommand.class,
                   RecoverCommand.class,
                   RestoreCommand.class,
                   RebuildCommand.class,

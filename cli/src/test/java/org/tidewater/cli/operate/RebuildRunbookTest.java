@@ -82,7 +82,7 @@ class RebuildRunbookTest {
           .extracting(Step.Document::step)
           .containsExactly(Kind.DRAINED, Kind.TOKENS, Kind.CLAIMS, Kind.SUSPENSE, Kind.ANEW);
       assertThat(live.fail("resume --ledger alder")).contains("--confirm-cards");
-      take(ALDER, Kind.DRAINED);
+      assertThat(take(ALDER, Kind.DRAINED)).contains("is resumed").doesNotContain("drops no posting");
       follow("backups", "Let the desks back in");
       assertThat(take(ALDER, Kind.TOKENS)).contains("auditor").doesNotContain("growth-desk");
       live.succeed("open --ledger alder growth/b");
@@ -218,12 +218,12 @@ class RebuildRunbookTest {
     try {
       assertThat(live.fail("recover --ledger birch --wait 120"))
           .contains("none of their disks holds", "run this again with --accept-local-loss");
-      take(BIRCH, Kind.HALTED);
+      assertThat(take(BIRCH, Kind.HALTED)).contains("birch is", "next-step");
     } finally {
       live.adoptProcesses();
     }
     awaitStep(BIRCH, Kind.DRAINED);
-    take(BIRCH, Kind.DRAINED);
+    assertThat(live.succeed("resume --ledger birch --confirm-cards")).contains("drops no posting");
     live.succeed("clear-alarms --ledger birch");
     live.renewProfile(BIRCH);
     trade();

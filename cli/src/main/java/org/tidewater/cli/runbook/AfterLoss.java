@@ -1,0 +1,180 @@
+package org.tidewater.cli.runbook;
+
+import static org.tidewater.cli.runbook.CommandLines.word;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Cover;
+import org.tidewater.api.json.IssuedCredential;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Loss;
+import org.tidewater.api.json.Suspense;
+import org.tidewater.cli.local.GroupStatus;
+import org.tidewater.cli.runbook.Step.Kind;
+
+/** What is left to do at a ledger that serves again. */
+public final class AfterLoss {
+  private final CommandLines lines;
+  private final Condition now;
+
+  public AfterLoss(CommandLines lines, Condition now) {
+    this.lines = lines;
+    this.now = now;
+  }
+
+  /**
+   * All of them, in order, since the ledger cannot tell that a token is to stay revoked, or that
+   * the desks have claimed all that they can. Never empty.
+   */
+  public List<Step> steps(
+      GroupStatus group, List<IssuedCredential> credentials, Suspense left, long profileEpoch) {
+    List<Step> steps = new ArrayList<>();
+    Loss loss = now.loss();
+    boolean isRecent = now.alarms().containsKey("restored") || now.alarms().containsKey("rebuilt");
+    if (loss != null && now.draining() && (isRecent || isClosedByLoss())) {
+      steps.add(drained(loss));
+    }
+    List<IssuedCredential> revoked =
+        credentials.stream().filter(one -> one.revokedByLoss() != null).toList();
+    if (loss != null && isRecent && !revoked.isEmpty()) {
+      steps.add(tokens(loss, revoked));
+    }
+    if (left.legCount() > 0) {
+      steps.add(claims(left));
+    }
+    if (left.legCount() > 0 || !left.held().isEmpty() || !left.unheard().isEmpty()) {
+      steps.add(suspense(left));
+    }
+    if (loss != null && isRecent) {
+      steps.add(anew(loss, profileEpoch));
+    }
+    if (!group.isWhole()) {
+      steps.add(replicas(group));
+    }
+    Cover cover = now.keeper();
+    if (cover != null && cover.state() == Cover.State.UNCOVERED) {
+      steps.add(keeper(cover));
+    }
+    return steps.isEmpty() ? List.of(done()) : steps;
+  }
+
+  private boolean isClosedByLoss() {
+    return now.cardsHeld() != null || now.keepsAllPostings() != null;
+  }
+
+  private Step drained(Loss loss) {
+    Step step =
+        new Step(
+                Kind.DRAINED,
+                "%s is drained, since it has lost its changes from %s to %s."
+                    .formatted(now.ledger(), loss.from(), loss.until()))
+            .say("Enter again each suspension, revoked or retired card, rule of four eyes or of totals, and raised limit of that span.");
+    if (now.cardsHeld() != null) {
+      step.say("Check its cards and their aliases against your records:")
+          .run(lines.at("counterparty list"));
+    }
+    return step.say("Then resume it. If you had raised postings_days, give that number:")
+        .run(
+            lines.at(
+                "resume",
+                "--postings-days "
+                    + now.limits().get("postings_days")
+                    + (now.cardsHeld() == null ? "" : " --confirm-cards")));
+  }
+
+  private Step tokens(Loss loss, List<IssuedCredential> revoked) {
+    Step step =
+        new Step(Kind.TOKENS, "give out new profiles, since the loss has revoked every issued token.")
+            .say("Leave out any that you had revoked yourself, and add any that you issued in the lost span:");
+    for (IssuedCredential old : revoked) {
+      step.run(
+          lines.at(
+              "credential issue",
+              word(old.name()),
+              "--role "
+                  + Json.name(old.role())
+                  + (old.account() == null ? "" : " --account " + word(old.account())),
+              "--out " + fileFor(old.name(), loss)));
+    }
+    return step;
+  }
+
+  private Step claims(Suspense left) {
+    return new Step(
+            Kind.CLAIMS,
+            "have the desks claim what had settled. Legs in suspense: " + left.legCount() + ".")
+        .say("Each desk claims its old requests unchanged: first those that it was told had settled, then those with no outcome.")
+        .run("tidewater claim --profile PROFILE FILE");
+  }
+
+  private Step suspense(Suspense left) {
+    Step step =
+        new Step(Kind.SUSPENSE, "clear what no desk claims. Until then, fresh reads of those assets fail.")
+            .run(lines.at("suspense list"));
+    if (left.legCount() > 0) {
+      step.say("Book each leg to its account, or to @CHILD if it is a child's:")
+          .run(lines.at("suspense allocate", "--to ACCOUNT", "HASH"));
+    }
+    if (!left.unheard().isEmpty()) {
+      step.say("Have these children started or rebuilt: " + String.join(", ", left.unheard()) + ".");
+    }
+    if (!left.held().isEmpty()) {
+      step.say("If nobody can answer for a held record, see 'Clear suspense' in docs/operate/disaster.md, and decide it:")
+          .run(lines.at("suspense decide", "--as OUTCOME", "HASH"));
+    }
+    return step;
+  }
+
+  private Step anew(Loss loss, long profileEpoch) {
+    Step step =
+        new Step(
+                Kind.ANEW,
+                "have the desks instruct anew what they still want. That includes their moves from %s to %s."
+                    .formatted(loss.from(), loss.until()))
+            .say("Each desk reviews this file of what was open, and then gives it to 'instruct':")
+            .run("tidewater lost --profile PROFILE --out lost.csv");
+    if (profileEpoch != loss.epoch()) {
+      step.say("Your own profile can no longer instruct, so that no old script can. If you need one that can:")
+          .run(lines.at("new-profile", "--out " + fileFor(now.ledger(), loss)));
+    }
+    return step.say("When every desk has been told:").run(lines.at("clear-alarms"));
+  }
+
+  private Step replicas(GroupStatus group) {
+    return new Step(
+            Kind.START,
+            "only %d of the %d replicas have caught up. Start the others:"
+                .formatted(group.caughtUp(), group.replicas()))
+        .run(lines.up())
+        .say("Give each one that is gone a new machine:")
+        .run(lines.inFolder("replace", "--replica N", "--host HOST"));
+  }
+
+  private Step keeper(Cover cover) {
+    return new Step(Kind.KEEPER, now.ledger() + " is " + cover.describe() + ". Start its keeper, or free that one's disk:")
+        .run(lines.up())
+        .say("If its machine is lost, see 'Bring a keeper back' in docs/operate/disaster.md.");
+  }
+
+  private Step done() {
+    Step step =
+        new Step(
+            Kind.DONE,
+            now.ledger()
+                + (now.draining() ? " is draining, as you ordered" : " is serving")
+                + ", and nothing is left to do.");
+    if (now.keepsAllPostings() != null) {
+      step.say("It drops no posting until you state how long to keep them:")
+          .run(lines.at("resume", "--postings-days " + now.limits().get("postings_days")));
+    }
+    return now.alarms().isEmpty()
+        ? step
+        : step.say("For its alarms, see docs/operate/alarms.md: " + String.join(", ", now.alarms().keySet()));
+  }
+
+  /** A name that no profile from before the loss can have. */
+  private static String fileFor(String name, Loss loss) {
+    return name.replaceAll("[^\\w-]", "_") + "-" + loss.epoch() + ".json";
+  }
+}

@@ -1,0 +1,118 @@
+package org.tidewater.cli.runbook;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.cli.Tidewater;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.local.GroupStatus;
+
+/** The step for each way in which a ledger can serve nothing. Every command must parse. */
+class OutageTest {
+  private static final CommandLines HERE =
+      new CommandLines("alder", Path.of(NetworkFolder.DEFAULT), null);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          halted      | halted            | halted  | broken_run    | recover --ledger alder --accept-local-loss --rebuild --funds N
+          halted      | halted            | halted  | keeper_silent | up
+          unconfirmed | unconfirmed       | covered | none          | rebuild --ledger alder --accept-local-loss --funds N
+          unconfirmed | unconfirmed       | covered | fund_missing  | vouch --ledger alder --replica 2 --accept-local-loss --funds N
+          unconfirmed | parent_unheard    | covered | none          | vouch --ledger alder --replica 2 --disk-is-current
+          behind      | behind_neighbours | covered | none          | rebuild --ledger alder --accept-local-loss --funds N
+          rebuilding  | unconfirmed       | covered | none          | excuse --ledger alder --child fund
+          serving     | child_ahead       | covered | none          | rebuild --ledger alder --accept-local-loss --funds N
+          """)
+  void atALeader(String stage, String alarm, String state, String obstacle, String last) {
+    Step step = new Outage(HERE, true).atLeader(condition(stage, alarm, state, obstacle), 2);
+
+    assertThat(commands(requireNonNull(step))).last().isEqualTo("tidewater " + last);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0 | true  | covered | none          | recover --ledger alder
+          0 | false | none    | none          | up
+          1 | true  | asking  | none          | replace --ledger alder --replica N --host HOST
+          3 | true  | asking  | keeper_silent | up
+          3 | true  | asking  | wrong_key     | recover --ledger alder
+          3 | true  | halted  | disks_old     | recover --ledger alder --accept-local-loss --rebuild --funds N
+          3 | false | halted  | disks_old     | vouch --ledger alder --replica 2 --accept-local-loss
+          3 | true  | loading | none          | next-step --ledger alder
+          """)
+  void withNoLeader(int answers, boolean hasKeeper, String state, String obstacle, String last) {
+    List<LedgerStatus> replicas =
+        IntStream.range(0, answers)
+            .mapToObj(replica ->
+                Json.MAPPER.readValue(
+                    """
+                    {"replica": %d, "role": "probing", "term": 1, "applied_index": 1, "backlog": 0,
+                     "last_event": 0, "frozen": false, "keeper": %s}
+                    """
+                        .formatted(replica, cover(state, obstacle)),
+                    LedgerStatus.class))
+            .toList();
+
+    Step step =
+        new Outage(HERE, hasKeeper)
+            .withoutLeader(
+                new GroupStatus(3, replicas), _ -> condition("halted", "halted", state, obstacle));
+
+    assertThat(commands(step)).last().isEqualTo("tidewater " + last);
+  }
+
+  @Test
+  void aLedgerThatServesHasNoOutage() {
+    assertThat(new Outage(HERE, true).atLeader(condition("serving", "rebuilt", "covered", "none"), 0))
+        .isNull();
+  }
+
+  @Test
+  void aCommandReachesTheLedgerAsItsOperatorDid() {
+    assertThat(new CommandLines("alder", Path.of("it's $here"), null).at("resume"))
+        .isEqualTo("tidewater resume --ledger alder --dir 'it'\\''s $here'");
+    assertThat(new CommandLines("alder", null, Path.of("ops.json")).at("resume"))
+        .isEqualTo("tidewater resume --profile ops.json");
+  }
+
+  private static List<String> commands(Step step) {
+    List<String> commands = step.document().commands();
+    for (String command : commands) {
+      String arguments = command.replace("tidewater ", "").replaceAll(" N\\b", " 0");
+      Tidewater.commandLine().parseArgs(arguments.split(" ", -1));
+    }
+    return commands;
+  }
+
+  private static Condition condition(String stage, String alarm, String state, String obstacle) {
+    return Json.MAPPER.readValue(
+        """
+        {"ledger": "alder", "books_at": "2030-01-31T03:00:00Z", "stage": "%s", "draining": false,
+         "funds": {"known": 1}, "alarms": {"%s": 1}, "open_instructions": 0, "open_records": 0,
+         "links": [{"neighbour": "fund", "sent": 0, "acknowledged": 0, "received": 0, "suspended": false}],
+         "keeper": %s}
+        """
+            .formatted(stage, alarm, cover(state, obstacle)),
+        Condition.class);
+  }
+
+  private static String cover(String state, String obstacle) {
+    return "{\"state\": \"%s\", \"kept_index\": 0, \"obstacle\": %s}"
+        .formatted(state, obstacle.equals("none") ? "null" : "\"" + obstacle + "\"");
+  }
+}
