@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -33,6 +34,8 @@ import org.tidewater.cli.manual.Terminal;
 import org.tidewater.cli.runbook.Step;
 import org.tidewater.cli.runbook.Step.Kind;
 import org.tidewater.harness.generate.Networks;
+import org.tidewater.network.client.Clients;
+import org.tidewater.network.client.Introductions;
 import org.tidewater.protocol.value.LedgerName;
 
 /** The runbook's rebuild, as it is written and as next-step prints it, on running processes. */
@@ -53,7 +56,6 @@ class RebuildRunbookTest {
   /** It is run again after the loss, with the whole ledger's profile. */
   private static final List<String> SCRIPT =
       List.of(
-          "release --ledger alder held",
           REFUSED_MOVE,
           PAID + DEADLINE,
           "cancel --ledger alder held");
@@ -103,6 +105,9 @@ class RebuildRunbookTest {
   }
 
   private void workBeforeTheBackup() throws IOException {
+    try (Clients both = new Clients(live::client)) {
+      Introductions.exchange(both, Map.of(ALDER, Set.of(BIRCH)));
+    }
     live.succeed("open --ledger alder growth/a");
     String fund = "move --ledger alder --to growth/a --amount 100 --from " + ACCOUNT + " --asset";
     live.succeed(fund, SHARES.code());
@@ -158,6 +163,7 @@ class RebuildRunbookTest {
     for (String line : SCRIPT) {
       assertThat(live.fail(line)).containsPattern("lost its changes from 2.* to 2.*books_lost");
     }
+    assertThat(live.fail("release --ledger alder held")).contains("lost", "nothing changed");
     String monday = folder.resolve("monday.csv").toString();
     assertThat(live.fail("instruct --ledger alder", monday))
         .contains("books_lost", "0 accepted, 2 refused");
@@ -205,6 +211,14 @@ class RebuildRunbookTest {
     assertThat(follow("disaster", "Instruct anew")).contains("sent before");
     buy("never-bought-anew", "growth-desk-restored.json");
     assertThat(live.succeed("lost --ledger alder")).contains("held").doesNotContain("bought");
+
+    // Nor does an old script release what has since been instructed under one of its references.
+    tidewater(
+        "transfer --profile .tidewater/clients/alder-restored.json --reference expired --hold"
+            + " --to growth/a --asset USD --amount 1");
+    assertThat(live.fail("release --ledger alder expired")).contains("books_lost");
+    assertThat(live.client(ALDER).lookUp("expired").join().status())
+        .isEqualTo(InstructionStatus.HELD);
   }
 
   /** The old machines' marks survive, and are past the keeper's run. */
