@@ -2,8 +2,6 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Protecting;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -13,8 +11,10 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.protocol.value.Amount;
@@ -60,14 +60,21 @@ class CardsTest {
     assertThat(at("alpha", "betagb2l").number()).isEqualTo(at("alpha", "Beta").number());
     assertThat(at("alpha", "gamma")).isNull();
     for (Card card :
-        List.of(
-            Cards.of("gamma", 1, "BETAGB2L"),
-            Cards.of("BETAGB2L", 1),
-            Cards.of("beta", 1),
-            new Card(new PartyName("beta"), List.of(), 2, Cards.of("gamma", 1).key()),
-            new Card(new PartyName("gamma"), List.of(), 2, Cards.of("beta", 2).key()))) {
+        List.of(Cards.of("gamma", 1, "BETAGB2L"), Cards.of("BETAGB2L", 1), Cards.of("beta", 1))) {
       assertThat(Cards.add(net, "alpha", card)).isEqualTo(refused(Refusal.CARD_CONFLICT));
     }
+    assertThat(
+            Cards.add(
+                net,
+                "alpha",
+                new Card(new PartyName("beta"), List.of(), 2, Cards.of("gamma", 1).key())))
+        .isEqualTo(refused(Refusal.CARD_OF_ANOTHER));
+    assertThat(
+            Cards.add(
+                net,
+                "alpha",
+                new Card(new PartyName("gamma"), List.of(), 2, Cards.of("beta", 2).key())))
+        .isEqualTo(refused(Refusal.CARD_RENAMED));
     assertThat(Cards.add(net, "alpha", Cards.of("beta", 2, "BETAGB2LXXX"))).isEqualTo(Result.DONE);
     assertThat(net.ledgers.get("alpha").directory().entries()).hasSize(1);
     assertThat(Cards.add(net, "bank1", Cards.of("beta", 1)))
@@ -127,7 +134,8 @@ class CardsTest {
     Cards.rotate(net, "alpha");
     PairKey old = new PairKey(1, net.drawSecret(), net.drawSecret());
     assertThat(
-            net.apply("alpha", new Carding.Add(Cards.of("gamma", 1), List.of(old), old.inward())))
+            net.apply(
+                "alpha", new Carding.Add(Cards.newest(net, "gamma"), List.of(old), old.inward())))
         .isEqualTo(refused(Refusal.CARDS_CHANGED));
   }
 

@@ -2,9 +2,6 @@ package org.tidewater.rigs.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.network.topology.LedgerKind;
-import org.tidewater.network.topology.Topology;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -17,6 +14,7 @@ import java.util.Locale;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
@@ -31,6 +29,8 @@ import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
@@ -140,7 +140,8 @@ final class Wipe implements Scenario {
 
   private void recover(LocalNetwork network, Consumer<String> out) throws IOException {
     if (withKeeper) {
-      List<String> command = new ArrayList<>(List.of("recover", "--accept-local-loss", "--rebuild"));
+      List<String> command =
+          new ArrayList<>(List.of("recover", "--accept-local-loss", "--rebuild"));
       if (topology.names(LedgerKind.INSTITUTION).contains(ledger)) {
         command.addAll(List.of("--funds", Long.toString(funds())));
       }
