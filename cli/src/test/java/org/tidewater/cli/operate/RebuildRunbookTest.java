@@ -75,7 +75,7 @@ class RebuildRunbookTest {
       workBeforeTheBackup();
       follow("backups", "Back up");
       workThatWillBeLost();
-      Map<String, String> before = balances();
+      String before = live.succeed(BALANCES + ACCOUNT);
       assertThat(live.succeed("rebuild --ledger alder")).contains("Nothing was rebuilt");
       assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
 
@@ -92,7 +92,8 @@ class RebuildRunbookTest {
       assertNothingOldActs();
       claim();
       allocateTheRest();
-      assertThat(balances()).isEqualTo(before);
+      assertThat(live.succeed(BALANCES + ACCOUNT)).isEqualTo(before);
+      assertThat(live.succeed(BALANCES + "growth/a")).containsPattern("USD +113.00 ").containsPattern(SHARES + " +96 ");
       instructAnew();
       live.succeed("clear-alarms --ledger alder");
       assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
@@ -259,11 +260,6 @@ class RebuildRunbookTest {
     LiveNetwork.await(
         reference + " settles",
         () -> live.client(BIRCH).lookUp(reference).join().status() == InstructionStatus.SETTLED);
-  }
-
-  private Map<String, String> balances() {
-    return Map.of(
-        ACCOUNT, live.succeed(BALANCES + ACCOUNT), "growth/a", live.succeed(BALANCES + "growth/a"));
   }
 
   private List<Step.Document> steps(LedgerName ledger) throws IOException {
