@@ -35,7 +35,8 @@ class ClientProfileTest {
   @Test
   void hasAnEpochOnlyAfterALoss() throws IOException {
     Path file = folder.resolve("alder.json");
-    ClientProfile first = new ClientProfile("alder", List.of("h:1"), folder.resolve("ca"), "secret");
+    ClientProfile first =
+        new ClientProfile("alder", List.of("h:1"), folder.resolve("ca"), "secret");
 
     first.write(file);
     assertThat(file).content().doesNotContain("epoch");

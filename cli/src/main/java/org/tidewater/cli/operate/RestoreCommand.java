@@ -95,9 +95,7 @@ public final class RestoreCommand extends Subcommand {
         for (LedgerName child : Restore.into(config, backup, own, funds)) {
           out().println(child + " was admitted after the backup, and must confirm its link too");
         }
-        out()
-            .println(
-                "restored " + what + "; start the replicas, then run 'tidewater next-step'");
+        out().println("restored " + what + "; start the replicas, then run 'tidewater next-step'");
       } else {
         throw misuse(
             "this is a backup of "

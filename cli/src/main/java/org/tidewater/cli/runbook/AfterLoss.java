@@ -69,7 +69,8 @@ public final class AfterLoss {
                 Kind.DRAINED,
                 "%s is drained, since it has lost its changes from %s to %s."
                     .formatted(now.ledger(), loss.from(), loss.until()))
-            .say("Enter again each suspension, revoked or retired card, rule of four eyes or of totals, and raised limit of that span.");
+            .say(
+                "Enter again each suspension, revoked or retired card, rule of four eyes or of totals, and raised limit of that span.");
     if (now.cardsHeld() != null) {
       step.say("Check its cards and their aliases against your records:")
           .run(lines.at("counterparty list"));
@@ -85,8 +86,11 @@ public final class AfterLoss {
 
   private Step tokens(Loss loss, List<IssuedCredential> revoked) {
     Step step =
-        new Step(Kind.TOKENS, "give out new profiles, since the loss has revoked every issued token.")
-            .say("Leave out any that you had revoked yourself, and add any that you issued in the lost span:");
+        new Step(
+                Kind.TOKENS,
+                "give out new profiles, since the loss has revoked every issued token.")
+            .say(
+                "Leave out any that you had revoked yourself, and add any that you issued in the lost span:");
     for (IssuedCredential old : revoked) {
       step.run(
           lines.at(
@@ -104,23 +108,28 @@ public final class AfterLoss {
     return new Step(
             Kind.CLAIMS,
             "have the desks claim what had settled. Legs in suspense: " + left.legCount() + ".")
-        .say("Each desk claims its old requests unchanged: first those that it was told had settled, then those with no outcome.")
+        .say(
+            "Each desk claims its old requests unchanged: first those that it was told had settled, then those with no outcome.")
         .run("tidewater claim --profile PROFILE FILE");
   }
 
   private Step suspense(Suspense left) {
     Step step =
-        new Step(Kind.SUSPENSE, "clear what no desk claims. Until then, fresh reads of those assets fail.")
+        new Step(
+                Kind.SUSPENSE,
+                "clear what no desk claims. Until then, fresh reads of those assets fail.")
             .run(lines.at("suspense list"));
     if (left.legCount() > 0) {
       step.say("Book each leg to its account, or to @CHILD if it is a child's:")
           .run(lines.at("suspense allocate", "--to ACCOUNT", "HASH"));
     }
     if (!left.unheard().isEmpty()) {
-      step.say("Have these children started or rebuilt: " + String.join(", ", left.unheard()) + ".");
+      step.say(
+          "Have these children started or rebuilt: " + String.join(", ", left.unheard()) + ".");
     }
     if (!left.held().isEmpty()) {
-      step.say("If nobody can answer for a held record, see 'Clear suspense' in docs/operate/disaster.md, and decide it:")
+      step.say(
+              "If nobody can answer for a held record, see 'Clear suspense' in docs/operate/disaster.md, and decide it:")
           .run(lines.at("suspense decide", "--as OUTCOME", "HASH"));
     }
     return step;
@@ -135,7 +144,8 @@ public final class AfterLoss {
             .say("Each desk reviews this file of what was open, and then gives it to 'instruct':")
             .run("tidewater lost --profile PROFILE --out lost.csv");
     if (profileEpoch != loss.epoch()) {
-      step.say("Your own profile can no longer instruct, so that no old script can. If you need one that can:")
+      step.say(
+              "Your own profile can no longer instruct, so that no old script can. If you need one that can:")
           .run(lines.at("new-profile", "--out " + fileFor(now.ledger(), loss)));
     }
     return step.say("When every desk has been told:").run(lines.at("clear-alarms"));
@@ -152,7 +162,12 @@ public final class AfterLoss {
   }
 
   private Step keeper(Cover cover) {
-    return new Step(Kind.KEEPER, now.ledger() + " is " + cover.describe() + ". Start its keeper, or free that one's disk:")
+    return new Step(
+            Kind.KEEPER,
+            now.ledger()
+                + " is "
+                + cover.describe()
+                + ". Start its keeper, or free that one's disk:")
         .run(lines.up())
         .say("If its machine is lost, see 'Bring a keeper back' in docs/operate/disaster.md.");
   }
@@ -170,7 +185,9 @@ public final class AfterLoss {
     }
     return now.alarms().isEmpty()
         ? step
-        : step.say("For its alarms, see docs/operate/alarms.md: " + String.join(", ", now.alarms().keySet()));
+        : step.say(
+            "For its alarms, see docs/operate/alarms.md: "
+                + String.join(", ", now.alarms().keySet()));
   }
 
   /** A name that no profile from before the loss can have. */

@@ -50,8 +50,12 @@ public final class Outage {
     } else if (answers.size() < group.replicas()) {
       return start(group);
     }
-    return new Step(Kind.WAIT, "%s has no leader yet%s. Ask again in a few seconds:"
-            .formatted(ledger, cover == null || cover.letsServe() ? "" : ", and is " + cover.describe()))
+    return new Step(
+            Kind.WAIT,
+            "%s has no leader yet%s. Ask again in a few seconds:"
+                .formatted(
+                    ledger,
+                    cover == null || cover.letsServe() ? "" : ", and is " + cover.describe()))
         .run(lines.at("next-step"));
   }
 
@@ -72,9 +76,11 @@ public final class Outage {
           .run(lines.inFolder("replace", "--replica N", "--host HOST"));
     }
     if (lines.folder() != null && !canRecover) {
-      return step.say("If every machine is lost, see 'Restore a backup' in docs/operate/backups.md.");
+      return step.say(
+          "If every machine is lost, see 'Restore a backup' in docs/operate/backups.md.");
     }
-    return step.say("If every machine is lost, bring it back from its keeper. For other machines, add --hosts:")
+    return step.say(
+            "If every machine is lost, bring it back from its keeper. For other machines, add --hosts:")
         .run(lines.inFolder("recover"))
         .say("If the keeper is lost too, see 'Restore a backup' in docs/operate/backups.md.");
   }
@@ -82,9 +88,11 @@ public final class Outage {
   private Step keeper(Cover cover) {
     Step step = new Step(Kind.KEEPER, ledger + " is " + cover.describe() + ".");
     if ("referee_silent".equals(cover.obstacle())) {
-      return step.say("Mend the link to its parent. If that will not return, see 'Vouch' in docs/operate/disaster.md.");
+      return step.say(
+          "Mend the link to its parent. If that will not return, see 'Vouch' in docs/operate/disaster.md.");
     } else if ("keeper_silent".equals(cover.obstacle()) || "keeper_full".equals(cover.obstacle())) {
-      return step.say("Start the keeper or free its disk. If its disk is lost, start it with no data:")
+      return step.say(
+              "Start the keeper or free its disk. If its disk is lost, start it with no data:")
           .run(lines.up());
     }
     return step.say("This says what to mend, and loses nothing:").run(lines.inFolder("recover"));
@@ -95,21 +103,29 @@ public final class Outage {
     Cover cover = now.keeper();
     String obstacle = cover == null ? null : cover.obstacle();
     if (cover != null && "fund_missing".equals(obstacle)) {
-      return new Step(Kind.FUNDS, ledger + " waits for a fund that joined after its books. Start that fund.")
+      return new Step(
+              Kind.FUNDS,
+              ledger + " waits for a fund that joined after its books. Start that fund.")
           .say("If it is gone for good, give it up, with N the number of the other funds:")
           .run(lines.at("vouch", "--replica " + leader, ACCEPT, "--funds N"));
     }
     return switch (now.stage()) {
-      case HALTED -> cover != null && "keeper_silent".equals(obstacle) ? keeper(cover) : halted(now);
-      case UNCONFIRMED -> now.alarms().containsKey("unconfirmed") ? restored(now) : parent(now, leader);
+      case HALTED ->
+          cover != null && "keeper_silent".equals(obstacle) ? keeper(cover) : halted(now);
+      case UNCONFIRMED ->
+          now.alarms().containsKey("unconfirmed") ? restored(now) : parent(now, leader);
       case BEHIND -> behind(now, " is frozen: its neighbours have messages that it lacks.");
       case REBUILDING -> rebuilding(now);
       case SERVING -> {
         if (now.alarms().containsKey("omnibus_mismatch")) {
-          yield new Step(Kind.RECONCILE, ledger + " is frozen: its totals differ from its omnibus at a parent.")
+          yield new Step(
+                  Kind.RECONCILE,
+                  ledger + " is frozen: its totals differ from its omnibus at a parent.")
               .say("See omnibus_mismatch in docs/operate/alarms.md.");
         } else if (now.alarms().containsKey("child_ahead")) {
-          yield behind(now, " serves, but a child says that it has lost messages. Check that with the child's operator.");
+          yield behind(
+              now,
+              " serves, but a child says that it has lost messages. Check that with the child's operator.");
         }
         yield cover == null || cover.letsServe() ? null : turning(cover);
       }
@@ -142,7 +158,9 @@ public final class Outage {
             Kind.REBUILD,
             "%s has books from %s, and waits to hear from: %s."
                 .formatted(ledger, now.booksAt(), String.join(", ", now.unheard())))
-        .say("This waits for its neighbours, and rebuilds it from them if it lacks anything" + funds(now))
+        .say(
+            "This waits for its neighbours, and rebuilds it from them if it lacks anything"
+                + funds(now))
         .run(rebuild(now));
   }
 
@@ -171,9 +189,11 @@ public final class Outage {
             .run(lines.at("rebuild", ACCEPT));
     for (Condition.LinkCondition link : now.links()) {
       if (link.keepsTooLittle() != null && link.excused() == null) {
-        step.say(link.neighbour() + " has not kept its postings that far back, so restore later books.");
+        step.say(
+            link.neighbour() + " has not kept its postings that far back, so restore later books.");
       } else if (now.unheard().contains(link.neighbour()) && link.suspended() == null) {
-        step.say("If %s stays silent, its operator must run next-step too.".formatted(link.neighbour()));
+        step.say(
+            "If %s stays silent, its operator must run next-step too.".formatted(link.neighbour()));
       } else if (now.unheard().contains(link.neighbour())) {
         step.say("If %s is gone, go on without it:".formatted(link.neighbour()))
             .run(lines.at("excuse", "--child " + link.neighbour()));

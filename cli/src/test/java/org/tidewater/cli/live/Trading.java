@@ -155,8 +155,11 @@ public final class Trading implements AutoCloseable {
     }
   }
 
-  /** Calls until the ledger itself answers, and throws if that is a refusal. After a loss that left
-   * nothing to claim, it goes on once the test has {@linkplain LiveNetwork#renewProfile renewed} its profile. */
+  /**
+   * Calls until the ledger itself answers, and throws if that is a refusal. After a loss that left
+   * nothing to claim, it goes on once the test has {@linkplain LiveNetwork#renewProfile renewed}
+   * its profile.
+   */
   private <T> T insist(LedgerName ledger, Function<LedgerClient, CompletableFuture<T>> call)
       throws InterruptedException {
     while (true) {

@@ -55,10 +55,7 @@ class RebuildRunbookTest {
 
   /** It is run again after the loss, with the whole ledger's profile. */
   private static final List<String> SCRIPT =
-      List.of(
-          REFUSED_MOVE,
-          PAID + DEADLINE,
-          "cancel --ledger alder held");
+      List.of(REFUSED_MOVE, PAID + DEADLINE, "cancel --ledger alder held");
 
   @TempDir Path folder;
   private LiveNetwork live;
@@ -84,7 +81,9 @@ class RebuildRunbookTest {
           .extracting(Step.Document::step)
           .containsExactly(Kind.DRAINED, Kind.TOKENS, Kind.CLAIMS, Kind.SUSPENSE, Kind.ANEW);
       assertThat(live.fail("resume --ledger alder")).contains("--confirm-cards");
-      assertThat(take(ALDER, Kind.DRAINED)).contains("is resumed").doesNotContain("drops no posting");
+      assertThat(take(ALDER, Kind.DRAINED))
+          .contains("is resumed")
+          .doesNotContain("drops no posting");
       follow("backups", "Let the desks back in");
       assertThat(take(ALDER, Kind.TOKENS)).contains("auditor").doesNotContain("growth-desk");
       live.succeed("open --ledger alder growth/b");
@@ -93,7 +92,9 @@ class RebuildRunbookTest {
       claim();
       allocateTheRest();
       assertThat(live.succeed(BALANCES + ACCOUNT)).isEqualTo(before);
-      assertThat(live.succeed(BALANCES + "growth/a")).containsPattern("USD +113.00 ").containsPattern(SHARES + " +96 ");
+      assertThat(live.succeed(BALANCES + "growth/a"))
+          .containsPattern("USD +113.00 ")
+          .containsPattern(SHARES + " +96 ");
       instructAnew();
       live.succeed("clear-alarms --ledger alder");
       assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
@@ -118,7 +119,8 @@ class RebuildRunbookTest {
         "credential issue --ledger alder growth-desk --role trader --account growth --out growth-desk.json");
     writeSales("friday.csv", "bought-later", "never-bought");
     tidewater("instruct friday.csv" + DESK);
-    InstructionRequest owed = InstructionRequest.receive("held", DEADLINE).leg(CASH, 7_00, ACCOUNT).build();
+    InstructionRequest owed =
+        InstructionRequest.receive("held", DEADLINE).leg(CASH, 7_00, ACCOUNT).build();
     String ticket = live.client(BIRCH).instruct(owed).join().ticket();
     live.succeed(
         "transfer --ledger alder --reference held --from growth/a --asset USD --amount 7 --hold --ticket",
@@ -132,7 +134,9 @@ class RebuildRunbookTest {
     buy("bought-later", "growth-desk.json");
     live.succeed(PAID + DEADLINE);
     String ticket = live.client(ALDER).lookUp("paid").join().ticket();
-    live.succeed("transfer --ledger birch --asset USD --amount 3 --wait --from " + ACCOUNT + " --ticket", ticket);
+    live.succeed(
+        "transfer --ledger birch --asset USD --amount 3 --wait --from " + ACCOUNT + " --ticket",
+        ticket);
     assertThat(live.fail(REFUSED_MOVE)).contains("unknown_account");
     live.succeed("open --ledger alder growth/b");
     live.succeed("cancel --ledger alder held");
@@ -245,7 +249,9 @@ class RebuildRunbookTest {
   }
 
   private void writeSales(String file, String... references) throws IOException {
-    StringBuilder rows = new StringBuilder("reference,side,isin,quantity,amount,currency,deadline,securities_account\n");
+    StringBuilder rows =
+        new StringBuilder(
+            "reference,side,isin,quantity,amount,currency,deadline,securities_account\n");
     for (String reference : references) {
       rows.append("%s,deliver,%s,2,5.00,USD,%s,growth/a\n".formatted(reference, SHARES, DEADLINE));
     }
@@ -255,8 +261,11 @@ class RebuildRunbookTest {
   private void buy(String reference, String profile) throws Exception {
     String lookUp = "lookup --json --profile " + folder.resolve(profile) + " " + reference;
     String ticket = Json.MAPPER.readTree(live.succeed(lookUp)).get("ticket").asString();
-    InstructionRequest.Builder purchase = InstructionRequest.receive(reference, DEADLINE).ticket(ticket);
-    live.client(BIRCH).instruct(purchase.leg(SHARES, 2, ACCOUNT).leg(CASH, 5_00, ACCOUNT).build()).join();
+    InstructionRequest.Builder purchase =
+        InstructionRequest.receive(reference, DEADLINE).ticket(ticket);
+    live.client(BIRCH)
+        .instruct(purchase.leg(SHARES, 2, ACCOUNT).leg(CASH, 5_00, ACCOUNT).build())
+        .join();
     LiveNetwork.await(
         reference + " settles",
         () -> live.client(BIRCH).lookUp(reference).join().status() == InstructionStatus.SETTLED);

@@ -232,7 +232,8 @@ class RunbooksTest {
         .hasSize(1);
     assertThat(live.succeed("clear-alarms --ledger alder")).contains("restored");
     live.succeed("resume --ledger alder --confirm-cards");
-    assertThat(live.fail(cent + "--ledger alder --from growth/b --to growth/a")).contains("books_lost");
+    assertThat(live.fail(cent + "--ledger alder --from growth/b --to growth/a"))
+        .contains("books_lost");
     live.renewProfile(ALDER);
 
     assertThat(live.fail(issue, profile("renamed"), "renamed")).contains("booked twice", "orders");

@@ -78,7 +78,8 @@ class OutageTest {
 
   @Test
   void aLedgerThatServesHasNoOutage() {
-    assertThat(new Outage(HERE, true).atLeader(condition("serving", "rebuilt", "covered", "none"), 0))
+    assertThat(
+            new Outage(HERE, true).atLeader(condition("serving", "rebuilt", "covered", "none"), 0))
         .isNull();
   }
 

@@ -54,8 +54,7 @@ import org.tidewater.protocol.value.LedgerName;
 
 /** One run from start to end: fund, warm up, replay, read the books, and check. */
 public final class Bench {
-  static final ClientOptions PATIENT =
-      ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
+  static final ClientOptions PATIENT = ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
 
   /** Enough for the spikes of 100,000 trades a second, and for reading the books afterwards. */
   private static final int LOOPS_BESIDE_NODES = 4;
