@@ -1,14 +1,16 @@
 """Runs commands side by side, whether or not some fail, and reports on each.
 
-Each is pinned to cores of its own. A JVM sizes its threads by the cores that it sees, so unpinned
-parts would each take the whole machine.
+A part that depends on real time is pinned to cores of its own. It waits for much of that time, so the
+parts that only compute run on all cores, in the kernel's idle class: they take what the others leave.
 """
 
+import os
 import re
 import subprocess
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
+from enum import Enum, auto
 from pathlib import Path
 
 TESTS_RAN = re.compile(r"Tests run: [1-9]\d*, Failures: \d+, Errors: \d+, Skipped: \d+$", re.MULTILINE)
@@ -22,16 +24,25 @@ FAILURE = re.compile(
 MOST_FAILURES_NAMED = 30
 
 
+class Seat(Enum):
+    PINNED = auto()
+    """On cores that no other pinned part has."""
+    IDLE = auto()
+    """On any core that would be idle. Its cores only limit how many such parts run at once."""
+    LAST = auto()
+    """At the end, beside nothing else."""
+
+
 @dataclass(frozen=True)
 class Part:
     name: str
     command: str
+    """It finds its number of cores in $CORES."""
     cores: int
-    """How many it gets, if there are so many. With 0 it claims none, and may run on any."""
+    """How many it gets, if there are so many."""
     after: str | None = None
     """The part that must have ended first."""
-    alone: bool = False
-    """It runs at the end, beside nothing else."""
+    seat: Seat = Seat.PINNED
     runs_tests: bool = False
     """It fails unless Surefire counts a test."""
 
@@ -42,6 +53,8 @@ class Result:
     passed: bool
     started: float
     ended: float
+    cpu_seconds: float
+    """Without those of processes that outlived their parents, as the nodes that "up" starts do."""
     output: str
 
     def failures(self) -> list[str]:
@@ -49,62 +62,68 @@ class Result:
         return list(named)[:MOST_FAILURES_NAMED] or self.output.strip().splitlines()[-1:]
 
 
-def run(part: Part, cpus: list[int], log: Path) -> Result:
-    command = ["taskset", "-c", ",".join(map(str, cpus)), "bash", "-c", part.command]
+def run(part: Part, own: list[int], log: Path) -> Result:
+    seat = ["chrt", "--idle", "0"] if part.seat is Seat.IDLE else ["taskset", "-c", ",".join(map(str, own))]
+    environment = os.environ | {"CORES": str(len(own))}
     started = time.monotonic()
     # A file, because a pipe stays open for as long as any process that the part has left behind.
     with log.open("wb") as file:
-        status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
+        process = subprocess.Popen([*seat, "bash", "-c", part.command], stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment)
+        _, status, usage = os.wait4(process.pid, 0)
+        process.returncode = status
     output = log.read_text(errors="replace")
     if status == 0 and part.runs_tests and not TESTS_RAN.search(output):
         status, output = 1, output + "\nFAILED: it ran no test\n"
-    return Result(part, status == 0, started, time.monotonic(), output)
+    return Result(part, status == 0, started, time.monotonic(), usage.ru_utime + usage.ru_stime, output)
 
 
-def next_part(waiting: list[Part], running: list[Part]) -> Part | None:
-    """The first that is ready. None overtakes it while it waits for cores, since it is the longest."""
+def next_part(waiting: list[Part], running: list[Part], free: dict[Seat, list[int]], cores: int) -> Part | None:
+    """The first that is ready and fits. A smaller one may overtake, so that no core waits."""
     unfinished = {part.name for part in waiting + running}
     ready = [part for part in waiting if part.after not in unfinished]
     if not running:
-        return min(ready, key=lambda part: part.alone)
-    if any(part.alone for part in running):
+        return min(ready, key=lambda part: part.seat is Seat.LAST)
+    if any(part.seat is Seat.LAST for part in running):
         return None
-    return next((part for part in ready if not part.alone), None)
+    return next((part for part in ready if part.seat is not Seat.LAST and len(free[part.seat]) >= min(part.cores, cores)), None)
 
 
 def minutes(seconds: float) -> str:
     return "%d:%02d" % divmod(seconds, 60)
 
 
-def report(results: list[Result], began: float) -> None:
-    print(f"{'':6}  {'part':28} {'start':>6} {'time':>6}")
+def report(results: list[Result], began: float) -> str:
+    lines = [f"{'':6}  {'part':28} {'start':>6} {'time':>6} {'CPU':>6}"]
     for result in sorted(results, key=lambda result: (not result.passed, result.started)):
-        times = f"{minutes(result.started - began):>6} {minutes(result.ended - result.started):>6}"
-        print(f"{'ok' if result.passed else 'FAILED':6}  {result.part.name:28} {times}")
-        for failure in [] if result.passed else result.failures():
-            print(f"          {failure}")
+        times = (result.started - began, result.ended - result.started, result.cpu_seconds)
+        lines.append(f"{'ok' if result.passed else 'FAILED':6}  {result.part.name:28} " + " ".join(f"{minutes(one):>6}" for one in times))
+        lines += [f"          {failure}" for failure in ([] if result.passed else result.failures())]
     passed = sum(result.passed for result in results)
-    print(f"It took {minutes(time.monotonic() - began)}.\nparts: {passed} passed, {len(results) - passed} failed")
+    lines += [f"It took {minutes(time.monotonic() - began)}.", f"parts: {passed} passed, {len(results) - passed} failed"]
+    return "\n".join(lines)
 
 
 def run_all(parts: list[Part], cpus: list[int], logs: Path) -> bool:
-    """Prints each part's output when it ends, and all the verdicts at the end."""
+    """Prints each part's output when it ends, and all the verdicts at the end. Both stay in the folder of logs."""
     began = time.monotonic()
-    waiting, free = list(parts), list(cpus)
+    waiting = list(parts)
+    free = {Seat.PINNED: list(cpus), Seat.IDLE: list(cpus) * 2, Seat.LAST: list(cpus)}
     running: dict[Future[Result], tuple[Part, list[int]]] = {}
     results: list[Result] = []
     with ThreadPoolExecutor(len(parts)) as pool:
         while waiting or running:
-            part = next_part(waiting, [part for part, _ in running.values()])
-            if part and len(free) >= min(part.cores, len(cpus)):
+            if part := next_part(waiting, [part for part, _ in running.values()], free, len(cpus)):
                 waiting.remove(part)
-                own, free = free[: part.cores], free[part.cores :]
-                running[pool.submit(run, part, own or cpus, logs / f"{part.name}.log")] = part, own
+                cores = min(part.cores, len(cpus))
+                own, free[part.seat] = free[part.seat][:cores], free[part.seat][cores:]
+                running[pool.submit(run, part, own, logs / f"{part.name}.log")] = part, own
                 continue
             for future in wait(running, return_when=FIRST_COMPLETED).done:
                 part, own = running.pop(future)
-                free = sorted(free + own)
+                free[part.seat] = sorted(free[part.seat] + own)
                 results.append(future.result())
                 print(f"===== {part.name}\n{results[-1].output}", flush=True)
-    report(results, began)
+    table = report(results, began)
+    (logs / "times.txt").write_text(table + "\n")
+    print(table)
     return all(result.passed for result in results)
