@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Command;
 class ReleaseIT {
   /** Up to any heading's anchor. One with a scheme leads out of the archive. */
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!\\w+:)([^)#\\s]+)");
+
+  private static final Pattern JOURNAL_PAGE = Pattern.compile("`(journal/[^`]*)` in the sources");
 
   @Test
   void theArchiveRunsTheDemoOnItsOwn(@TempDir Path temporary) throws IOException {
@@ -37,6 +41,10 @@ class ReleaseIT {
       Path release = Path.of(terminal.type("pwd").strip());
       assertThat(release.resolve("docs/operate/install.md")).isRegularFile();
       assertThat(brokenLinks(release)).isEmpty();
+      assertThat(release.resolve("journal")).doesNotExist();
+      assertThat(journalPagesNamedIn(release))
+          .allSatisfy(page -> assertThat(Manual.CHECKOUT.resolve(page)).exists());
+      assertThat(packagesWithNoNotice(release)).isEmpty();
       assertThat(release.resolve("README.md")).content().doesNotContain("mvn ", ".ci/");
       String version = release.getFileName().toString().replaceFirst("tidewater-", "");
       assertThat(release.resolve("docs/integrate/api.md"))
@@ -93,6 +101,35 @@ class ReleaseIT {
         .doesNotContain("  bench ");
     assertThat(terminal.type("bin/tidewater bench || echo \"exit $?\""))
         .contains("tidewater-rigs.jar, which is missing", "exit 1");
+  }
+
+  private static List<String> journalPagesNamedIn(Path release) throws IOException {
+    List<String> named = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(release)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        JOURNAL_PAGE.matcher(Files.readString(page)).results().forEach(m -> named.add(m.group(1)));
+      }
+    }
+    return named;
+  }
+
+  /** The notice's table gives each library's packages. */
+  private static Set<String> packagesWithNoNotice(Path release) throws IOException {
+    List<String> noticed = new ArrayList<>(List.of("org/tidewater/", "META-INF/"));
+    Pattern.compile("`([\\w.]+)` \\|")
+        .matcher(Files.readString(release.resolve("NOTICE.md")))
+        .results()
+        .forEach(name -> noticed.add(name.group(1).replace('.', '/') + "/"));
+    Set<String> others = new TreeSet<>();
+    for (String name : List.of("lib/tidewater.jar", "lib/tidewater-rigs.jar")) {
+      try (JarFile jar = new JarFile(release.resolve(name).toFile())) {
+        jar.stream()
+            .map(JarEntry::getName)
+            .filter(entry -> entry.endsWith(".class") && noticed.stream().noneMatch(entry::startsWith))
+            .forEach(entry -> others.add(entry.substring(0, entry.lastIndexOf('/') + 1)));
+      }
+    }
+    return others;
   }
 
   private static List<String> brokenLinks(Path release) throws IOException {

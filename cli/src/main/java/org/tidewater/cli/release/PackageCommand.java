@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "package", description = "Writes the release archive, and prints its path.")
 public final class PackageCommand implements Callable<Integer> {
   private static final String LAUNCHER = "bin/tidewater";
-  private static final List<String> READING = List.of("CHANGELOG.md", "docs", "journal");
+  private static final List<String> READING = List.of("CHANGELOG.md", "docs");
 
   /** The Java client, and the one module that it needs. */
   private static final List<String> CLIENT_MODULES = List.of("api", "protocol");

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -16,6 +17,8 @@ import org.apache.commons.compress.archivers.tar.TarConstants;
 final class ReleaseArchive implements Closeable {
   private static final int EXECUTABLE = 0755;
   private static final int PLAIN = 0644;
+  private static final Pattern JOURNAL_LINK =
+      Pattern.compile("\\[([^\\[\\]]*)]\\((?:\\.\\./)*(journal/[^)#]*)[^)]*\\)");
 
   private final TarArchiveOutputStream tar;
   private final String folder;
@@ -36,12 +39,21 @@ final class ReleaseArchive implements Closeable {
         TarArchiveEntry entry =
             new TarArchiveEntry(Path.of(folder, name).resolve(source.relativize(file)).toString());
         entry.setMode(Files.isExecutable(file) ? EXECUTABLE : PLAIN);
-        entry.setSize(Files.size(file));
+        byte[] content = file.toString().endsWith(".md") ? page(file) : Files.readAllBytes(file);
+        entry.setSize(content.length);
         tar.putArchiveEntry(entry);
-        Files.copy(file, tar);
+        tar.write(content);
         tar.closeArchiveEntry();
       }
     }
+  }
+
+  /** The journal stays with the sources, so a link to it becomes the name of its page there. */
+  private static byte[] page(Path file) throws IOException {
+    return JOURNAL_LINK
+        .matcher(Files.readString(file))
+        .replaceAll("$1 (`$2` in the sources)")
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   void link(String name, String target) throws IOException {
