@@ -19,6 +19,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.cli.local.NodeProcess;
 
 /** The console follows each control to its end, whatever the user has opened since. */
+@ConsoleFixture.LongAttempts
 class ConsoleControlsTest extends ConsoleFixture {
   private static final String LATE = "(gate.then(send), Promise.reject(new TypeError()))";
 

@@ -6,7 +6,10 @@ import static org.tidewater.cli.live.LiveNetwork.CASH;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.io.IOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.ClientProfile;
@@ -25,11 +29,17 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.text.Tokens;
+import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 
 /** A real browser, on real replicas. Each test has a group of accounts to itself. */
 abstract class ConsoleFixture {
+  /** For tests that click during an attempt, which would otherwise lapse after ten seconds. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface LongAttempts {}
+
   private static final Map<String, LedgerClient> ORDER_SYSTEMS = new HashMap<>();
   @AutoClose private static Connector connector;
 
@@ -38,11 +48,30 @@ abstract class ConsoleFixture {
   @AutoClose static LiveNetwork live;
 
   @BeforeAll
-  static void start() throws IOException, InterruptedException {
+  static void start(TestInfo test) throws IOException, InterruptedException {
     ORDER_SYSTEMS.clear();
     connector = new Connector(1);
     browser = new Browser(folder);
-    live = LiveNetwork.start(folder.resolve("network"));
+    boolean isLong = test.getTestClass().orElseThrow().isAnnotationPresent(LongAttempts.class);
+    live =
+        LiveNetwork.start(
+            folder.resolve("network"),
+            LiveNetwork.SHAPE,
+            isLong ? withLongAttempts(Settings.DEFAULT) : Settings.DEFAULT);
+  }
+
+  private static Settings withLongAttempts(Settings usual) {
+    Ladder ladder = usual.ladder();
+    return new Settings(
+        new Ladder(
+            ladder.hopMillis(),
+            ladder.failoverMillis(),
+            ladder.skewMillis(),
+            ladder.shortestAttemptMillis(),
+            Duration.ofMinutes(10).toMillis()),
+        usual.limits(),
+        usual.tuning(),
+        usual.routing());
   }
 
   @AfterEach
