@@ -2,6 +2,10 @@
 
 Found by an audit of what the manual admits. The model then showed that a seller's bank could sell in its client's place too.
 
+## How it ended
+
+In 0.6.0 nothing goes by name under a card of 0.4.0, so what this page says of such cards, and their tests, are gone. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## How it showed
 
 A bank held back its client's bid, and gave the proof in it to another party. That party paid the seller and got the shares. The client kept its cash, and its purchase expired.

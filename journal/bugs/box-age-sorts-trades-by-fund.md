@@ -2,6 +2,10 @@
 
 Found by a tester of [the one pool of boxes](../one-pool-of-boxes.md).
 
+## How it ended
+
+In 0.6.0 no pair has a channel or a door of its own, so the case that was left open is gone, and so is its test. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## How it showed
 
 An institution made 600 trades of its own between those of its three funds. Given the moments of the funds' nine trades, its custodian sorted them into three chains, and got each fund's holding exactly.

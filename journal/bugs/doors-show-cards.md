@@ -2,6 +2,10 @@
 
 Found by the review that followed [the leak of spare boxes](custodian-sorts-trades-by-fund.md).
 
+## How it ended
+
+In 0.6.0 no pair has a channel or a door of its own, so the case that was left open is gone, and so is its test. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## How it showed
 
 From the code and a test. A fund that adds a directory opens one door for each card, in one burst. A counterparty's first trade by notes calls at one of them.

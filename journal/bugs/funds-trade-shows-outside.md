@@ -2,6 +2,10 @@
 
 Found by a tester of matching by name.
 
+## How it ended
+
+In 0.6.0 nothing goes by name under a card of 0.4.0, so what this page says of such cards, and their tests, are gone. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## How it showed
 
 Two funds of one institution added a shared directory of cards, and traded by name. The depository's statement had both sides.

@@ -1,5 +1,9 @@
 # Another firm's card passed for a rotation
 
+## How it ended
+
+In 0.6.0 nothing goes by name under a card of 0.4.0, so what this page says of such cards, and their tests, are gone. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## Found by
 
 A tester of the clients, on real processes of `a45120b9`.

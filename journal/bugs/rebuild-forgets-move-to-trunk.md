@@ -2,6 +2,10 @@
 
 Found by a tester of [trunks](../one-trunk.md).
 
+## How it ended
+
+In 0.6.0 nothing goes by name under a card of 0.4.0, so what this page says of such cards, and their tests, are gone. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## How it showed
 
 Two ledgers of 0.4.0 upgraded and exchanged cards again. One was rebuilt from a backup made in between, and no trade by name matched.

@@ -1,5 +1,9 @@
 # A card under a new name after a revocation strands the open trades
 
+## How it ended
+
+In 0.6.0 a card of 0.4.0 continues no counterparty once it is revoked. Its instructions can be cancelled alone, and the other side's match ends when the next card is added. `StoredCounterpartiesTest.aRevokedCardOfTheOldReleaseStrandsNoTrade` shows that. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## Found by
 
 A tester of the fixes to cards, on real processes of `48c1683d`.

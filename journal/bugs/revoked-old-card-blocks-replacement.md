@@ -1,5 +1,9 @@
 # A revoked card of 0.4.0 blocks another ledger's of that name
 
+## How it ended
+
+In 0.6.0 a revocation binds an owner and its keys, and never a name. `StoredCounterpartiesTest.norDoesItBlockAnotherLedgersFirstCard` shows that. See [the decision](../one-ledger-for-good.md). The rest of this page is of 0.5.0.
+
 ## Found by
 
 A tester of the fixes to cards, on real processes of `48c1683d`.

@@ -59,12 +59,8 @@ class FullTablesTest extends NamedDesks {
     assertAll(Status.SETTLED, first, second);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void purchasesThatComeFirstLeaveRoomForSales(boolean buyerIsOld) {
-    if (buyerIsOld) {
-      net.upgrade(new Rules(1, new Dialect(1, 1, 1, 1)), "beta");
-    }
+  @Test
+  void purchasesThatComeFirstLeaveRoomForSales() {
     held("alpha", Side.RECEIVE, 11, Matching.MOST_ALLEGEMENTS);
     net.pass(10_000);
 

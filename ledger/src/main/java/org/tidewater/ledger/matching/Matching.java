@@ -106,7 +106,6 @@ public final class Matching {
         counterparties.backlogMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
     if (!own.isIssuer()
         && choices.patienceMillis(own.deadline(), own.listedMillis()) <= notesMillis
-        && Note.areAllKnownTo(to)
         && to.queued() < Counterparty.BODIES_A_ROUND_TRIP) {
       var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes());
     }
@@ -379,8 +378,7 @@ public final class Matching {
     boolean withdraws = own.state() == State.OPEN && own.isOffered();
     boolean hasHeir =
         own.state() == State.OPEN
-            && own.taker() != 0
-            && Note.areAllKnownTo(counterparties.get(pair));
+            && own.taker() != 0;
     outgoing.drop(own, Owed.OFFER);
     if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());

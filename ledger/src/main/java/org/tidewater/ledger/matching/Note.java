@@ -49,21 +49,17 @@ sealed interface Note {
   /** Its sender wants the matched trade ended, and cannot take that back. */
   record Cancel(HashLock hash) implements Note {}
 
-  /** Its sender has no room for that offer, and will say when it has. From level 2. */
+  /** Its sender has no room for that offer, and will say when it has. */
   record Return(HashLock hash) implements Note {}
 
-  /** Its sender has room for so many of the offers that it returned. From level 2. */
+  /** Its sender has room for so many of the offers that it returned. */
   record Invite(HashLock hash, long offers) implements Note {}
 
-  /** Its sender is guessing with these terms, and goes on. From level 2. */
+  /** Its sender is guessing with these terms, and goes on. */
   record Hint(HashLock hash, MatchTerms terms) implements Note {}
 
-  /** As {@link Withdraw}, for an amended offer. {@code heir} starts its next hash. From level 2. */
+  /** As {@link Withdraw}, for an amended offer. {@code heir} starts its next hash. */
   record Replace(HashLock hash, long heir) implements Note {}
-
-  static boolean areAllKnownTo(Counterparty counterparty) {
-    return counterparty.level() >= 2;
-  }
 
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter(Counterparty.BODY_BYTES);

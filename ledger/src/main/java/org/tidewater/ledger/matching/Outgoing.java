@@ -162,13 +162,9 @@ final class Outgoing {
     return leadMillis > ADVICE_LEAD_MILLIS ? advice : ticket;
   }
 
-  /**
-   * Advice never fills the channel, where answers would wait behind it. Nor does it fill a
-   * counterparty that returns nothing, which must have room left for tickets.
-   */
-  private boolean mayAdvise(Counterparty to) {
-    return to.queued() < Counterparty.BODIES_A_ROUND_TRIP
-        && (offered.of(to.number()) < Matching.MOST_ALLEGEMENTS || Note.areAllKnownTo(to));
+  /** Advice never fills the channel, where answers would wait behind it. */
+  private static boolean mayAdvise(Counterparty to) {
+    return to.queued() < Counterparty.BODIES_A_ROUND_TRIP;
   }
 
   /** How long a new instruction's first note would wait. Each that is before it will send two. */

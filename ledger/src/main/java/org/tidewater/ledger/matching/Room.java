@@ -49,7 +49,7 @@ final class Room {
   }
 
   boolean isFullFor(Counterparty from) {
-    return Note.areAllKnownTo(from) && roomFor(from.number()) <= 0;
+    return roomFor(from.number()) <= 0;
   }
 
   private long roomFor(int pair) {

@@ -327,6 +327,8 @@ public sealed interface Message {
     int LEVEL = 2;
   }
 
+  // These five stay so that funds on 0.5.0, and stored outboxes, can be read. See notes.md.
+
   /** Upwards: the fund needs so many of the institution's boxes now. With 0, it will need some. */
   record Borrow(int boxes) implements InHouse {
     public Borrow {

@@ -52,16 +52,18 @@ public final class Introductions {
   }
 
   public void add(LedgerName at, LedgerName whose, int generation) {
-    Card card =
-        new Card(
-            nameOf(whose), List.of(aliasOf(whose)), generation, keys(whose).publicKey(generation));
+    add(at, whose, generation, nameOf(whose), () -> {});
+  }
+
+  public void add(LedgerName at, LedgerName whose, int generation, PartyName name, Runnable then) {
+    Card card = new Card(name, List.of(aliasOf(whose)), generation, keys(whose).publicKey(generation));
     CardKey institution = institutions.computeIfAbsent(whose, this::readInstitution);
     if (institution == null) {
-      later(() -> add(at, whose, generation));
+      later(() -> add(at, whose, generation, name, then));
       return;
     }
-    Card given = card.within(institution);
-    change(at, directory -> List.of(keys(at).add(given, directory, dice)), () -> {});
+    Card given = card.within(institution, whose.value());
+    change(at, directory -> List.of(keys(at).add(given, directory, dice)), then);
   }
 
   private @Nullable CardKey readInstitution(LedgerName ledger) {
@@ -83,6 +85,12 @@ public final class Introductions {
 
   public void revokeFirstCard(LedgerName at, LedgerName whose) {
     change(at, _ -> List.of(new Carding.Revoke(nameOf(whose), 1)), () -> {});
+  }
+
+  /** With its key, as the command does, since a late copy must spare the name's next holder. */
+  public void revoke(LedgerName at, LedgerName whose, int generation, PartyName name, Runnable then) {
+    CardKey key = keys(whose).publicKey(generation);
+    change(at, _ -> List.of(new Carding.Revoke(name, generation, null, key)), then);
   }
 
   private void change(LedgerName at, Function<Directory, List<Carding>> plan, Runnable then) {

@@ -67,7 +67,6 @@ import org.tidewater.simulator.world.Violation.Promise;
  */
 final class DatedTrades {
   private static final int BUSY_MILLIS = 2 * ClientTraffic.BUSY_MILLIS;
-  private static final int RETRY_MILLIS = 300;
   private static final long PLENTY = 1_000_000_000;
   private static final Asset FUND = Asset.of("LU0274208692").withDecimals(3);
   private static final String SELLER = "alice";
@@ -86,18 +85,19 @@ final class DatedTrades {
 
   private final Dice dice;
   private final Simulation simulation;
+  private final Requests requests;
   private final Cluster cluster;
   private final LedgerName depository;
   private final List<Half> halves = new ArrayList<>();
   private final Set<Half> held = new LinkedHashSet<>();
   private final Set<Half> unapproved = new LinkedHashSet<>();
   private int day;
-  private int pending;
 
   DatedTrades(Dice dice) {
     this.dice = dice;
     simulation =
         new Simulation(Layout.of(TopologyBuilder.ofInstitutions(SELLER, BUYER)), dice.nextLong());
+    requests = new Requests(simulation);
     cluster = simulation.cluster();
     depository = simulation.ledger(TopologyBuilder.DEPOSITORY);
   }
@@ -113,7 +113,7 @@ final class DatedTrades {
     int unwatched = dice.between(0, trades);
     ApprovalRule.Ceiling ceiling =
         new ApprovalRule.Ceiling(TopologyBuilder.CASH, new Amount(cashOf(unwatched) + 5_000));
-    send(
+    requests.send(
         overseen,
         new Approving.SetRule(
             new ApprovalRule(
@@ -123,7 +123,7 @@ final class DatedTrades {
                 List.of(ceiling),
                 new TreeMap<>(Map.of(ApprovalRule.OTHER, (long) trades))),
             Revision.FIRST));
-    awaitAnswers();
+    requests.awaitAnswers();
     endTheDayIn(dice.between(9, 20));
     for (int number = 1; number <= trades; number++) {
       plan(number);
@@ -137,13 +137,13 @@ final class DatedTrades {
     FaultSchedule faults = new FaultSchedule(simulation, dice.fork("nemesis"));
     simulation.runFor(faults.strikeAnything(BUSY_MILLIS, BUSY_MILLIS + 10_000, Optional.empty()));
     simulation.faults().healAll();
-    awaitAnswers();
+    requests.awaitAnswers();
     awaitOneRulebook();
     simulation.runUntil(
         "all that is stopped has failed", () -> stopped().allMatch(this::hasFailed));
     List.copyOf(unapproved).forEach(this::approve);
     List.copyOf(held).forEach(this::release);
-    awaitAnswers();
+    requests.awaitAnswers();
     simulation.runUntil(
         "every trade has ended",
         () -> halves.stream().allMatch(one -> stateOf(one).status().isFinal()));
@@ -156,7 +156,7 @@ final class DatedTrades {
     day = (int) (nowMillis() / SettlementDate.DAY_MILLIS);
     publish(new Bulletin.Listed(List.of(new Instrument(FUND, false)), true));
     publish(new Bulletin.Tolerances(List.of(new Tolerance(TopologyBuilder.CASH, 900, 900, 0))));
-    awaitAnswers();
+    requests.awaitAnswers();
     awaitOneRulebook();
     simulation.fund(SELLER, FUND, PLENTY);
     simulation.fund(BUYER, TopologyBuilder.CASH, PLENTY);
@@ -201,9 +201,9 @@ final class DatedTrades {
       }
       Consumer<Result> then =
           order.held() && dice.nextBoolean()
-              ? _ -> later(dice.anyScale(1, BUSY_MILLIS), () -> releaseIfApproved(half))
+              ? _ -> requests.later(dice.anyScale(1, BUSY_MILLIS), () -> releaseIfApproved(half))
               : _ -> {};
-      later(startMillis + dice.anyScale(1, 7_000), () -> send(half.ledger(), request, then));
+      requests.later(startMillis + dice.anyScale(1, 7_000), () -> requests.send(half.ledger(), request, Set.of(), then));
     }
   }
 
@@ -237,7 +237,7 @@ final class DatedTrades {
 
   private void release(Half half) {
     held.remove(half);
-    send(half.ledger(), new Control.Hold(half.client(), half.reference(), false));
+    requests.send(half.ledger(), new Control.Hold(half.client(), half.reference(), false));
   }
 
   /** It does nothing if the instruction is not waiting yet. */
@@ -251,7 +251,7 @@ final class DatedTrades {
           .findAny()
           .ifPresent(one -> {
             unapproved.remove(half);
-            send(half.ledger(), new Approving.Decide(one.id(), true));
+            requests.send(half.ledger(), new Approving.Decide(one.id(), true));
           });
     }
   }
@@ -301,7 +301,7 @@ final class DatedTrades {
   }
 
   private void publish(Bulletin bulletin) {
-    send(depository, new Command.Publish(bulletin, Revision.ANY));
+    requests.send(depository, new Command.Publish(bulletin, Revision.ANY));
   }
 
   private void awaitOneRulebook() {
@@ -320,52 +320,10 @@ final class DatedTrades {
                 || cluster.books(ledger).config().role().isRoot());
   }
 
-  private void awaitAnswers() {
-    simulation.runUntil("every request has its answer", () -> pending == 0 && cluster.isWhole());
-  }
-
-  private void send(LedgerName ledger, Command.Request request) {
-    send(ledger, request, _ -> {});
-  }
-
-  private void send(LedgerName ledger, Command.Request request, Consumer<Result> then) {
-    AtomicBoolean answered = new AtomicBoolean();
-    pending++;
-    simulation
-        .clients()
-        .submit(
-            ledger,
-            List.of(request),
-            results -> {
-              if (answered.getAndSet(true)) {
-                return;
-              }
-              pending--;
-              if (!(results.getFirst() instanceof Result.Refused refused)) {
-                then.accept(results.getFirst());
-              } else if (refused.reason().putsOff()
-                  || refused.reason() == Refusal.RELEASE_UNAPPROVED) {
-                later(RETRY_MILLIS, () -> send(ledger, request, then));
-              } else {
-                throw Promise.PROGRESS.broken(request + " got " + refused);
-              }
-            });
-  }
-
   private void perhapsLater(Runnable action) {
     if (dice.percent(60)) {
-      later(dice.nextInt(BUSY_MILLIS), action);
+      requests.later(dice.nextInt(BUSY_MILLIS), action);
     }
-  }
-
-  private void later(long millis, Runnable action) {
-    pending++;
-    simulation.after(
-        millis,
-        () -> {
-          pending--;
-          action.run();
-        });
   }
 
   private long nowMillis() {
