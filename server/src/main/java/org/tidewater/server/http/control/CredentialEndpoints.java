@@ -16,6 +16,7 @@ import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.WhoAmI;
+import org.tidewater.api.json.Wire;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.access.Credentials;
@@ -29,6 +30,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
+import org.tidewater.server.http.upload.UploadStarts;
 import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
@@ -151,8 +153,15 @@ public final class CredentialEndpoints {
         all -> reply.ok(new IssuedCredential.Listing(all)));
   }
 
-  public static void whoAmI(Caller caller, Reply reply) {
-    ReadEndpoints.fresh(caller, ledger -> describe(caller, ledger), reply, reply::ok);
+  public static void whoAmI(Caller caller, UploadStarts starts, Reply reply) {
+    ReadEndpoints.fresh(
+        caller,
+        ledger -> Map.entry(describe(caller, ledger), ledger.nowMillis()),
+        reply,
+        found -> {
+          reply.headers().set(Wire.BEGAN_HEADER, starts.seal(caller, found.getValue()));
+          reply.ok(found.getKey());
+        });
   }
 
   private static WhoAmI describe(Caller caller, LedgerReader ledger) {

@@ -20,6 +20,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
@@ -79,6 +80,7 @@ public final class Upload implements Body {
   private final Caller caller;
   private final Reply reply;
   private final Function<InstructionRequest, Command.Request> commands;
+  private final OptionalLong firstCopyMillis;
   private final boolean dryRun;
   private final Format format;
   private final Conventions conventions;
@@ -96,11 +98,15 @@ public final class Upload implements Body {
 
   /** {@code commands} is called off the loop. */
   public Upload(
-      Request request, Reply reply, Function<InstructionRequest, Command.Request> commands) {
+      Request request,
+      Reply reply,
+      UploadStarts starts,
+      Function<InstructionRequest, Command.Request> commands) {
     this.request = request;
     this.caller = request.caller();
     this.reply = reply;
     this.commands = commands;
+    firstCopyMillis = starts.of(request);
     dryRun = request.flag("dry_run");
     format = Objects.requireNonNullElse(request.choice("format", Format.values()), Format.JSON);
     conventions =
@@ -246,6 +252,7 @@ public final class Upload implements Body {
             sideJob,
             SpacedReferences.resolve(rows, caller, sideJob),
             commands,
+            firstCopyMillis,
             () -> {
               if (screening.wasRefused()) {
                 throw new FileException("file", List.of(REFUSED_BEFORE));
