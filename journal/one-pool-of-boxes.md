@@ -2,6 +2,8 @@
 
 [Trunks](one-trunk.md) have since replaced this, except for pairs that have a card of 0.4.0.
 
+The loans were deleted in 0.6.0, with [the cards that needed them](one-ledger-for-good.md).
+
 ## The problem
 
 Each fund kept its own spare boxes, and [a custodian sorted trades by them](bugs/custodian-sorts-trades-by-fund.md). The options were argued, and only the last was built.
