@@ -22,14 +22,12 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limit;
-import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 

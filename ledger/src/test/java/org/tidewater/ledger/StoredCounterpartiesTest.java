@@ -38,7 +38,8 @@ import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * A network that 0.5.0 left with cards of both kinds, trusted and revoked, and with loans and notes
- * on their way. experiments/cards/WriteCardBooks.java says what is in it. Each trade's seller holds it.
+ * on their way. experiments/cards/WriteCardBooks.java says what is in it. Each trade's seller holds
+ * it.
  */
 class StoredCounterpartiesTest {
   private final TestNetwork net = TestNetwork.standard();
@@ -47,7 +48,8 @@ class StoredCounterpartiesTest {
     try (InputStream file = new GZIPInputStream(getClass().getResourceAsStream("cards-0.5.0.gz"))) {
       ByteReader in = new ByteReader(file.readAllBytes());
       net.nowMillis = in.readLong();
-      List.copyOf(net.ledgers.keySet()).forEach(name -> net.goBack(name, in.readList(ByteReader::readBytes)));
+      List.copyOf(net.ledgers.keySet())
+          .forEach(name -> net.goBack(name, in.readList(ByteReader::readBytes)));
     }
     net.ledgers.keySet().forEach(net::restoreTwin);
     net.pass(5_000);
@@ -66,7 +68,8 @@ class StoredCounterpartiesTest {
   }
 
   private Order.Settle sale(String buyer, ByName byName) {
-    return new Order.Settle(Side.DELIVER, split(SHARE, 9), split(EURO, 9), net.in(60_000), Scope.NETWORK, 0, null)
+    return new Order.Settle(
+            Side.DELIVER, split(SHARE, 9), split(EURO, 9), net.in(60_000), Scope.NETWORK, 0, null)
         .named(new PartyNames(null, new PartyName(buyer), byName));
   }
 

@@ -376,9 +376,7 @@ public final class Matching {
       outgoing.owe(own, own.isIssuer() ? Owed.WITHDRAW : Owed.RETRACT);
     }
     boolean withdraws = own.state() == State.OPEN && own.isOffered();
-    boolean hasHeir =
-        own.state() == State.OPEN
-            && own.taker() != 0;
+    boolean hasHeir = own.state() == State.OPEN && own.taker() != 0;
     outgoing.drop(own, Owed.OFFER);
     if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());

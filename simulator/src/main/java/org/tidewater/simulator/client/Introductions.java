@@ -56,7 +56,8 @@ public final class Introductions {
   }
 
   public void add(LedgerName at, LedgerName whose, int generation, PartyName name, Runnable then) {
-    Card card = new Card(name, List.of(aliasOf(whose)), generation, keys(whose).publicKey(generation));
+    Card card =
+        new Card(name, List.of(aliasOf(whose)), generation, keys(whose).publicKey(generation));
     CardKey institution = institutions.computeIfAbsent(whose, this::readInstitution);
     if (institution == null) {
       later(() -> add(at, whose, generation, name, then));
@@ -88,7 +89,8 @@ public final class Introductions {
   }
 
   /** With its key, as the command does, since a late copy must spare the name's next holder. */
-  public void revoke(LedgerName at, LedgerName whose, int generation, PartyName name, Runnable then) {
+  public void revoke(
+      LedgerName at, LedgerName whose, int generation, PartyName name, Runnable then) {
     CardKey key = keys(whose).publicKey(generation);
     change(at, _ -> List.of(new Carding.Revoke(name, generation, null, key)), then);
   }

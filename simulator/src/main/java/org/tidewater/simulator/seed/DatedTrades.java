@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.ledger.command.AccountPath;
@@ -25,7 +24,6 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Schedule;
@@ -203,7 +201,9 @@ final class DatedTrades {
           order.held() && dice.nextBoolean()
               ? _ -> requests.later(dice.anyScale(1, BUSY_MILLIS), () -> releaseIfApproved(half))
               : _ -> {};
-      requests.later(startMillis + dice.anyScale(1, 7_000), () -> requests.send(half.ledger(), request, Set.of(), then));
+      requests.later(
+          startMillis + dice.anyScale(1, 7_000),
+          () -> requests.send(half.ledger(), request, Set.of(), then));
     }
   }
 

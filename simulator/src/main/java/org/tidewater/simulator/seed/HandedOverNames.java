@@ -142,7 +142,8 @@ final class HandedOverNames {
     firms.forEach(firm -> answer(firm, last));
     requests.awaitAnswers();
     for (Trade trade : stranded) {
-      requests.send(payer, new Command.Cancel(ClientHistory.client(payer), referenceOf(payer, trade)));
+      requests.send(
+          payer, new Command.Cancel(ClientHistory.client(payer), referenceOf(payer, trade)));
     }
     simulation.runUntil(
         "all of the payer's trades have ended",
@@ -179,7 +180,9 @@ final class HandedOverNames {
     var account = Simulation.mainAccount(ledger);
     return new Order.Settle(
             ledger.equals(payer) == trade.isPayment ? Side.DELIVER : Side.RECEIVE,
-            trade.isPayment ? null : Split.of(TopologyBuilder.SHARES, new Amount(trade.number), account),
+            trade.isPayment
+                ? null
+                : Split.of(TopologyBuilder.SHARES, new Amount(trade.number), account),
             Split.of(TopologyBuilder.CASH, new Amount(trade.cents()), account),
             deadline,
             Scope.NETWORK,

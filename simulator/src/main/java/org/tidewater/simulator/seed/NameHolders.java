@@ -39,7 +39,8 @@ final class NameHolders {
 
   /** Each firm has the ledger's card, and has drawn its own second. The first has the name. */
   void begin() {
-    firms.forEach(firm -> cards.add(firm, at, 1, Introductions.nameOf(at), () -> cards.rotate(firm, () -> {})));
+    firms.forEach(firm ->
+        cards.add(firm, at, 1, Introductions.nameOf(at), () -> cards.rotate(firm, () -> {})));
     give(firms.getFirst(), () -> {});
     simulation.runUntil("the cards are in", () -> simulation.history().openCalls() == 0);
   }
@@ -58,7 +59,9 @@ final class NameHolders {
     LedgerName holder = holders.getLast();
     LedgerName next = dice.pick(able);
     Runnable give =
-        () -> simulation.after(dice.anyScale(1, 2_000), () -> give(next, () -> change(left - 1, withinMillis)));
+        () ->
+            simulation.after(
+                dice.anyScale(1, 2_000), () -> give(next, () -> change(left - 1, withinMillis)));
     simulation.after(
         dice.nextInt(withinMillis), () -> cards.revoke(at, holder, cardsOf(holder), NAME, give));
   }

@@ -64,6 +64,7 @@ final class Requests {
   }
 
   void awaitAnswers() {
-    simulation.runUntil("every request has its answer", () -> pending == 0 && simulation.cluster().isWhole());
+    simulation.runUntil(
+        "every request has its answer", () -> pending == 0 && simulation.cluster().isWhole());
   }
 }
