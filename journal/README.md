@@ -43,6 +43,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Restrictions that a restore loses](lost-controls.md) | How does a ledger avoid giving back a right that it cannot remember taking away? |
 | [Days, moments and missing deadlines](days-and-moments.md) | How is a day told from a moment, and a stated deadline from none? |
 | [One matcher](one-matcher.md) | How does one matcher keep a stranger from taking a namesake's place? |
+| [A counterparty is one ledger for good](one-ledger-for-good.md) | Who gets the open trades when a card is revoked, and its name is given to another? |
 | [One trunk between two institutions](one-trunk.md) | How do funds match by notes without showing which of them trades? |
 | [One pool of boxes for an institution](one-pool-of-boxes.md) | How do funds match by notes without showing how many they are? |
 | [A reference has one state under four eyes](one-state-a-reference.md) | What becomes of a reference that waits for approval? |

@@ -128,7 +128,6 @@ class MisleadingAnswersTest extends WithClient {
     Instant noon = day.atTime(12, 0).toInstant(ZoneOffset.UTC);
     String ticket =
         Orders.settle(InstructionRequest.receive("in", noon).leg(SHARES, 1, "a").build())
-            .named(PartyNames.NONE.reachedBy(new ReplyKey(1, 2)))
             .ticketFor(new Secret(1, 2, 3, 4).hash())
             .text();
     StringBuilder file =
@@ -139,9 +138,11 @@ class MisleadingAnswersTest extends WithClient {
           "r%d,deliver,%s,1,,,%s,a,%s\n".formatted(days, ApiRig.ISIN, day.plusDays(days), ticket));
     }
 
-    assertThat(rig.send(OPERATOR, "POST", "files?format=csv", file.toString()).body())
-        .containsSubsequence(
-            "r-1,refused", "ticket_mismatch", "r1,refused", "ticket_mismatch", "r0,accepted");
+    // Only the last has taken that deadline, and so is refused for no more than its date.
+    assertThat(rig.send(OPERATOR, "POST", "files?format=csv", file.toString()).body().lines().skip(1))
+        .allMatch(line -> line.contains(",refused") && line.contains("ticket_mismatch"))
+        .map(line -> line.contains("ask for a ticket that states it"))
+        .containsExactly(false, false, true);
   }
 
   @Test

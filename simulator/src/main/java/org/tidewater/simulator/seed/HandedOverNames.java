@@ -44,7 +44,7 @@ import org.tidewater.simulator.world.Violation.Promise;
  */
 final class HandedOverNames {
   private static final int BUSY_MILLIS = 2 * ClientTraffic.BUSY_MILLIS;
-  private static final int TERM_MILLIS = 600_000;
+  private static final int TERM_MILLIS = 120_000;
   private static final long PLENTY = 1_000_000_000;
   private static final String PAYER = "alice";
   private static final List<String> FIRMS = List.of("bob", "carol");
@@ -100,6 +100,9 @@ final class HandedOverNames {
     simulation.runUntil("the cards have changed", holders::isDone);
     requests.awaitAnswers();
     finish(new Trade(trades + 1, true, null));
+    holders.end();
+    // The firms' other instructions expire.
+    simulation.runFor(Math.max(0, deadline.epochMillis() - simulation.world().timeline().wallMillis()));
     simulation.heal();
     simulation.oracle().compareReplicas();
     taken.forEach(this::judge);
@@ -173,6 +176,8 @@ final class HandedOverNames {
     } else if (settled.size() != (statusAt(payer, one.trade) == Status.SETTLED ? 1 : 0)) {
       throw Promise.NEVER_ONE_LEG.broken(
           one + " is " + statusAt(payer, one.trade) + ", and settled at " + settled);
+    } else if (statusAt(payer, one.trade) == Status.EXPIRED) {
+      throw Promise.PROGRESS.broken(one + " was released or cancelled, and yet expired");
     }
   }
 

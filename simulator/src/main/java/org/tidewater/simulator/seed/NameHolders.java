@@ -85,6 +85,13 @@ final class NameHolders {
     return Collections.frequency(holders, firm);
   }
 
+  /** A firm whose card is not held would go on calling, and the network would never rest. */
+  void end() {
+    firms.stream()
+        .filter(firm -> !firm.equals(holders.getLast()))
+        .forEach(firm -> cards.revoke(firm, at, 1, Introductions.nameOf(at), () -> {}));
+  }
+
   boolean isDone() {
     return isDone;
   }

@@ -101,6 +101,11 @@ public final class SeedRun {
       DatedTrades dated = new DatedTrades(dates);
       counts = counts.plus(runApart(dated.simulation(), "dated trades", dated::run));
     }
+    Dice names = dice.fork("handed-over names");
+    if (aim.plays(Stage.HANDED_OVER_NAMES, names.percent(30))) {
+      HandedOverNames handed = new HandedOverNames(names);
+      counts = counts.plus(runApart(handed.simulation(), "handed-over names", handed::run));
+    }
     Dice lateness = dice.fork("late copies");
     return aim.plays(Stage.LATE_COPIES, lateness.percent(40))
         ? counts.plus(sendLateCopies(lateness))

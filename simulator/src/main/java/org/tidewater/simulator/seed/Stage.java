@@ -13,6 +13,7 @@ public enum Stage {
   RELEASES(Map.of(Draw.MINORITY_ONLY, false, Draw.CHEATERS, false)),
   LOST_BOOKS(Map.of()),
   DATED_TRADES(Map.of()),
+  HANDED_OVER_NAMES(Map.of()),
   LATE_COPIES(Map.of());
 
   @SuppressWarnings("ImmutableEnumChecker") // Map.of
@@ -28,6 +29,6 @@ public enum Stage {
   }
 
   boolean hasOwnNetwork() {
-    return this == LOST_BOOKS || this == DATED_TRADES || this == LATE_COPIES;
+    return this == LOST_BOOKS || this == DATED_TRADES || this == HANDED_OVER_NAMES || this == LATE_COPIES;
   }
 }
