@@ -47,7 +47,7 @@ a cell out, and the split's tail has the very length of the numbers in that colu
 | Refuse all but one spelling | Refuses ordinary text that 0.1.0 took. |
 | Keep every character, and refuse only what some interface must trim or has already lost | Chosen. The ledger looks a reference up before it judges it, so stored ones still answer. |
 
-0.1.0 stored a CSV row's no-break space as a plain one. An upload therefore falls back to that spelling, if only that one is held, and from before the upgrade.
+0.1.0 stored a CSV row's no-break space as a plain one. Up to 0.5.0 an upload fell back to that spelling, if only that one was held, and from before the upgrade. Such a row is now refused.
 A reference whose accents are composed otherwise than one in use is [refused](bugs/accents-book-twice.md).
 
 ## A term sent again

@@ -35,7 +35,7 @@ None of these was timed: the sections are small, and are encoded off the loop. B
 | Convert bytes to bytes | Chosen. Most fields are copied by size, and only open instructions are parsed into records |
 
 Sealed pages of history are not converted, since an auditor holds the hashes of their chain. So the readers of 0.1.0's postings and outcomes stay beside today's, chosen by a record's first byte.
-`SpacedReferences` stays too. Release 0.1.0 stored a no-break space as a plain one, and no migration can know which of its spaces were which.
+Release 0.1.0 stored a no-break space as a plain one, and no migration can know which of its spaces were which. So the ledger refuses a reference that differs only so from one of that time.
 
 ## How we know that nothing changed
 

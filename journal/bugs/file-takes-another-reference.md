@@ -18,7 +18,7 @@ The books keep the time of their upgrade, and the fallback applies only to instr
 
 ## Test
 
-`ClientCommandsTest.aReferenceIsTheSameInJsonAndInAFile`, `SpacedReferencesTest` and `StoredBooksTest`.
+`ClientCommandsTest.aReferenceIsTheSameInJsonAndInAFile` and `StoredBooksTest`.
 
 ## Cost
 

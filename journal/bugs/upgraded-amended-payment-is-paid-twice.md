@@ -30,4 +30,4 @@ The cost: a rightful new use of such a reference is refused. Books of 0.5.0 do n
 
 ## Test
 
-`DatesInZonesTest.aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt`, `AmendmentsTest.noVersionActsOnceALeaderHasFoundItsAmendmentAmongTheActions`, `AmendmentSearchTest`, and `StoredBooksTest.onlyBooksThatTheFourthReleaseKeptAreSearchedForAmendments`.
+`DatesInZonesTest.aVersionIsKnownByTimesThatNoCalendarChanges`, `AmendmentsTest.noVersionActsOnceALeaderHasFoundItsAmendmentAmongTheActions`, `AmendmentSearchTest`, and `StoredBooksTest.onlyBooksThatTheFourthReleaseKeptAreSearchedForAmendments`.

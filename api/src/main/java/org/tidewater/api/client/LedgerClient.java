@@ -283,18 +283,8 @@ public final class LedgerClient implements AutoCloseable {
     return afresh(path, newTry -> post(newTry, body, reader));
   }
 
-  /** A ledger of 0.4.0 remembers no refusal of a change of cards, and takes no such parameter. */
   <T> CompletableFuture<T> afresh(String path, Function<String, CompletableFuture<T>> send) {
-    return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO)
-        .thenCompose(send)
-        .exceptionallyCompose(failure -> {
-          ApiError error = ApiException.errorOf(failure);
-          return error != null
-                  && error.code() == ErrorCode.UNKNOWN_FIELD
-                  && Wire.AFTER_REFUSAL.equals(error.field())
-              ? send.apply(path)
-              : CompletableFuture.failedFuture(failure);
-        });
+    return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO).thenCompose(send);
   }
 
   <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {

@@ -25,15 +25,15 @@ public record BusinessDays(
    * @param edition 0 until the depository has published one
    * @param publishedHere whether this ledger is the depository
    * @param businessDay the first whose cut-off for trades is still to come
-   * @param freeBusinessDay the same for free deliveries, or null from a ledger of 0.4.0
+   * @param freeBusinessDay the same for free deliveries
    * @param paymentBusinessDay the same for payments
    */
   public record Current(
       BusinessDays calendar,
       long edition,
       String businessDay,
-      @Nullable String freeBusinessDay,
-      @Nullable String paymentBusinessDay,
+      String freeBusinessDay,
+      String paymentBusinessDay,
       Instant opensAt,
       Instant cutOffAt,
       boolean publishedHere) {}

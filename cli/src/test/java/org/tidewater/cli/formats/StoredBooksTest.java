@@ -1,5 +1,16 @@
 package org.tidewater.cli.formats;
 
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.Ledger;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -126,6 +137,32 @@ class StoredBooksTest {
   void upgradedBooksKnowWhichInstructionsAreOlder() throws IOException {
     LedgerReader alder = recover("alder");
     assertThat(alder.upgradedMillis()).isPositive().isEqualTo(alder.nowMillis());
+  }
+
+  @Test
+  void onlyAnInstructionFromBeforeTheUpgradeMayHaveLostItsNoBreakSpaces() throws IOException {
+    Ledger alder = (Ledger) recover("alder");
+    long upgradeMillis = alder.upgradedMillis();
+    alder.apply(upgradeMillis, new Command.Open(new AccountPath("spaces")));
+    assertThat(receive(alder, "old 1", upgradeMillis)).isInstanceOf(Result.Accepted.class);
+    assertThat(receive(alder, "new 1", upgradeMillis + 1)).isInstanceOf(Result.Accepted.class);
+
+    assertThat(receive(alder, "old\u00a01", upgradeMillis + 1))
+        .isEqualTo(new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE));
+    assertThat(List.of("new\u00a01", "none\u00a01"))
+        .allMatch(text ->
+            receive(alder, text, upgradeMillis + 1) instanceof Result.Accepted taken && taken.created());
+  }
+
+  private static Result receive(Ledger ledger, String reference, long millis) {
+    InstructionRequest terms =
+        InstructionRequest.receive(reference, Instant.ofEpochMilli(millis).plusSeconds(600))
+            .leg(Asset.of("XS0000000017"), 1, "spaces")
+            .build();
+    Secret secret = new Secret(reference.hashCode(), 2, 3, 4);
+    return ledger.apply(
+        millis,
+        new Command.Instruct(new ClientId("desk"), new Reference(reference), Orders.settle(terms), secret));
   }
 
   @Test

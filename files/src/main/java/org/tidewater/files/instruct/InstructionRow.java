@@ -24,11 +24,6 @@ public record InstructionRow(long number, InstructionRequest instruction, boolea
     return new InstructionRow(number, terms, statesDeadline);
   }
 
-  /** The same terms under another reference. */
-  public InstructionRow under(String reference) {
-    return with(instruction.with(InstructionField.REFERENCE, reference));
-  }
-
   /** A ledger's refusal of it, under the name of the field that the file has. */
   public ApiError explain(ApiError error) {
     if (statesDeadline || !InstructionField.DEADLINE.title().equals(error.field())) {

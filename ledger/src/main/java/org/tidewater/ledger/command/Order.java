@@ -210,40 +210,26 @@ public sealed interface Order {
       return with(copy -> copy.ticket = other);
     }
 
-    /**
-     * A settlement time may come again with another offset. The names in a file were passed over at
-     * level 0, so the same file has more terms now.
-     */
+    /** A settlement time may come again with another offset. */
     @Override
     public boolean isRepeatedBy(Order later) {
-      if (!(later instanceof Settle again) || !hasTimesOf(again)) {
-        return false;
-      }
-      Settle respelt =
-          again
-              .ending(until)
-              .deferred(date, again.held)
-              .named(asStored(again.names).between(names.ledgers()).reachedBy(names.replyKey()));
-      return level > 0
-          ? again.level > 0 && means(respelt.atLevel(level))
-          : respelt.named(PartyNames.NONE).atLevel(Ticket.LEVEL).means(atLevel(Ticket.LEVEL));
+      return later instanceof Settle again
+          && hasTimesOf(again)
+          && means(
+              again
+                  .ending(until)
+                  .deferred(date, again.held)
+                  .named(again.names.between(names.ledgers()).reachedBy(names.replyKey())));
     }
 
-    /** The calendar may have moved the end of the day since, or an earlier release stored this. */
+    /** The calendar may have moved the end of the day since. */
     private boolean hasTimesOf(Settle again) {
-      if (date.meansTheSameAs(again.date)
+      return date.meansTheSameAs(again.date)
           && (deadline().equals(again.deadline())
-              || (until instanceof Until.EndOfDay && again.until instanceof Until.EndOfDay))) {
-        return true;
-      }
-      Settle plain = again.withUtcTimes();
-      return date.meansTheSameAs(plain.date) && deadline().equals(plain.deadline());
+              || (until instanceof Until.EndOfDay && again.until instanceof Until.EndOfDay));
     }
 
-    /**
-     * With the times that 0.4.0 read from its request, which no calendar changes. It is only for
-     * knowing a copy of that request.
-     */
+    /** With times that no calendar changes. Stored refusals and versions are known by these. */
     public Settle withUtcTimes() {
       if (date instanceof SettlementDate.Moment time) {
         return deferred(SettlementDate.decode(time.statedMillis(), time.offsetMinutes()), held)
@@ -258,18 +244,7 @@ public sealed interface Order {
     /** Also the same before and after its ledger has added its route's level. */
     @Override
     public Settle simplified() {
-      return (level > Ticket.LEVEL ? atLevel(Ticket.LEVEL) : this).rescaled(Asset::inWholeUnits);
-    }
-
-    /** Up to 0.4.0, an issuer that gave only its taker's BIC was not given its ledger's name. */
-    private PartyNames asStored(PartyNames later) {
-      boolean wasLeftUnnamed =
-          names.party() == null
-              && names.counterparty() != null
-              && byName() == null
-              && holdsSecret()
-              && scope.stepsUp() != 0;
-      return wasLeftUnnamed ? new PartyNames(null, later.counterparty(), later.byName()) : later;
+      return (level != Ticket.LEVEL ? atLevel(Ticket.LEVEL) : this).rescaled(Asset::inWholeUnits);
     }
 
     private boolean means(Settle other) {

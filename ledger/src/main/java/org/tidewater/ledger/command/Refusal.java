@@ -134,7 +134,7 @@ public enum Refusal {
   UNCLEAR_REFERENCE(
       "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves"),
   TWIN_REFERENCE(
-      "this reference is in use with its accents composed the other way; to repeat that instruction, spell it as it was first sent"),
+      "this reference is in use with its accents or spaces spelt another way; to repeat that instruction, spell it as it was first sent"),
   LIMIT_LOWERED(
       "the limit is higher than that already, or the ledger has none and that is too near what it uses; a limit is never lowered"),
   OWN_ROUTE_TOO_OLD(

@@ -23,6 +23,8 @@ record References(
     Amendments amendments) {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+  private static final Result TWIN = new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
+  private static final char NO_BREAK_SPACE = '\u00a0';
   private static final Result UNCLEAR =
       new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
 
@@ -37,8 +39,21 @@ record References(
   @Nullable Result answerUnvetted(Command.Instruct request) {
     if (request.order().amendment() > 0 || isKnown(request)) {
       return answerUnderAKnownReference(request);
+    } else if (wasStoredSpaced(request)) {
+      return TWIN;
     }
     return request.reference().isClear() ? whyBarred(request) : UNCLEAR;
+  }
+
+  /** 0.1.0 stored the no-break spaces of a file's references as plain ones. */
+  private boolean wasStoredSpaced(Command.Instruct request) {
+    String text = request.reference().value();
+    if (context.upgradedMillis() == 0 || text.indexOf(NO_BREAK_SPACE) < 0 || !request.reference().isClear()) {
+      return false;
+    }
+    Instruction twin =
+        lookUp(request.client(), new Reference(text.replace(NO_BREAK_SPACE, ' ')), Abridgement.BRIEF);
+    return twin != null && twin.timeline() != null && twin.takenMillis() <= context.upgradedMillis();
   }
 
   boolean isKnown(Command.Instruct request) {
@@ -65,9 +80,7 @@ record References(
           ? new Result.Accepted(earlier, false)
           : conflict(earlier.order(), request.order());
     }
-    return request.reference().isClear()
-        ? new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE)
-        : UNCLEAR;
+    return request.reference().isClear() ? TWIN : UNCLEAR;
   }
 
   private @Nullable Result whyBarred(Command.Instruct request) {

@@ -68,14 +68,15 @@ class OrderCodecTest {
   }
 
   @Property(tries = 200)
-  void anOrderOfLevelZeroKeepsItsTicketAndIsRepeatedWithOrWithoutNames(@ForAll long seed) {
+  void anOrderOfLevelZeroKeepsItsTicketAndIsRepeatedOnlyWithoutNames(@ForAll long seed) {
     Order.Settle today = settle(new Random(seed), Ticket.LEVEL).named(PartyNames.NONE);
     Order.Settle named = today.named(new PartyNames(null, new PartyName("birch")));
     Order.Settle old = today.atLevel(0);
 
     assertThat(old.ticketFor(HASH).text()).startsWith("tw1.");
     assertThat(today.ticketFor(HASH).text()).startsWith("tw2.");
-    assertThat(old.isRepeatedBy(today) && old.isRepeatedBy(named)).isTrue();
+    assertThat(old.isRepeatedBy(today)).isTrue();
+    assertThat(old.isRepeatedBy(named)).isFalse();
     assertThat(old.isRepeatedBy(today.deferred(today.date().encodedMillis(), !today.held())))
         .isFalse();
     assertThat(today.isRepeatedBy(named)).isFalse();

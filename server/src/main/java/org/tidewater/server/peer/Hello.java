@@ -49,9 +49,6 @@ public record Hello(
     HostId from = new HostId(in.readString());
     HostId to = new HostId(in.readString());
     String digest = in.readString();
-    if (in.remaining() == 0) {
-      return new Hello(from, to, digest); // From 0.3.0 or earlier, whose digest is refused.
-    }
     return new Hello(from, to, digest, in.readByte(), in.readByte());
   }
 }

@@ -95,7 +95,7 @@ class DatesInZonesTest {
   }
 
   @Test
-  void aCopyIsKnownByWhatAnEarlierReleaseStoredOfIt() {
+  void aVersionIsKnownByTimesThatNoCalendarChanges() {
     for (int hour = 0; hour < 24; hour++) {
       OffsetDateTime time = at(hour);
       LocalDate utcDay = SettlementDay.of(time.toInstant());
@@ -117,7 +117,6 @@ class DatesInZonesTest {
   private static void assertIsCopyOf(Order.Settle copy, Order.Settle stored) {
     ClientId client = new ClientId("desk");
     Reference reference = new Reference("r");
-    assertThat(stored.isRepeatedBy(copy)).isTrue();
     assertThat(Subject.version(client, reference, copy))
         .isEqualTo(Subject.version(client, reference, stored));
   }

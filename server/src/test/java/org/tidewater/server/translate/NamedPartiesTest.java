@@ -51,7 +51,7 @@ class NamedPartiesTest {
             .with(InstructionField.COUNTERPARTY, other);
     var order = Orders.settle(receipt, new LedgerName("alder"), Rulebook.UNPUBLISHED);
     assertThat(order.names().party()).isEqualTo(new PartyName("alder"));
-    assertThat(Orders.settle(receipt).isRepeatedBy(order)).as("if it was stored unnamed").isTrue();
+    assertThat(Orders.settle(receipt).isRepeatedBy(order)).as("if it was stored unnamed").isFalse();
   }
 
   private static PartyNames names(InstructionRequest request, String counterparty) {

@@ -250,7 +250,7 @@ public final class Upload implements Body {
         new FileSubmission(
             caller,
             sideJob,
-            SpacedReferences.resolve(rows, caller, sideJob),
+            rows,
             commands,
             firstCopyMillis,
             () -> {
