@@ -305,6 +305,25 @@ class TrunkTest {
     assertThat(notesAfterBetasRebuild(OURS)).isEqualTo(notesAfterBetasRebuild(List.of("alpha")));
   }
 
+  /** Calling only with the first body would pass the case above, and tie trades to pairs instead. */
+  @Test
+  void theFirstBodiesAfterARebuildDoNotShowWhoseTheyAre() {
+    assertThat(notesOfBodiesAfterBetasRebuild(OURS))
+        .isEqualTo(notesOfBodiesAfterBetasRebuild(List.of("alpha", "alpha", "alpha", "alpha")));
+  }
+
+  private List<Long> notesOfBodiesAfterBetasRebuild(List<String> senders) {
+    var _ = notesAfterBetasRebuild(OURS);
+    List<Long> notes = new ArrayList<>();
+    for (String name : senders) {
+      net.hops.clear();
+      new Correspondent(net, name).send("beta", 1);
+      net.pass(3_000);
+      notes.add(boxesWrittenTo().count());
+    }
+    return notes;
+  }
+
   private long notesAfterBetasRebuild(List<String> talkers) {
     net = Cards.withInstitutionKeys(network());
     Correspondent beta = new Correspondent(net, "beta");
