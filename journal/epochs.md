@@ -18,7 +18,7 @@ At `6aef3980` three such bugs were open, with six tests that were expected to fa
 | The claim | Takes an old request's legs out of suspense, or changes nothing | `Claims` |
 | The proof | Finds legs by hash, mark or guess, here or at a parent | `Traces`, `OldRequest` |
 
-The rest of `trade` knows one bit of a row, and asks one question before a party ends. A ledger that has lost nothing logs the same bytes as before, and a row has two bits fewer.
+The rest of `trade` knows two bits of a row, and asks one question before a party ends. A ledger that has lost nothing logs the same bytes as before, and a row has two bits fewer.
 
 `150c8b93` landed it. In the ledger it took out 2,036 lines and added 1,162, of which about 200 convert the books of 0.5.0. [Lost matches](lost-matches.md) went after it.
 
@@ -75,7 +75,7 @@ A lost reference stays used, so an issuer that instructs anew has a new ticket. 
 
 ### Books that 0.5.0 left in a quarantine
 
-Their desks may be halfway through sending everything again. So they open with a new epoch, and all that is open ends by the rule above. In books whose quarantine is over, only what is still in doubt ends. `OldQuarantineTest` opens three that 0.5.0 wrote, one of them halfway through a rebuild.
+Their desks may be halfway through sending everything again. So they open with a new epoch, and all that is open ends by the rule above. In books whose quarantine is over, only what is still in doubt ends. `OldQuarantineTest` opens four that 0.5.0 wrote, one of them halfway through a rebuild.
 
 ## What it costs
 

@@ -29,6 +29,23 @@ class WriteQuarantinedBooks extends RebuildFixture {
 
   public static void main(String[] args) throws IOException {
     new WriteQuarantinedBooks().write(Path.of(args[0]));
+    new WriteQuarantinedBooks().writeHalfFound(Path.of(args[0]));
+  }
+
+  void writeHalfFound(Path folder) throws IOException {
+    fundAndBackUp();
+    net.fund("beta", SHARE, 40);
+    backUp();
+    instruct("sale", order(Side.DELIVER, 40, MAIN));
+    Ticket ticket = net.ledgers.get("beta").lookUp(CLIENT, new Reference("sale")).ticket();
+    net.instruct("gamma", order(Side.RECEIVE, 40, MAIN).withTicket(ticket));
+    net.pass(2_000);
+    lies.put("cust2", _ -> List.of());
+    rebuild("beta");
+    net.apply("beta", sent.getFirst());
+    send(new Control.Hold(CLIENT, new Reference("sale"), false));
+    goOn("beta");
+    save(folder.resolve("half-found"));
   }
 
   void write(Path folder) throws IOException {

@@ -1,4 +1,5 @@
 package org.tidewater.ledger;
+import org.tidewater.ledger.command.Control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -70,7 +71,16 @@ class OldQuarantineTest {
     assertThatTheLegsCanBeClaimed();
   }
 
-  private void assertThatEveryDoubtEndsAndTheLegsCanBeClaimed() {
+  @Test
+void aSaleWithOneLegInSuspenseNeitherExpiresNorCanBeReleased() throws IOException {
+open("half-found");
+net.idle("beta", 700_000);
+
+assertThat(lookUp("sale").standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+assertThat(net.apply("beta", new Control.Hold(CLIENT, new Reference("sale"), false))).isEqualTo(RebuildFixture.refused(Refusal.PREDATES_LOSS));
+}
+
+private void assertThatEveryDoubtEndsAndTheLegsCanBeClaimed() {
     net.idle("beta", 1_000);
     assertThat(DOUBTED).extracting(one -> lookUp(one).status()).containsOnly(Status.LOST);
     assertThat(beta().proposals().waiting("", net.nowMillis)).isEmpty();

@@ -204,7 +204,7 @@ public final class Credentials {
 
   /**
    * A credential that a restore revoked, whose client has yet to get another that trades, and whose
-   * requests the bearer of this grant could send again as new ones. Null if there is none.
+   * references the bearer of this grant could neither claim nor find in use. Null if there is none.
    */
   public @Nullable Grant awaitingReplacement(Grant grant) {
     if (!mayTrade(grant)

@@ -173,7 +173,7 @@ public enum Refusal {
   WHICH_CREDENTIAL(
       "nothing was revoked: an earlier revocation gave this name alone, and this may be a late copy of it; give the listed issued_at"),
   AWAITS_REPLACEMENT(
-      "a restore revoked a trader of these accounts, and under a new client its requests would be booked twice if sent again; name the client"),
+      "a restore revoked a trader of these accounts, and only its own client can claim its requests; name the client"),
   CONTROLLED_TOO_SOON(
       "this client sent a control before the instruction came, and this one may be a late copy of that; use a credential of another client"),
   /** Worth retrying. */
