@@ -17,6 +17,7 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.read.FreshReads;
+import org.tidewater.replica.ship.AmendmentSearch;
 import org.tidewater.replica.ship.Shipper;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
@@ -46,6 +47,7 @@ final class HostedReplica {
   private final Uplink uplink;
   private final ClientCalls clients;
   private final Shipper shipper;
+  private final AmendmentSearch amendmentSearch;
   private final RandomGenerator tags;
   private @Nullable Leadership leadership;
   private Position awaitedOnDisk = Position.START;
@@ -85,6 +87,9 @@ final class HostedReplica {
     shipper =
         new Shipper(
             new ServedReplica(loop, this), config, loop.store().of(name), loop.ports(), this::wake);
+    amendmentSearch =
+        new AmendmentSearch(
+            new ServedReplica(loop, this), loop.ports().background(), loop.ports().clock());
     uplink.meet(member.ledger().joined(), this::met);
   }
 
@@ -321,6 +326,7 @@ final class HostedReplica {
   long step(long nowMillis) {
     member.beginTurn(nowMillis);
     shipper.step(nowMillis);
+    amendmentSearch.step(nowMillis);
     uplink.meet(member.ledger().joined(), this::met);
     long due = submissions.step(member, peers, nowMillis);
     due = Math.min(due, reads.step(member, peers, nowMillis));
