@@ -1,5 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.command.CommonId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -22,6 +21,7 @@ import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Rebuilding;
@@ -141,52 +141,59 @@ class LostInstructionsTest extends LostSpanFixture {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"alpha", "beta"})
-void soDoesAGuessInBooksThatEveryNeighbourConfirms(String lost) {
-List<Status> outcomes = new ArrayList<>();
-for (int messages = 0; messages < 22; messages++) {
-net.bids = messages % 2 == 0;
- int last = net.hops.size() + messages;
- net.hold(_ -> net.hops.size() >= last);
- Handle sale = net.instruct("alpha", guess(Side.DELIVER, messages));
-Handle purchase = net.instruct("beta", guess(Side.RECEIVE, messages));
-net.run();
-backups.put(lost, net.ledgers.get(lost).snapshot());
-restore(lost);
-net.apply(lost, new Command.Tick());
-net.release();
-net.pass(61_000);
+  @ValueSource(strings = {"alpha", "beta"})
+  void soDoesAGuessInBooksThatEveryNeighbourConfirms(String lost) {
+    List<Status> outcomes = new ArrayList<>();
+    for (int messages = 0; messages < 22; messages++) {
+      net.bids = messages % 2 == 0;
+      int last = net.hops.size() + messages;
+      net.hold(_ -> net.hops.size() >= last);
+      Handle sale = net.instruct("alpha", guess(Side.DELIVER, messages));
+      Handle purchase = net.instruct("beta", guess(Side.RECEIVE, messages));
+      net.run();
+      backups.put(lost, net.ledgers.get(lost).snapshot());
+      restore(lost);
+      net.apply(lost, new Command.Tick());
+      net.release();
+      net.pass(61_000);
 
-Handle own = lost.equals("alpha") ? sale : purchase;
-assertThat(List.of(own.status(), (own == sale ? purchase : sale).status()))
-.isIn(List.of(Status.SETTLED, Status.SETTLED), List.of(Status.LOST, Status.EXPIRED));
-outcomes.add(own.status());
-goOn(lost);
-net.assertAtRest();
-}
-assertThat(outcomes).contains(Status.SETTLED, Status.LOST);
-}
+      Handle own = lost.equals("alpha") ? sale : purchase;
+      assertThat(List.of(own.status(), (own == sale ? purchase : sale).status()))
+          .isIn(List.of(Status.SETTLED, Status.SETTLED), List.of(Status.LOST, Status.EXPIRED));
+      outcomes.add(own.status());
+      goOn(lost);
+      net.assertAtRest();
+    }
+    assertThat(outcomes).contains(Status.SETTLED, Status.LOST);
+  }
 
-private Order guess(Side side, int number) {
-return new Order.Settle(side, TestNetwork.split(SHARE, 1), TestNetwork.split(EURO, 10), net.in(60_000), Scope.NETWORK, 0, null)
-.named(byName(side, MAIN, new CommonId("exec-" + number)).names());
-}
+  private Order guess(Side side, int number) {
+    return new Order.Settle(
+            side,
+            TestNetwork.split(SHARE, 1),
+            TestNetwork.split(EURO, 10),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null)
+        .named(byName(side, MAIN, new CommonId("exec-" + number)).names());
+  }
 
-@Test
-void oneWithALegHereWaitsForTheOtherHoweverLong() {
-Handle sale = net.sell("alpha", 40, 400);
-backUp();
-net.buy("beta", sale);
-net.run();
-lies.put("cust1", _ -> List.of());
-rebuild("alpha");
-net.pass(200_000);
+  @Test
+  void oneWithALegHereWaitsForTheOtherHoweverLong() {
+    Handle sale = net.sell("alpha", 40, 400);
+    backUp();
+    net.buy("beta", sale);
+    net.run();
+    lies.put("cust1", _ -> List.of());
+    rebuild("alpha");
+    net.pass(200_000);
 
-assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
-assertThat(net.ledgers.get("alpha").oldInstructions()).isEqualTo(new OldInstructions(1, 0));
-}
+    assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    assertThat(net.ledgers.get("alpha").oldInstructions()).isEqualTo(new OldInstructions(1, 0));
+  }
 
-private void rebuildTogetherOnceReleased(String lost) {
+  private void rebuildTogetherOnceReleased(String lost) {
     begin(lost);
     net.release();
     askAgain(List.of(lost));

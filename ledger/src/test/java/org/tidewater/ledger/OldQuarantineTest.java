@@ -1,5 +1,4 @@
 package org.tidewater.ledger;
-import org.tidewater.ledger.command.Control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -15,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Reference;
@@ -72,15 +72,16 @@ class OldQuarantineTest {
   }
 
   @Test
-void aSaleWithOneLegInSuspenseNeitherExpiresNorCanBeReleased() throws IOException {
-open("half-found");
-net.idle("beta", 700_000);
+  void aSaleWithOneLegInSuspenseNeitherExpiresNorCanBeReleased() throws IOException {
+    open("half-found");
+    net.idle("beta", 700_000);
 
-assertThat(lookUp("sale").standing().cause()).isEqualTo(Standing.Cause.REBUILD);
-assertThat(net.apply("beta", new Control.Hold(CLIENT, new Reference("sale"), false))).isEqualTo(RebuildFixture.refused(Refusal.PREDATES_LOSS));
-}
+    assertThat(lookUp("sale").standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    assertThat(net.apply("beta", new Control.Hold(CLIENT, new Reference("sale"), false)))
+        .isEqualTo(RebuildFixture.refused(Refusal.PREDATES_LOSS));
+  }
 
-private void assertThatEveryDoubtEndsAndTheLegsCanBeClaimed() {
+  private void assertThatEveryDoubtEndsAndTheLegsCanBeClaimed() {
     net.idle("beta", 1_000);
     assertThat(DOUBTED).extracting(one -> lookUp(one).status()).containsOnly(Status.LOST);
     assertThat(beta().proposals().waiting("", net.nowMillis)).isEmpty();
