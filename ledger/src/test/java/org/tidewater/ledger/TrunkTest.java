@@ -305,7 +305,9 @@ class TrunkTest {
     assertThat(notesAfterBetasRebuild(OURS)).isEqualTo(notesAfterBetasRebuild(List.of("alpha")));
   }
 
-  /** Calling only with the first body would pass the case above, and tie trades to pairs instead. */
+  /**
+   * Calling only with the first body would pass the case above, and tie trades to pairs instead.
+   */
   @Test
   void theFirstBodiesAfterARebuildDoNotShowWhoseTheyAre() {
     assertThat(notesOfBodiesAfterBetasRebuild(OURS))

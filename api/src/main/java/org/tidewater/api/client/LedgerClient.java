@@ -12,12 +12,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tidewater.api.client.BatchCall.Overload;
-import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Done;
-import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.ItemResult;
@@ -29,7 +27,6 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -284,7 +281,8 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   <T> CompletableFuture<T> afresh(String path, Function<String, CompletableFuture<T>> send) {
-    return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO).thenCompose(send);
+    return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO)
+        .thenCompose(send);
   }
 
   <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {

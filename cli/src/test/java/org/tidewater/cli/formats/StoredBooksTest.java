@@ -1,16 +1,5 @@
 package org.tidewater.cli.formats;
 
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.Ledger;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,8 +23,18 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.backup.BackupFile;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.seal.LedgerKey;
@@ -151,7 +151,8 @@ class StoredBooksTest {
         .isEqualTo(new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE));
     assertThat(List.of("new\u00a01", "none\u00a01"))
         .allMatch(text ->
-            receive(alder, text, upgradeMillis + 1) instanceof Result.Accepted taken && taken.created());
+            receive(alder, text, upgradeMillis + 1) instanceof Result.Accepted taken
+                && taken.created());
   }
 
   private static Result receive(Ledger ledger, String reference, long millis) {
@@ -162,7 +163,8 @@ class StoredBooksTest {
     Secret secret = new Secret(reference.hashCode(), 2, 3, 4);
     return ledger.apply(
         millis,
-        new Command.Instruct(new ClientId("desk"), new Reference(reference), Orders.settle(terms), secret));
+        new Command.Instruct(
+            new ClientId("desk"), new Reference(reference), Orders.settle(terms), secret));
   }
 
   @Test

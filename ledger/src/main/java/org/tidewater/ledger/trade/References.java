@@ -48,12 +48,17 @@ record References(
   /** 0.1.0 stored the no-break spaces of a file's references as plain ones. */
   private boolean wasStoredSpaced(Command.Instruct request) {
     String text = request.reference().value();
-    if (context.upgradedMillis() == 0 || text.indexOf(NO_BREAK_SPACE) < 0 || !request.reference().isClear()) {
+    if (context.upgradedMillis() == 0
+        || text.indexOf(NO_BREAK_SPACE) < 0
+        || !request.reference().isClear()) {
       return false;
     }
     Instruction twin =
-        lookUp(request.client(), new Reference(text.replace(NO_BREAK_SPACE, ' ')), Abridgement.BRIEF);
-    return twin != null && twin.timeline() != null && twin.takenMillis() <= context.upgradedMillis();
+        lookUp(
+            request.client(), new Reference(text.replace(NO_BREAK_SPACE, ' ')), Abridgement.BRIEF);
+    return twin != null
+        && twin.timeline() != null
+        && twin.takenMillis() <= context.upgradedMillis();
   }
 
   boolean isKnown(Command.Instruct request) {

@@ -1,11 +1,11 @@
 package org.tidewater.server.peer;
 
-import org.tidewater.protocol.wire.MalformedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
+import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.port.HostId;
 
 /** The greeting as 0.5.0 sent it. */
@@ -20,7 +20,8 @@ class StoredHelloTest {
 
   @Test
   void oneWithNoLevelsIsRefused() {
-    assertThatThrownBy(() -> Hello.decode(HexFormat.of().parseHex("01" + BODY.replaceAll("0102$", ""))))
+    assertThatThrownBy(
+            () -> Hello.decode(HexFormat.of().parseHex("01" + BODY.replaceAll("0102$", ""))))
         .isInstanceOf(MalformedException.class);
   }
 
