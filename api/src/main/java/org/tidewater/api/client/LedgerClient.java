@@ -12,12 +12,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tidewater.api.client.BatchCall.Overload;
-import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.Done;
-import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.ItemResult;
@@ -29,7 +27,6 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -283,18 +280,9 @@ public final class LedgerClient implements AutoCloseable {
     return afresh(path, newTry -> post(newTry, body, reader));
   }
 
-  /** A ledger of 0.4.0 remembers no refusal of a change of cards, and takes no such parameter. */
   <T> CompletableFuture<T> afresh(String path, Function<String, CompletableFuture<T>> send) {
     return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO)
-        .thenCompose(send)
-        .exceptionallyCompose(failure -> {
-          ApiError error = ApiException.errorOf(failure);
-          return error != null
-                  && error.code() == ErrorCode.UNKNOWN_FIELD
-                  && Wire.AFTER_REFUSAL.equals(error.field())
-              ? send.apply(path)
-              : CompletableFuture.failedFuture(failure);
-        });
+        .thenCompose(send);
   }
 
   <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {

@@ -134,7 +134,7 @@ public enum Refusal {
   UNCLEAR_REFERENCE(
       "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves"),
   TWIN_REFERENCE(
-      "this reference is in use with its accents composed the other way; to repeat that instruction, spell it as it was first sent"),
+      "this reference is in use with its accents or spaces spelt another way; to repeat that instruction, spell it as it was first sent"),
   LIMIT_LOWERED(
       "the limit is higher than that already, or the ledger has none and that is too near what it uses; a limit is never lowered"),
   OWN_ROUTE_TOO_OLD(
@@ -173,7 +173,7 @@ public enum Refusal {
   WHICH_CREDENTIAL(
       "nothing was revoked: an earlier revocation gave this name alone, and this may be a late copy of it; give the listed issued_at"),
   AWAITS_REPLACEMENT(
-      "a restore revoked a trader of these accounts, and under a new client its requests would be booked twice if sent again; name the client"),
+      "a restore revoked a trader of these accounts, and only its own client can claim its requests; name the client"),
   CONTROLLED_TOO_SOON(
       "this client sent a control before the instruction came, and this one may be a late copy of that; use a credential of another client"),
   /** Worth retrying. */
