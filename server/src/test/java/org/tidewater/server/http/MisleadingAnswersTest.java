@@ -31,12 +31,10 @@ import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.Replica;
@@ -139,7 +137,8 @@ class MisleadingAnswersTest extends WithClient {
     }
 
     // Only the last has taken that deadline, and so is refused for no more than its date.
-    assertThat(rig.send(OPERATOR, "POST", "files?format=csv", file.toString()).body().lines().skip(1))
+    assertThat(
+            rig.send(OPERATOR, "POST", "files?format=csv", file.toString()).body().lines().skip(1))
         .allMatch(line -> line.contains(",refused") && line.contains("ticket_mismatch"))
         .map(line -> line.contains("ask for a ticket that states it"))
         .containsExactly(false, false, true);

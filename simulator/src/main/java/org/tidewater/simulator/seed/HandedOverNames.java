@@ -102,7 +102,8 @@ final class HandedOverNames {
     finish(new Trade(trades + 1, true, null));
     holders.end();
     // The firms' other instructions expire.
-    simulation.runFor(Math.max(0, deadline.epochMillis() - simulation.world().timeline().wallMillis()));
+    simulation.runFor(
+        Math.max(0, deadline.epochMillis() - simulation.world().timeline().wallMillis()));
     simulation.heal();
     simulation.oracle().compareReplicas();
     taken.forEach(this::judge);

@@ -29,6 +29,9 @@ public enum Stage {
   }
 
   boolean hasOwnNetwork() {
-    return this == LOST_BOOKS || this == DATED_TRADES || this == HANDED_OVER_NAMES || this == LATE_COPIES;
+    return this == LOST_BOOKS
+        || this == DATED_TRADES
+        || this == HANDED_OVER_NAMES
+        || this == LATE_COPIES;
   }
 }
