@@ -6,6 +6,8 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.protocol.value.Leg;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -215,6 +217,30 @@ class RebuildByNameTest extends RebuildFixture {
         .isEqualTo(new Result.Refused(Refusal.DECIDED_OTHERWISE, Field.HASH));
 
     decideThatItSettled();
+    assertPaid(400, orders);
+  }
+
+  @Test
+  void anOperatorGivesTheAmountThatNobodyClaims() {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, "");
+    Rebuild atRoot = net.ledgers.get("C").rebuild();
+    assertThat(atRoot.lackingAmounts()).hasSize(1);
+    HashLock hash = atRoot.lackingAmounts().getFirst();
+    Leg cash = new Leg(EURO, new Amount(400));
+
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, new Leg(SHARE, new Amount(400)))))
+        .isEqualTo(new Result.Refused(Refusal.ASSET_NOT_HELD_HERE, Field.ASSET));
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, cash))).isEqualTo(Result.DONE);
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, cash))).isEqualTo(Result.DONE);
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, new Leg(EURO, new Amount(390)))))
+        .isEqualTo(new Result.Refused(Refusal.AMOUNT_NOT_LOST, Field.HASH));
+
+    assertThat(net.ledgers.get("C").rebuild().lackingAmounts()).isEmpty();
+    assertThat(net.ledgers.get("C").rebuild().suspense().legsUnder(hash))
+        .extracting(Settlement::signedUnits)
+        .containsExactlyInAnyOrder(400L, -400L);
+    claimAt("beta", orders);
+    claimAt("alpha", orders);
     assertPaid(400, orders);
   }
 

@@ -27,9 +27,6 @@ class RebuildLostTransferTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lost-transfer-is-barred-by-its-own-debit",
-      withExceptions = AssertionError.class)
   void evenIfItHadFundedASale() {
     Runnable sell =
         () -> {

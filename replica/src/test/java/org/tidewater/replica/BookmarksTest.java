@@ -5,6 +5,8 @@ import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.LedgerReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -72,6 +74,31 @@ class BookmarksTest extends KeptNetwork {
     rig.group(CSD).forEach(Machine::start);
 
     assertHalts(SELLER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
+  void aStartThatNeitherAParentNorARunCanProveRaisesAnAlarm(
+      boolean parentsStayOut, boolean keeperIsLost, boolean alarms) {
+    rig.drop = frame -> frame.from().ledger().equals(SELLER) != frame.to().ledger().equals(SELLER);
+    rig.run(2_000);
+    if (!parentsStayOut) {
+      rig.drop = _ -> false;
+    }
+    Runnable rollBack = snapshot(SELLER);
+    if (parentsStayOut) {
+      open(SELLER, "confirmed");
+    }
+    rig.group(SELLER).forEach(Machine::kill);
+    if (keeperIsLost) {
+      emptyKeeper();
+    }
+    rollBack.run();
+    rig.drop = _ -> false;
+    await(SELLER, State.COVERED);
+
+    LedgerReader books = rig.leader(SELLER).replica().inspect();
+    assertThat(books.health(0).alarms().containsKey(Alarm.UNPROVED_START)).isEqualTo(alarms);
   }
 
   @Test

@@ -78,9 +78,7 @@ class RestoredTogetherTest {
     excuseFund();
 
     await(Stage.SERVING, "alice", "fund");
-    sim.clients()
-        .submit(
-            sim.ledger("alice"), List.of(new Command.Restrict(FUND, false, Revision.ANY)), _ -> {});
+    operate("alice", new Command.Restrict(FUND, false, Revision.ANY));
     sim.runUntil(
         "the fund is resumed",
         () -> !sim.cluster().books(sim.ledger("alice")).closures().isSuspended(FUND));
@@ -264,17 +262,17 @@ class RestoredTogetherTest {
     sim.fund("alice", SHARES, 100);
   }
 
+  private void operate(String ledger, Command.Request request) {
+    long epoch = sim.cluster().books(sim.ledger(ledger)).loss().epoch();
+    sim.clients().submit(sim.ledger(ledger), List.of(Command.InEpoch.of(epoch, request)), _ -> {});
+  }
+
   private void reopen(String... ledgers) {
     for (String ledger : ledgers) {
-      sim.clients()
-          .submit(
-              sim.ledger(ledger),
-              List.of(
-                  new Command.ClearAlarms(Revision.ANY),
-                  new Command.Restrict(null, false, Revision.ANY, true)),
-              _ -> {});
+      operate(ledger, new Command.Restrict(null, false, Revision.ANY, true));
+      operate(ledger, new Command.ClearAlarms(Revision.ANY));
       sim.runUntil(
-          "its quarantine ends", () -> !sim.health(ledger).alarms().containsKey(Alarm.RESTORED));
+          "its alarms are cleared", () -> !sim.health(ledger).alarms().containsKey(Alarm.RESTORED));
     }
   }
 

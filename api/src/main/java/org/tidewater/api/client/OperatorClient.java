@@ -181,7 +181,12 @@ public final class OperatorClient {
 
   /** Ends an attempt that is held because nobody can show its outcome. */
   public CompletableFuture<Done> decide(String hash, boolean settled) {
-    return ledger.post("suspense/decide", new Suspense.Ruling(hash, settled), DONE);
+    return decide(new Suspense.Ruling(hash, settled));
+  }
+
+  /** The same, for a ruling that may give an amount. */
+  public CompletableFuture<Done> decide(Suspense.Ruling ruling) {
+    return ledger.post("suspense/decide", ruling, DONE);
   }
 
   /** The policy for pauses of an account or a group, or given null of the whole ledger. */

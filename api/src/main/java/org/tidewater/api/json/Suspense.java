@@ -43,7 +43,8 @@ public record Suspense(
    * @param child absent if only the depository has shown the attempt, as are the next two
    * @param saidSettled whether a ledger below that child has booked it, with no seal to show
    * @param sought whether an instruction there waits to hear if this leg had settled. If both are
-   *     true, the trade has settled, and the amount is only that instruction's word
+   *     true, the trade has settled, and the amount is only that instruction's word. With no child,
+   *     nobody has claimed an amount yet
    */
   public record HeldRecord(
       String hash,
@@ -64,6 +65,15 @@ public record Suspense(
       @Nullable String side,
       @Nullable String account) {}
 
-  /** An operator's word on an attempt that is held. */
-  public record Ruling(@Nullable String hash, @Nullable Boolean settled) {}
+  /**
+   * An operator's word on an attempt that is held.
+   *
+   * @param asset with {@code amount}, the root's leg of a settled trade whose amount is lost
+   */
+  public record Ruling(
+      @Nullable String hash, @Nullable Boolean settled, @Nullable String asset, @Nullable String amount) {
+    public Ruling(@Nullable String hash, @Nullable Boolean settled) {
+      this(hash, settled, null, null);
+    }
+  }
 }

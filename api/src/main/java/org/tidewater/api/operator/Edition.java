@@ -26,7 +26,7 @@ public record Edition(
   /**
    * A host that another machine has taken over.
    *
-   * @param edition the one that moved it
+   * @param edition its rank: of two moves of one host, the higher holds
    */
   public record Move(String host, String address, int edition) {
     /** Whether it was issued before this move, or from a folder that had missed it. */

@@ -39,6 +39,13 @@ final class Keyring {
   /** A Java client takes ten certificates in a handshake, and one is the process's own. */
   private static final int MAX_LINKS = 9;
 
+  private static final Instant FIRST_RANK = Instant.parse("2020-01-01T00:00:00Z");
+
+  /** A certificate has nine digits for a rank, which so last ninety years. */
+  private static final int RANK_SECONDS = 3;
+
+  private static final int MAX_RANK = 990_000_000;
+
   private final NetworkFolder folder;
   private final String operator;
   private Authority authority;
@@ -201,14 +208,25 @@ final class Keyring {
   }
 
   /** Gives processes' hosts their new addresses, and shuts out all that spoke for them before. */
-  void move(List<ProcessPlan> successors, Collection<String> oldSerials) throws IOException {
+  void move(List<ProcessPlan> successors, Collection<String> oldSerials, Instant now) throws IOException {
+    int rank = nextRank(now);
     Map<String, Edition.Move> moves = new TreeMap<>();
     edition().moves().forEach(move -> moves.put(move.host(), move));
     for (LoopPlan loop : successors.stream().flatMap(each -> each.loops().stream()).toList()) {
       String host = loop.host().value();
-      moves.put(host, new Edition.Move(host, loop.peer().toString(), card.number() + 1));
+      moves.put(host, new Edition.Move(host, loop.peer().toString(), rank));
     }
     amend(edition().authorities(), List.copyOf(moves.values()), revokedWith(oldSerials));
+  }
+
+  /**
+   * By the clock, so that a move outranks those which this folder has missed. With every machine
+   * lost, nobody is left to tell it of them.
+   */
+  private int nextRank(Instant now) {
+    int last = edition().moves().stream().mapToInt(Edition.Move::edition).max().orElse(0);
+    long seconds = Duration.between(FIRST_RANK, now).toSeconds();
+    return Math.max(Math.max(card.number(), last) + 1, Math.clamp(seconds / RANK_SECONDS, 0, MAX_RANK));
   }
 
   private List<String> revokedWith(Collection<String> serials) {

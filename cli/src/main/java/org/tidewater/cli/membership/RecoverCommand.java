@@ -3,6 +3,11 @@ package org.tidewater.cli.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import org.tidewater.server.config.Credential;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.api.text.Tokens;
+import java.util.TreeSet;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +91,13 @@ public final class RecoverCommand extends OperatorCommand {
       description =
           "With --accept-local-loss: takes from the neighbours whatever the keeper lacks.")
   private boolean rebuilds;
+
+  @Option(
+      names = "--keep-tokens",
+      description =
+          "Your word that this folder's copies of credentials.json have no token that was withdrawn."
+              + " Otherwise only the profile's token and monitoring's are kept.")
+  private boolean keepsTokens;
 
   @Option(
       names = "--even-if-running",
@@ -261,6 +273,9 @@ public final class RecoverCommand extends OperatorCommand {
     }
     succession.check();
     succession.carryOut(this::say);
+    if (!keepsTokens) {
+      dropUnprovedTokens();
+    }
     say("Edition " + keyring.card().number() + " of the card shuts the old machines out.");
   }
 
@@ -299,6 +314,29 @@ public final class RecoverCommand extends OperatorCommand {
             "%s does not admit the token in %s, so one of them is out of date; nothing was changed. Make them agree, as in docs/integrate/credentials.md"
                 .formatted(file, folder().profileFile(ledger)));
       }
+    }
+  }
+
+  /** One may have been withdrawn on the lost machines alone. Monitoring's can read no account. */
+  private void dropUnprovedTokens() throws IOException {
+    Set<String> dropped = new TreeSet<>();
+    for (ProcessPlan process : processes()) {
+      Path file = folder().node(process).resolve(configOf(process).credentials());
+      List<Credential> kept = new ArrayList<>();
+      for (Credential one : CredentialList.read(file).credentials()) {
+        if (one.rights() == Rights.MONITOR
+            || one.tokenSha256().equals(Tokens.sha256(folder().readProfile(one.ledger()).token()))) {
+          kept.add(one);
+        } else {
+          dropped.add(one.client().value());
+        }
+      }
+      WholeFile.save(file, ConfigFiles.toJson(new CredentialList(CredentialList.VERSION, kept)));
+    }
+    if (!dropped.isEmpty()) {
+      say(
+          "Left out of credentials.json, since they may have been withdrawn: the tokens of %s. To put one back, see docs/integrate/credentials.md"
+              .formatted(String.join(", ", dropped)));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.cli.membership;
 
+import java.time.Instant;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +81,7 @@ final class Succession {
       serials.add(Certificates.serial(keyring.current(step.old())));
       keyring.superseded(step.old()).forEach(earlier -> serials.add(Certificates.serial(earlier)));
     }
-    keyring.move(steps.stream().map(Step::successor).toList(), serials);
+    keyring.move(steps.stream().map(Step::successor).toList(), serials, Instant.now());
     Set<String> machines = new TreeSet<>();
     for (Step step : steps) {
       stopIfHere(step.old(), say);

@@ -76,6 +76,9 @@ public final class SuspenseCommand {
     }
 
     private static List<String> row(Suspense.SuspendedLeg leg) {
+      if (held.sought() && held.child() == null) {
+        return List.of(held.hash(), "settled, amount unknown", "", "");
+      }
       String state =
           leg.waitsFor() == null
               ? leg.kind() + " before " + leg.cutOff()
@@ -145,11 +148,28 @@ public final class SuspenseCommand {
         description = "settled or refunded. It cannot be taken back.")
     private Ending ending = Ending.REFUNDED;
 
+    @Option(names = "--asset", paramLabel = "ASSET", description = "That of --amount.")
+    private @Nullable String asset;
+
+    @Option(
+        names = "--amount",
+        paramLabel = "N",
+        description = "For a settled trade whose amount is lost: this root's leg of it.")
+    private @Nullable String amount;
+
+    @Override
+    protected void checkOptions() {
+      require((asset == null) == (amount == null), "give --asset and --amount together");
+      require(
+          amount == null || (ending == Ending.SETTLED && hashes.size() == 1),
+          "--amount goes with one hash, and --as settled");
+    }
+
     @Override
     protected boolean run(LedgerClient client) {
       hashes.forEach(hash ->
           print(
-              client.operator().decide(hash, ending == Ending.SETTLED).join(),
+              client.operator().decide(new Suspense.Ruling(hash, ending == Ending.SETTLED, asset, amount)).join(),
               hash + " is " + Json.name(ending)));
       return true;
     }

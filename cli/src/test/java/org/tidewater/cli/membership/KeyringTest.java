@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.SHAPE;
 
+import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +93,7 @@ class KeyringTest {
   @Test
   void noCertificateIsRenewedForAMachineWhoseReplacementWasCutShort() throws IOException {
     X509Certificate old = keyring.current(process);
-    keyring.move(List.of(process), List.of(Certificates.serial(old)));
+    keyring.move(List.of(process), List.of(Certificates.serial(old)), Instant.now());
 
     assertThat(certificate("renew")).contains("cut short");
     assertThat(keyring.current(process)).isEqualTo(old);
@@ -101,7 +102,7 @@ class KeyringTest {
   @Test
   void norDoesOneCountThatAFolderWhichMissedTheReplacementHasRenewed() throws IOException {
     Keyring stale = new Keyring(folder, "alder");
-    keyring.move(List.of(process), List.of());
+    keyring.move(List.of(process), List.of(), Instant.now());
     X509Certificate successor = keyring.issue(process, Authority.PROCESS_LIFE);
     Operator known = Operator.founded("alder", keyring.authority()).updated(keyring.card());
     stale.revoke(List.of("a"));
@@ -112,6 +113,21 @@ class KeyringTest {
     HostId host = process.loops().getFirst().host();
     assertThat(known.updated(stale.card()).hasReplaced(host, renewed)).isTrue();
     assertThat(known.updated(stale.card()).hasReplaced(host, successor)).isFalse();
+  }
+
+  @Test
+  void aRecoveryFromAFolderThatMissedAReplacementShutsThatSuccessorOut() throws IOException {
+    Keyring stale = new Keyring(folder, "alder");
+    keyring.move(List.of(process), List.of(), Instant.now().minusSeconds(60));
+    X509Certificate missed = keyring.issue(process, Authority.PROCESS_LIFE);
+    Operator known = Operator.founded("alder", keyring.authority()).updated(keyring.card());
+
+    stale.move(List.of(process), List.of(), Instant.now());
+    X509Certificate recovered = stale.issue(process, Authority.PROCESS_LIFE);
+
+    HostId host = process.loops().getFirst().host();
+    assertThat(known.updated(stale.card()).hasReplaced(host, missed)).isTrue();
+    assertThat(known.updated(stale.card()).hasReplaced(host, recovered)).isFalse();
   }
 
   /** What a command that must fail says. */

@@ -6,6 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.cli.layout.Spares;
+import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.Credential;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.api.text.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +105,27 @@ class DisasterTest {
             .doesNotContain("opened/last", LiveNetwork.ACCOUNT, Trading.REFERENCE, key);
       }
     }
+  }
+
+  @Test
+  void aSpareTokenThatOnlyTheOperatorsFolderHasDoesNotComeBack() throws IOException {
+    String spare = "a-spare-token-that-the-machines-had-withdrawn";
+    for (NodeProcess process : live.network().processesOf(ALDER)) {
+      Path file = process.home().resolve("credentials.json");
+      List<Credential> all = new ArrayList<>(CredentialList.read(file).credentials());
+      all.add(new Credential(ALDER, new ClientId("spare"), Rights.OPERATOR, Tokens.sha256(spare)));
+      Files.writeString(file, ConfigFiles.toJson(new CredentialList(CredentialList.VERSION, all)));
+      new Spares(live.network().folder()).keep(process.plan());
+    }
+    wipe(ALDER);
+
+    assertThat(live.succeed("recover --ledger alder")).contains("the tokens of spare");
+
+    ClientProfile own = live.network().folder().readProfile(ALDER);
+    Path profile = folder.resolve("spare.json");
+    new ClientProfile(own.ledger(), own.addresses(), own.caFile(), spare).write(profile);
+    assertThat(CommandRun.of(List.of("condition", "--profile", profile.toString())).err())
+        .contains("unauthenticated");
   }
 
   @Test

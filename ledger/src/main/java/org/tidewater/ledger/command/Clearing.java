@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.Leg;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
@@ -27,6 +28,9 @@ public sealed interface Clearing extends Command.Request {
   /** Ends the attempt under this hash, which is held because nobody can show how it ended. */
   record Decide(HashLock hash, boolean settled) implements Clearing {}
 
+  /** Gives this root's leg of a trade that is known to have settled, and whose amount is lost. */
+  record StateLeg(HashLock hash, Leg leg) implements Clearing {}
+
   default void write(ByteWriter out) {
     switch (this) {
       case Allocate(HashLock hash, Asset asset, Direction side, AccountPath account) -> {
@@ -37,6 +41,10 @@ public sealed interface Clearing extends Command.Request {
       case Decide(HashLock hash, boolean settled) -> {
         hash.write(out.writeByte(2));
         out.writeBoolean(settled);
+      }
+      case StateLeg(HashLock hash, Leg leg) -> {
+        hash.write(out.writeByte(3));
+        leg.write(out);
       }
     }
   }
@@ -50,6 +58,7 @@ public sealed interface Clearing extends Command.Request {
               in.readNullable(Direction::read),
               AccountPath.read(in));
       case 2 -> new Decide(HashLock.read(in), in.readBoolean());
+      case 3 -> new StateLeg(HashLock.read(in), Leg.read(in));
       default -> throw new MalformedException("no such way to clear suspense");
     };
   }

@@ -45,6 +45,12 @@ public sealed interface Protecting extends Command.Recovering {
   /** An operator says how many funds an institution had when its books were lost. */
   record FundsCounted(int funds) implements Protecting {}
 
+  /** Whether a covered ledger confirms work that no parent's bookmark reaches. */
+  record Unbookmarked(boolean isSo) implements Protecting {}
+
+  /** The group has started from such books, and no whole run shows that they are the last. */
+  record UnprovedStart() implements Protecting {}
+
   /** As a parent: the last bookmarks of children that have fallen silent. */
   record Bookmarks(Map<LedgerName, Bookmark> byChild) implements Protecting {}
 
@@ -88,6 +94,8 @@ public sealed interface Protecting extends Command.Recovering {
           out.writeByte(8).writeInt(term).writeBoolean(reloaded).writeLong(history);
       case Closed() -> out.writeByte(7);
       case FundsCounted(int funds) -> out.writeByte(13).writeInt(funds);
+      case Unbookmarked(boolean isSo) -> out.writeByte(14).writeBoolean(isSo);
+      case UnprovedStart() -> out.writeByte(15);
       case Bookmarks(Map<LedgerName, Bookmark> byChild) ->
           out.writeByte(9)
               .writeList(
@@ -126,6 +134,8 @@ public sealed interface Protecting extends Command.Recovering {
       case 11 -> new Provisional(CoverTag.read(in), false);
       case 12 -> new Provisional(CoverTag.read(in), true);
       case 13 -> new FundsCounted(in.readInt());
+      case 14 -> new Unbookmarked(in.readBoolean());
+      case 15 -> new UnprovedStart();
       default -> throw new MalformedException("no such change of protection");
     };
   }

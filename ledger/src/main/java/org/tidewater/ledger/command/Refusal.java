@@ -205,7 +205,8 @@ public enum Refusal {
   UNLISTED_FRACTION(
       "this ISIN has no decimals until the depository lists it with some, and nothing is rounded"),
   CARDS_UNCONFIRMED(
-      "the ledger may have lost the revocation of a card; check its cards, and confirm them as you resume it");
+      "the ledger may have lost the revocation of a card; check its cards, and confirm them as you resume it"),
+  AMOUNT_NOT_LOST("no settled trade with this hash lacks its amount here");
 
   private final String explanation;
 

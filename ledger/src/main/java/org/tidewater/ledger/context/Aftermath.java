@@ -11,6 +11,9 @@ import org.tidewater.protocol.value.LedgerName;
 public final class Aftermath {
   private final Map<Asset, Long> unbooked = new TreeMap<>();
 
+  /** The part of that which is known to be children's, and waits for their omnibus to be funded. */
+  private final Map<Asset, Long> owedByChildren = new TreeMap<>();
+
   private long spentCutoffMillis;
   private BiPredicate<LedgerName, Asset> debtors = (_, _) -> false;
 
@@ -19,6 +22,11 @@ public final class Aftermath {
    */
   public long unbooked(Asset asset) {
     return unbooked.isEmpty() ? 0 : unbooked.getOrDefault(asset, 0L);
+  }
+
+  /** Whether some of that may have left one of this ledger's own accounts. */
+  public boolean mayOweItself(Asset asset) {
+    return unbooked(asset) > 0 && unbooked(asset) > owedByChildren.getOrDefault(asset, 0L);
   }
 
   /** Whether some of that may be this child's, which was lost too and could spend it again. */
@@ -34,7 +42,10 @@ public final class Aftermath {
     return unbooked.keySet().stream().anyMatch(wanted);
   }
 
-  public void addUnbooked(Asset asset, long units) {
+  public void addUnbooked(Asset asset, long units, boolean isChilds) {
+    if (isChilds && owedByChildren.merge(asset, units, Long::sum) == 0) {
+      owedByChildren.remove(asset);
+    }
     if (unbooked.merge(asset, units, Long::sum) == 0) {
       unbooked.remove(asset);
     }

@@ -89,6 +89,7 @@ public final class Protection {
   private CoverTag otherChildren = CoverTag.NONE;
   private final Map<LedgerName, Bookmark> bookmarks = new TreeMap<>();
   private int era;
+  private boolean unbookmarked;
   private Interim interim = Interim.NOBODY;
 
   Protection(LedgerConfig config) {
@@ -173,6 +174,11 @@ public final class Protection {
   /** As a parent. The leader may know of a later one. */
   public Bookmark bookmarkOf(LedgerName child) {
     return bookmarks.getOrDefault(child, Bookmark.NONE);
+  }
+
+  /** Whether only its keeper has had word of its last work, since no parent has been answering. */
+  public boolean isUnbookmarked() {
+    return unbookmarked;
   }
 
   public boolean isWaived() {
@@ -264,7 +270,8 @@ public final class Protection {
         reloaded |= started.reloaded();
         owesTurn |= started.reloaded();
       }
-      case Protecting.Closed(), Protecting.FundsCounted _ -> {}
+      case Protecting.Closed(), Protecting.FundsCounted _, Protecting.UnprovedStart() -> {}
+      case Protecting.Unbookmarked(boolean isSo) -> unbookmarked = isSo;
       case Protecting.Bookmarks last -> bookmarks.putAll(last.byChild());
       case Protecting.NewEra next -> era = Math.max(era, next.era());
       case Protecting.Provisional(CoverTag tag, boolean servesClients) ->
@@ -345,6 +352,7 @@ public final class Protection {
     interim = Interim.NOBODY;
     otherChildren = CoverTag.BLANK;
     lodged = CoverTag.BLANK;
+    unbookmarked = false;
     adrift = true;
     owesTurn = true;
     covered = false;
@@ -371,7 +379,8 @@ public final class Protection {
       @Nullable Map<LedgerName, Bookmark> bookmarks,
       int era,
       @Nullable Interim interim,
-      @Nullable List<Start> starts) {}
+      @Nullable List<Start> starts,
+      boolean unbookmarked) {}
 
   Section section() {
     return Section.ofRecord("protection", Stored.class, this::stored, this::restore);
@@ -399,7 +408,8 @@ public final class Protection {
         new TreeMap<>(bookmarks),
         era,
         interim,
-        List.copyOf(starts));
+        List.copyOf(starts),
+        unbookmarked);
   }
 
   private void restore(Stored stored) {
@@ -419,6 +429,7 @@ public final class Protection {
     bookmarks.putAll(Objects.requireNonNullElse(stored.bookmarks(), Map.of()));
     starts.addAll(Objects.requireNonNullElse(stored.starts(), List.of()));
     era = stored.era();
+    unbookmarked = stored.unbookmarked();
     interim = Objects.requireNonNullElse(stored.interim(), Interim.NOBODY);
     stored.childTags().forEach((child, bits) -> childTags.put(child, new CoverTag(bits)));
     otherChildren = new CoverTag(stored.otherChildren());

@@ -317,6 +317,7 @@ public final class Recovery {
       }
       case Protecting.Closed() -> context.closures().closeAfterLoss(hasCards.getAsBoolean());
       case Protecting.FundsCounted(int funds) -> countedFunds = funds;
+      case Protecting.UnprovedStart() -> context.raise(Alarm.UNPROVED_START);
       case Protecting.Started started -> protection.apply(started);
       case Protecting.NewEra era -> protection.apply(era);
       case Protecting change -> {

@@ -99,6 +99,8 @@ public final class Actions {
                   + account);
       case Clearing.Decide(var hash, var settled) ->
           plain(Verb.DECIDE_HELD, hash.toString(), settled ? "settled" : "refunded");
+      case Clearing.StateLeg(var hash, var leg) ->
+          plain(Verb.DECIDE_HELD, hash.toString(), "settled for " + text(leg));
       case Command.Publish change -> publish(change.bulletin());
       case Command.ClearAlarms _ -> plain(Verb.CLEAR_ALARMS, "", "");
       case Approving.SetRule change -> plain(Verb.SET_APPROVAL_RULE, "", text(change.rule()));

@@ -147,6 +147,25 @@ final class Inference {
     }
   }
 
+  /** An operator has given the leg. A side that nobody seeks in that amount goes to suspense. */
+  void takeLeg(Testimony.Decided trade, Leg leg, Searches searches) {
+    HashLock hash = trade.decision().attempt().hash();
+    var _ =
+        pay(
+            trade,
+            leg,
+            holderOf(leg, searches.seekers(hash, Direction.OUT)),
+            holderOf(leg, searches.seekers(hash, Direction.IN)));
+  }
+
+  private static int holderOf(Leg leg, List<Seeker> seekers) {
+    return seekers.stream()
+        .filter(one -> one.leg().equals(leg))
+        .mapToInt(Seeker::holder)
+        .findFirst()
+        .orElse(HolderCode.UNKNOWN);
+  }
+
   boolean hasLeg(Testimony.Decided trade) {
     Attempt attempt = trade.decision().attempt();
     return evidence.duesOf(attempt.hash()).stream().anyMatch(due -> due.attempt().equals(attempt));

@@ -414,7 +414,24 @@ final class LooseEnds {
         yield result;
       }
       case Clearing.Decide decide -> decide(decide);
+      case Clearing.StateLeg word -> stateLeg(word);
     };
+  }
+
+  private Result stateLeg(Clearing.StateLeg word) {
+    Testimony.Decided trade = evidence.legless.get(word.hash());
+    if (trade == null) {
+      boolean isRepeat =
+          evidence.rulings.getOrDefault(word.hash(), false)
+              && suspense.legsUnder(word.hash()).stream().anyMatch(one -> one.leg().equals(word.leg()));
+      return isRepeat ? Result.DONE : new Result.Refused(Refusal.AMOUNT_NOT_LOST, Field.HASH);
+    } else if (context.config().branch(word.leg().tree()) == null) {
+      return new Result.Refused(Refusal.ASSET_NOT_HELD_HERE, Field.ASSET);
+    }
+    evidence.rulings.put(word.hash(), true);
+    inference().takeLeg(trade, word.leg(), searches);
+    restate(List.of(), false);
+    return Result.DONE;
   }
 
   private Result decide(Clearing.Decide word) {

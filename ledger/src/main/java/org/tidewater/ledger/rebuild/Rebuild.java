@@ -2,6 +2,8 @@ package org.tidewater.ledger.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -463,6 +465,13 @@ public final class Rebuild {
     return isRebuilding()
         ? List.of()
         : Stream.concat(evidence.held().stream(), looseEnds.searches.held()).toList();
+  }
+
+  /** The settled trades whose amount is lost, and for which nobody has claimed one. */
+  public List<HashLock> lackingAmounts() {
+    Set<HashLock> hashes = new TreeSet<>(evidence.legless.keySet());
+    held().forEach(one -> hashes.remove(one.hash()));
+    return isRebuilding() ? List.of() : List.copyOf(hashes);
   }
 
   /** Changes whenever a link's positions may have jumped. It is no part of the state. */

@@ -56,12 +56,21 @@ final class Gate {
         && (holder instanceof Child child
             ? context.memory().hasRoomForLock()
                 && !context.aftermath().mayOwe(child.link.neighbour(), lock.asset())
-            : context.aftermath().unbooked(lock.asset()) == 0)
+            : !isBarredByADebit(lock))
         && (lock.cutoffMillis() > context.aftermath().spentCutoffMillis()
             || goesToParent(lock.scope()))
         && context
             .ladder()
             .admits(context.nowMillis(), new Cutoff(lock.cutoffMillis()), lock.deadline());
+  }
+
+  /**
+   * A child's debit may wait for this very lock, as when a lost transfer had funded its sale. But a
+   * parent has booked that debit already, and so holds less than these accounts show.
+   */
+  private boolean isBarredByADebit(MessageView lock) {
+    return context.aftermath().unbooked(lock.asset()) != 0
+        && (goesToParent(lock.scope()) || context.aftermath().mayOweItself(lock.asset()));
   }
 
   /** An earlier release would drop a seller's tagged lock, and so never end it. */

@@ -151,7 +151,8 @@ public final class Suspense {
 
     Leg leg = entry.settlement().leg();
     if (entry.settlement().isDebit()) {
-      context.aftermath().addUnbooked(leg.asset(), sign * leg.amount().units());
+      boolean isChilds = pocketsOf(entry).stream().anyMatch(one -> one.account().isOmnibus());
+      context.aftermath().addUnbooked(leg.asset(), sign * leg.amount().units(), isChilds);
     } else if (credits.merge(leg.asset(), sign, Integer::sum) == 0) {
       credits.remove(leg.asset());
     }

@@ -42,7 +42,9 @@ public enum Alarm {
    */
   ALLEGEMENT_FLOOD,
   /** After a rebuild, a child's balances differ from its omnibus. That child is suspended. */
-  CHILD_DIFFERS;
+  CHILD_DIFFERS,
+  /** It has restarted with no whole run at its keeper, and no parent had word of its last work. */
+  UNPROVED_START;
 
   public boolean freezes() {
     return this == OMNIBUS_MISMATCH

@@ -1,5 +1,7 @@
 package org.tidewater.replica.cover;
 
+import org.tidewater.replica.wire.KeptRun;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -15,6 +17,26 @@ public final class Opening {
   private Opening() {}
 
   public static List<Protecting> of(GroupMember member, boolean mayBeOld, RandomGenerator random) {
+    List<Protecting> findings = new ArrayList<>(ofLosses(member, mayBeOld, random));
+    if (mayBeOld && isUnproved(member)) {
+      findings.add(new Protecting.UnprovedStart());
+    }
+    return findings;
+  }
+
+  /** Nothing could show it if the disks lacked their last work. It may just as well lack none. */
+  private static boolean isUnproved(GroupMember member) {
+    Recovery recovery = member.ledger().recovery();
+    Protection protection = recovery.protection();
+    KeptRun run = member.admission().reachedRun();
+    return recovery.isServing()
+        && protection.isUnbookmarked()
+        && protection.isCovered()
+        && (run == null || run.status() != KeptRun.Status.CLOSED);
+  }
+
+  private static List<Protecting> ofLosses(
+      GroupMember member, boolean mayBeOld, RandomGenerator random) {
     Recovery recovery = member.ledger().recovery();
     Protection protection = recovery.protection();
     Set<Loss> losses = member.admission().unansweredLosses();

@@ -41,6 +41,9 @@ public final class OwnBookmarks {
   private long beatMillis;
   private long loggedIndex;
 
+  /** Work up to here may have been confirmed with no bookmark. */
+  private long unbookmarkedIndex;
+
   OwnBookmarks(
       GroupMember member,
       List<BookmarkLine> lines,
@@ -53,6 +56,7 @@ public final class OwnBookmarks {
     this.proposer = proposer;
     this.halt = halt;
     this.mayBeOld = mayBeOld;
+    this.unbookmarkedIndex = member.appliedIndex();
   }
 
   /**
@@ -196,7 +200,6 @@ public final class OwnBookmarks {
   }
 
   private void openGate(long nowMillis) {
-
     boolean doesWithout = recovery.protection().interim() == Protection.Interim.NOBODY;
     for (BookmarkLine line : lines) {
       member.gate().bookmark(indexAt(line));
@@ -204,6 +207,20 @@ public final class OwnBookmarks {
     }
     if (doesWithout) {
       member.gate().bookmark(member.gate().clearedIndex());
+      unbookmarkedIndex = member.appliedIndex();
+    }
+    noteSpell(doesWithout);
+  }
+
+  /** Books from such a spell cannot be proved by a parent, so a start from them must know of it. */
+  private void noteSpell(boolean doesWithout) {
+    Protection protection = recovery.protection();
+    boolean changes =
+        protection.isUnbookmarked()
+            ? !doesWithout && lines.stream().anyMatch(line -> indexAt(line) >= unbookmarkedIndex)
+            : doesWithout && protection.isCovered();
+    if (changes && member.appliedIndex() >= loggedIndex && !member.departure().isUnderWay()) {
+      loggedIndex = proposer.propose(new Protecting.Unbookmarked(doesWithout));
     }
   }
 

@@ -40,7 +40,7 @@ const heldState = ({ said_settled: settled, sought }) => settled
   ? (sought ? 'Settled, amount claimed by' : 'Held, though booked below')
   : (sought ? 'Sought by' : 'Held for');
 
-const heldRow = (held) => row(held, `${heldState(held)} ${held.child ?? 'the depository'}`);
+const heldRow = (held) => row(held, held.sought && !held.child ? 'Settled, amount unknown' : `${heldState(held)} ${held.child ?? 'the depository'}`);
 
 const row = ({ hash, asset, amount }, state) => el('tr', {},
   el('td', { class: 'wrapped' }, hash), el('td', { class: 'wrapped' }, state), el('td', {}, asset), el('td', { class: 'number' }, amount));

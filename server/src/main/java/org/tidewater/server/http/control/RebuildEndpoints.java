@@ -1,5 +1,8 @@
 package org.tidewater.server.http.control;
 
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -125,12 +128,19 @@ public final class RebuildEndpoints {
 
   public static void decide(Caller caller, ByteBuf body, Reply reply) {
     Suspense.Ruling asked = Documents.read(Suspense.Ruling.class, body);
-    Write.submit(
-        caller,
-        new Clearing.Decide(
-            Fields.required("hash", asked.hash(), RebuildEndpoints::hash),
-            Fields.required("settled", asked.settled(), Function.identity())),
-        reply);
+    HashLock hash = Fields.required("hash", asked.hash(), RebuildEndpoints::hash);
+    boolean settled = Fields.required("settled", asked.settled(), Function.identity());
+    if (asked.asset() == null && asked.amount() == null) {
+      Write.submit(caller, new Clearing.Decide(hash, settled), reply);
+      return;
+    } else if (!settled) {
+      throw Fields.invalid("amount", "only a trade that has settled has one");
+    }
+    Asset asset = Fields.required("asset", asked.asset(), caller::asset);
+    Leg leg =
+        Fields.required(
+            "amount", asked.amount(), text -> new Leg(asset, Decimals.parse(asset, text)));
+    Write.submit(caller, new Clearing.StateLeg(hash, leg), reply);
   }
 
   private static HashLock hash(String text) {
@@ -155,8 +165,15 @@ public final class RebuildEndpoints {
         legs,
         cursor != null
             ? List.of()
-            : rebuild.held().stream().limit(PAGE_ROWS).map(RebuildEndpoints::view).toList(),
+            : held(rebuild).limit(PAGE_ROWS).toList(),
         hashes.size() < PAGE_ROWS / 2 ? null : legs.getLast().hash());
+  }
+
+  private static Stream<Suspense.HeldRecord> held(Rebuild rebuild) {
+    return Stream.concat(
+        rebuild.held().stream().map(RebuildEndpoints::view),
+        rebuild.lackingAmounts().stream()
+            .map(hash -> new Suspense.HeldRecord(hash.toString(), null, null, null, true, true)));
   }
 
   private static Suspense.SuspendedLeg view(SuspenseEntry entry) {
