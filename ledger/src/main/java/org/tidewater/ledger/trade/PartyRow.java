@@ -1,7 +1,6 @@
 package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -486,15 +485,6 @@ final class PartyRow extends NamedRow {
         isCancelRequested(),
         timeline(expiryMillis),
         match(),
-        takersDate(),
-        copiesUntilMillis());
-  }
-
-  /** 0.4.0 kept no record of the versions that it replaced, which may have had any deadline. */
-  private long copiesUntilMillis() {
-    boolean hasUnknownVersions = isByName() && original() != 0 && earlier() == null;
-    return hasUnknownVersions
-        ? instructedMillis() + Archive.ANY_VERSION_MILLIS
-        : instructedDeadlineMillis();
+        takersDate());
   }
 }
