@@ -59,6 +59,10 @@ If every party that knew of a write goes back or forgets, all that is left is th
 - The parent that held the bookmark goes back too, or most of its replicas fail before it has logged the bookmark, which takes 250 ms and any election. The tags still bound the loss to 5 s if the referee has not gone back.
 - No parent had answered for 500 ms when the write was confirmed, or they all run 0.4.0. A covered ledger goes on with its keeper alone, since one parent's outage would otherwise stop every client below it.
 
+In the second case the ledger logs that it is going without. If the whole group then starts from those books, and the keeper has no whole run, it raises `unproved_start`.
+It serves all the same, since an ordinary power cut in such a spell looks just alike. Disks from before the spell know nothing of it, and raise nothing.
+An alarm at every start with no whole run would cover those too. We did not choose it, since every power cut that takes a keeper would raise it, and it would be cleared unread.
+
 ## What it costs
 
 A write waits for the next beat and a round trip to a parent, so a client that sends one at a time gets 20 answers a second at most. So do a busy ledger's reads and events.

@@ -10,12 +10,12 @@ The depository delivered shares to an institution, which sold some. Both were re
 
 ## Cause
 
-It was inferred, and not traced. While a debit is in suspense, the ledger locks none of that asset. Only the transfer can fund that debit.
+While a debit was in suspense, a ledger locked none of that asset for its own accounts, since any of them might owe it. Here the debit was known to be a child's, and only the root's own transfer could fund it.
 
 ## Fix
 
-**Open.** It was found too late for an attempt.
+A debit that waits for a child's omnibus no longer bars a lock that this ledger decides itself. It still bars one that goes to a parent, which has booked the debit already and so holds less than the accounts show.
 
 ## Test
 
-`RebuildLostTransferTest.evenIfItHadFundedASale` is expected to fail. The case beside it, with no sale, passes.
+`RebuildLostTransferTest.evenIfItHadFundedASale`.

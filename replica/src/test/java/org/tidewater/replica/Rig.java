@@ -2,6 +2,7 @@ package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -343,8 +344,11 @@ public final class Rig {
     return answers.getFirst();
   }
 
+  /** As a client whose profile is of the ledger's present epoch. */
   Answer<List<Result>> submit(Machine at, Command.Request... requests) {
-    return await(done -> at.replica().submit(List.of(requests), done));
+    long epoch = at.replica().inspect().loss().epoch();
+    List<Command.Request> sent = Stream.of(requests).map(one -> Command.InEpoch.of(epoch, one)).toList();
+    return await(done -> at.replica().submit(sent, done));
   }
 
   /** Submits, and insists that the request is committed and not refused. */

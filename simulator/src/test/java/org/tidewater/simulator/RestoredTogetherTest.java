@@ -263,8 +263,8 @@ class RestoredTogetherTest {
   }
 
   private void operate(String ledger, Command.Request request) {
-    long epoch = sim.cluster().books(sim.ledger(ledger)).loss().epoch();
-    sim.clients().submit(sim.ledger(ledger), List.of(Command.InEpoch.of(epoch, request)), _ -> {});
+    sim.clients().takeNewProfile(sim.ledger(ledger));
+    sim.clients().submit(sim.ledger(ledger), List.of(request), _ -> {});
   }
 
   private void reopen(String... ledgers) {

@@ -44,6 +44,7 @@ final class SimulatedCall {
   private long patienceMillis;
   private int nextReplica;
   private int tries;
+  private long epoch;
   private boolean answered;
   private long overdueMillis;
   private boolean stranded = true;
@@ -66,6 +67,11 @@ final class SimulatedCall {
     this.caller = caller;
   }
 
+  SimulatedCall inEpoch(long ofProfile) {
+    epoch = ofProfile;
+    return this;
+  }
+
   /** It starts after it was due if the product was slow to answer the call that it follows. */
   void start(long dueMillis) {
     history.callBegan();
@@ -85,7 +91,8 @@ final class SimulatedCall {
     if (!faults.isHarmed(machine)) {
       gotThrough();
     }
-    List<? extends Command.Request> requests = caller.requests();
+    List<? extends Command.Request> requests =
+        caller.requests().stream().map(request -> Command.InEpoch.of(epoch, request)).toList();
     machine.call(
         ledger,
         replica ->

@@ -58,6 +58,7 @@ public final class SimulatedClients {
   private final Map<String, Integer> calls = new HashMap<>();
   private final EventFollower follower;
   private final Introductions cards;
+  private final Map<LedgerName, Long> epochs = new HashMap<>();
   private boolean bids = true;
 
   public SimulatedClients(Cluster cluster, ClientHistory history, Faults faults) {
@@ -69,6 +70,11 @@ public final class SimulatedClients {
     follower = new EventFollower(history);
     cluster.watch(follower);
     cards = new Introductions(cluster, history, this);
+  }
+
+  /** From now on this ledger's client writes in the epoch that its books have now. */
+  public void takeNewProfile(LedgerName ledger) {
+    epochs.put(ledger, cluster.books(ledger).loss().epoch());
   }
 
   public Introductions cards() {
@@ -155,7 +161,7 @@ public final class SimulatedClients {
   private SimulatedCall callFor(SimulatedParty party, Supplier<Order> order, long patienceMillis) {
     Dice own = nextDice(party.reference().value());
     Instructing caller = new Instructing(cluster.world(), history, party, order, () -> bids, own);
-    return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller);
+    return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller).inEpoch(epochs.getOrDefault(party.ledger(), 0L));
   }
 
   /** Starts a call once a party is accepted. It was due as soon as that party got through. */
@@ -248,6 +254,7 @@ public final class SimulatedClients {
         };
     new SimulatedCall(
             cluster, history, faults, ledger, nextDice(ledger.value()), PATIENCE_MILLIS, caller)
+        .inEpoch(epochs.getOrDefault(ledger, 0L))
         .start(dueMillis);
   }
 
