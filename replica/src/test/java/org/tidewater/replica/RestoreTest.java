@@ -117,7 +117,7 @@ class RestoreTest {
     rig.run(5_000);
     LedgerReader books = rig.leader(Rig.SELLER).replica().inspect();
     assertThat(books.recovery().isServing()).isTrue();
-    assertThat(books.lookUp(Orders.DESK, new Reference("waiting")).status()).isEqualTo(Status.HELD);
+    assertThat(books.lookUp(Orders.DESK, new Reference("waiting")).status()).isEqualTo(Status.LOST);
   }
 
   @Test
@@ -137,8 +137,11 @@ class RestoreTest {
     Grant after = desk("after", "b");
     rig.commit(rig.leader(Rig.SELLER), new Access.Issue(after));
     var release = new Access.Signed(after, new Control.Hold(after.client(), reference, false));
-    assertThat(Rig.valueOf(rig.submit(rig.leader(Rig.SELLER), release)))
-        .containsExactly(new Result.Refused(Refusal.HELD_FROM_ABOVE, Field.NONE));
+    rig.submit(rig.leader(Rig.SELLER), release);
+    rig.run(5_000);
+
+    LedgerReader books = rig.leader(Rig.SELLER).replica().inspect();
+    assertThat(books.lookUp(after.client(), reference).status()).isEqualTo(Status.LOST);
   }
 
   private static Grant desk(String name, String digit) {

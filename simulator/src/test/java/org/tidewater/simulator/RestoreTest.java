@@ -68,8 +68,7 @@ class RestoreTest {
     sim.faults().cutPower(dice.pick(group)).heal();
     awaitStage(Recovery.Stage.SERVING);
     assertThat(sim.health(victim.value()).alarms()).containsOnlyKeys(Alarm.RESTORED);
-    sim.clients().submit(victim, List.of(new Command.ClearAlarms(Revision.ANY)), _ -> {});
-    sim.runUntil("the alarm is cleared", () -> sim.health(victim.value()).alarms().isEmpty());
+    reopen();
     sim.finish();
   }
 
@@ -151,9 +150,15 @@ class RestoreTest {
 
     awaitStage(Recovery.Stage.SERVING);
     assertThat(books().closures().isSuspended(alice)).isTrue();
-    sim.clients().submit(victim, List.of(new Command.ClearAlarms(Revision.ANY)), _ -> {});
-    sim.runUntil("the alarm is cleared", () -> sim.health(victim.value()).alarms().isEmpty());
+    reopen();
     sim.finish();
+  }
+
+  private void reopen() {
+    sim.clients().takeNewProfile(victim);
+    Command.Request resume = new Command.Restrict(null, false, Revision.ANY, true);
+    sim.clients().submit(victim, List.of(resume, new Command.ClearAlarms(Revision.ANY)), _ -> {});
+    sim.runUntil("the alarm is cleared", () -> sim.health(victim.value()).alarms().isEmpty());
   }
 
   private void startTrading(int seed) {
