@@ -9,14 +9,11 @@ Testers of `f7c1955e`, `b854aa46`, `0593de84` and `ee9e0417` left these. They co
 | Cards | If a copy of a new card loses its `institution:` alias, the pair stays `calling`, and nothing says why |
 | Cards | A pair whose old card is retired too early waits up to 20 s after the new one is added |
 | Rebuilds | Seen: a rebuilt fund with a debit in suspense shows a new purchase as waiting for the other side |
-| Recovery | `recover` from a folder that missed a `replace` may not shut that successor out |
 | Upgrades | Seen once: `upgrade` hung for over 200 s at a ledger with a keeper's folder and no `kept-by.json` |
 | Matching | Seen: a near miss can read "deadline is not given here and not given there" |
-| Rebuilds | A restore may bring back a card's removed alias |
 | Tests | Seen once each at three times the machine's load: `admit` got no answer in 10 s in `MembershipTest`, and `ConsoleControlsTest` saw no notice after a hold. There the attempt may have lapsed while its seller was paused |
 | Simulator | Seed 236 failed once at `ab23c5a4` with no bug planted, at three times the machine's load, and its reason was not kept. It passed twice afterwards, in 15 and 27 s. It may have met the limit of 120 s |
-| Rebuilds | Since a refund of a booked trade is refused, one whose amount is lost and which neither party sends again may have no way out of suspense |
-| Rebuilds | A file that is sent again after a loss, with an `after_refusal` from the lost span, may stay refused. `recover` may bring back a withdrawn spare token |
+| Rebuilds | A file that is sent again after a loss, with an `after_refusal` from the lost span, may stay refused |
 | Cards | Revoking one ledger may block a cousin with the same ledger name. A mistyped generation in a revocation cannot be undone. `exchange` after a rotation was seen to drop aliases |
 | Tests | `planted/check` counts a seed that only meets the limit of 120 s as having caught its bug |
 | Simulator | Seen in seed 7000712 at `9287920c`: leaders fail in turn all along the route, a buyer's guess is withdrawn at 9.5 s, and no match by notes follows. Both sides expire at 20.8 s, in time. The cause is unknown |

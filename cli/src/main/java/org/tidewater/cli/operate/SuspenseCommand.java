@@ -76,9 +76,6 @@ public final class SuspenseCommand {
     }
 
     private static List<String> row(Suspense.SuspendedLeg leg) {
-      if (held.sought() && held.child() == null) {
-        return List.of(held.hash(), "settled, amount unknown", "", "");
-      }
       String state =
           leg.waitsFor() == null
               ? leg.kind() + " before " + leg.cutOff()
@@ -87,6 +84,9 @@ public final class SuspenseCommand {
     }
 
     private static List<String> row(Suspense.HeldRecord held) {
+      if (held.sought() && held.child() == null) {
+        return List.of(held.hash(), "settled, amount unknown", "", "");
+      }
       String state =
           (held.saidSettled()
                   ? held.sought() ? "settled, amount claimed by " : "held, though booked below "
