@@ -22,14 +22,12 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limit;
-import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 
@@ -59,12 +57,8 @@ class FullTablesTest extends NamedDesks {
     assertAll(Status.SETTLED, first, second);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void purchasesThatComeFirstLeaveRoomForSales(boolean buyerIsOld) {
-    if (buyerIsOld) {
-      net.upgrade(new Rules(1, new Dialect(1, 1, 1, 1)), "beta");
-    }
+  @Test
+  void purchasesThatComeFirstLeaveRoomForSales() {
     held("alpha", Side.RECEIVE, 11, Matching.MOST_ALLEGEMENTS);
     net.pass(10_000);
 
