@@ -7,7 +7,6 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;

@@ -2,7 +2,6 @@ package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
@@ -347,7 +347,8 @@ public final class Rig {
   /** As a client whose profile is of the ledger's present epoch. */
   Answer<List<Result>> submit(Machine at, Command.Request... requests) {
     long epoch = at.replica().inspect().loss().epoch();
-    List<Command.Request> sent = Stream.of(requests).map(one -> Command.InEpoch.of(epoch, one)).toList();
+    List<Command.Request> sent =
+        Stream.of(requests).map(one -> Command.InEpoch.of(epoch, one)).toList();
     return await(done -> at.replica().submit(sent, done));
   }
 

@@ -71,7 +71,10 @@ public record Suspense(
    * @param asset with {@code amount}, the root's leg of a settled trade whose amount is lost
    */
   public record Ruling(
-      @Nullable String hash, @Nullable Boolean settled, @Nullable String asset, @Nullable String amount) {
+      @Nullable String hash,
+      @Nullable Boolean settled,
+      @Nullable String asset,
+      @Nullable String amount) {
     public Ruling(@Nullable String hash, @Nullable Boolean settled) {
       this(hash, settled, null, null);
     }

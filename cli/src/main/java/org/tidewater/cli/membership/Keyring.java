@@ -208,7 +208,8 @@ final class Keyring {
   }
 
   /** Gives processes' hosts their new addresses, and shuts out all that spoke for them before. */
-  void move(List<ProcessPlan> successors, Collection<String> oldSerials, Instant now) throws IOException {
+  void move(List<ProcessPlan> successors, Collection<String> oldSerials, Instant now)
+      throws IOException {
     int rank = nextRank(now);
     Map<String, Edition.Move> moves = new TreeMap<>();
     edition().moves().forEach(move -> moves.put(move.host(), move));
@@ -226,7 +227,8 @@ final class Keyring {
   private int nextRank(Instant now) {
     int last = edition().moves().stream().mapToInt(Edition.Move::edition).max().orElse(0);
     long seconds = Duration.between(FIRST_RANK, now).toSeconds();
-    return Math.max(Math.max(card.number(), last) + 1, Math.clamp(seconds / RANK_SECONDS, 0, MAX_RANK));
+    return Math.max(
+        Math.max(card.number(), last) + 1, Math.clamp(seconds / RANK_SECONDS, 0, MAX_RANK));
   }
 
   private List<String> revokedWith(Collection<String> serials) {

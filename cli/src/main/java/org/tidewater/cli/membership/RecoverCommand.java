@@ -3,17 +3,14 @@ package org.tidewater.cli.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import org.tidewater.server.config.Credential;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.api.text.Tokens;
-import java.util.TreeSet;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.disk.WholeFile;
@@ -22,6 +19,7 @@ import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.layout.FormerKeepers;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
@@ -31,9 +29,11 @@ import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.MachineProcesses;
 import org.tidewater.cli.local.Survey;
 import org.tidewater.cli.operate.FundCounts;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
@@ -325,7 +325,8 @@ public final class RecoverCommand extends OperatorCommand {
       List<Credential> kept = new ArrayList<>();
       for (Credential one : CredentialList.read(file).credentials()) {
         if (one.rights() == Rights.MONITOR
-            || one.tokenSha256().equals(Tokens.sha256(folder().readProfile(one.ledger()).token()))) {
+            || one.tokenSha256()
+                .equals(Tokens.sha256(folder().readProfile(one.ledger()).token()))) {
           kept.add(one);
         } else {
           dropped.add(one.client().value());

@@ -1,7 +1,7 @@
 package org.tidewater.cli.membership;
 
-import java.time.Instant;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -169,7 +169,10 @@ public final class SuspenseCommand {
     protected boolean run(LedgerClient client) {
       hashes.forEach(hash ->
           print(
-              client.operator().decide(new Suspense.Ruling(hash, ending == Ending.SETTLED, asset, amount)).join(),
+              client
+                  .operator()
+                  .decide(new Suspense.Ruling(hash, ending == Ending.SETTLED, asset, amount))
+                  .join(),
               hash + " is " + Json.name(ending)));
       return true;
     }

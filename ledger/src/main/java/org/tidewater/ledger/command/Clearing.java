@@ -1,10 +1,10 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.Leg;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;

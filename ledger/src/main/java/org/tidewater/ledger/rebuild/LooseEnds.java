@@ -423,7 +423,8 @@ final class LooseEnds {
     if (trade == null) {
       boolean isRepeat =
           evidence.rulings.getOrDefault(word.hash(), false)
-              && suspense.legsUnder(word.hash()).stream().anyMatch(one -> one.leg().equals(word.leg()));
+              && suspense.legsUnder(word.hash()).stream()
+                  .anyMatch(one -> one.leg().equals(word.leg()));
       return isRepeat ? Result.DONE : new Result.Refused(Refusal.AMOUNT_NOT_LOST, Field.HASH);
     } else if (context.config().branch(word.leg().tree()) == null) {
       return new Result.Refused(Refusal.ASSET_NOT_HELD_HERE, Field.ASSET);

@@ -2,11 +2,11 @@ package org.tidewater.ledger.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

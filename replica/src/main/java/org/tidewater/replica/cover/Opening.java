@@ -1,6 +1,5 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.replica.wire.KeptRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.log.Loss;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.start.StartRule;
+import org.tidewater.replica.wire.KeptRun;
 
 /** A new leader's first entries, which answer for the losses that its group has saved. */
 public final class Opening {

@@ -161,7 +161,8 @@ public final class SimulatedClients {
   private SimulatedCall callFor(SimulatedParty party, Supplier<Order> order, long patienceMillis) {
     Dice own = nextDice(party.reference().value());
     Instructing caller = new Instructing(cluster.world(), history, party, order, () -> bids, own);
-    return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller).inEpoch(epochs.getOrDefault(party.ledger(), 0L));
+    return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller)
+        .inEpoch(epochs.getOrDefault(party.ledger(), 0L));
   }
 
   /** Starts a call once a party is accepted. It was due as soon as that party got through. */

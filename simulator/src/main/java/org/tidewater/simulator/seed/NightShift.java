@@ -46,7 +46,12 @@ final class NightShift {
   private static final int LIMIT_MILLIS = 120_000;
   private static final Set<Alarm> EXPECTED =
       EnumSet.of(
-          Alarm.RESTORED, Alarm.REBUILT, Alarm.SUSPENSE, Alarm.UNCOVERED, Alarm.PARENT_UNHEARD, Alarm.UNPROVED_START);
+          Alarm.RESTORED,
+          Alarm.REBUILT,
+          Alarm.SUSPENSE,
+          Alarm.UNCOVERED,
+          Alarm.PARENT_UNHEARD,
+          Alarm.UNPROVED_START);
 
   private final Simulation simulation;
   private final Cluster cluster;

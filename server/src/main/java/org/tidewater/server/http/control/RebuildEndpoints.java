@@ -1,14 +1,12 @@
 package org.tidewater.server.http.control;
 
-import java.util.stream.Stream;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Asset;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Done;
@@ -26,6 +24,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.suspense.SuspenseEntry;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -163,9 +162,7 @@ public final class RebuildEndpoints {
         rebuild.incomplete().stream().map(LedgerName::value).toList(),
         rebuild.suspense().size(),
         legs,
-        cursor != null
-            ? List.of()
-            : held(rebuild).limit(PAGE_ROWS).toList(),
+        cursor != null ? List.of() : held(rebuild).limit(PAGE_ROWS).toList(),
         hashes.size() < PAGE_ROWS / 2 ? null : legs.getLast().hash());
   }
 
