@@ -63,7 +63,7 @@ public final class Introductions {
       later(() -> add(at, whose, generation, name, then));
       return;
     }
-    Card given = card.within(institution, whose.value());
+    Card given = card.within(institution, nameOf(whose).value());
     change(at, directory -> List.of(keys(at).add(given, directory, dice)), then);
   }
 
