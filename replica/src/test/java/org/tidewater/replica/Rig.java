@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
@@ -343,8 +344,12 @@ public final class Rig {
     return answers.getFirst();
   }
 
+  /** As a client whose profile is of the ledger's present epoch. */
   Answer<List<Result>> submit(Machine at, Command.Request... requests) {
-    return await(done -> at.replica().submit(List.of(requests), done));
+    long epoch = at.replica().inspect().loss().epoch();
+    List<Command.Request> sent =
+        Stream.of(requests).map(one -> Command.InEpoch.of(epoch, one)).toList();
+    return await(done -> at.replica().submit(sent, done));
   }
 
   /** Submits, and insists that the request is committed and not refused. */
