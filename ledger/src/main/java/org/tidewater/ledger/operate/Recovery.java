@@ -269,6 +269,8 @@ public final class Recovery {
   }
 
   /**
+   * These books were read from a backup.
+   *
    * @param admitted every child that is known to have joined, before the backup or after
    * @param funds as {@link #countedFunds}
    */
