@@ -125,7 +125,8 @@ class ReleaseIT {
       try (JarFile jar = new JarFile(release.resolve(name).toFile())) {
         jar.stream()
             .map(JarEntry::getName)
-            .filter(entry -> entry.endsWith(".class") && noticed.stream().noneMatch(entry::startsWith))
+            .filter(
+                entry -> entry.endsWith(".class") && noticed.stream().noneMatch(entry::startsWith))
             .forEach(entry -> others.add(entry.substring(0, entry.lastIndexOf('/') + 1)));
       }
     }
