@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.protocol.value.Ticket;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -164,7 +165,18 @@ public final class ApprovalViews {
     return text("give %s from %s, ", settle.gives())
         + text("get %s into %s, ", settle.gets())
         + otherSide(settle)
-        + otherTerms(InstructionViews.request("", settle));
+        + otherTerms(InstructionViews.request("", settle))
+        + ticketsDate(settle);
+  }
+
+  /** It binds this side too, though this side may state none. */
+  private static String ticketsDate(Order.Settle order) {
+    Ticket ticket = order.ticket();
+    String date =
+        ticket == null || ticket.date().equals(order.date())
+            ? null
+            : InstructionViews.date(ticket.date());
+    return date == null ? "" : "; the ticket's settlement date " + date;
   }
 
   /** Whoever issued a ticket is paid, and chose any name that it bears. */
