@@ -147,6 +147,9 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
   }
 
   private static boolean awaitsApproval(RowVerdict verdict) {
+    if (verdict instanceof RowVerdict.Acceptable acceptable) {
+      return acceptable.needsApproval();
+    }
     Waiting waiting =
         verdict instanceof RowVerdict.Accepted accepted ? accepted.state().waiting() : null;
     return waiting != null

@@ -11,8 +11,8 @@ public sealed interface RowVerdict {
   record Accepted(InstructionRow row, InstructionState state, boolean created)
       implements RowVerdict {}
 
-  /** In a dry run: it is new, and would be accepted. */
-  record Acceptable(InstructionRow row) implements RowVerdict {}
+  /** In a dry run: it is new, and would be accepted, perhaps to wait for a second person. */
+  record Acceptable(InstructionRow row, boolean needsApproval) implements RowVerdict {}
 
   record Refused(InstructionRow row, ApiError error) implements RowVerdict {}
 }

@@ -1,5 +1,8 @@
 package org.tidewater.server.http.upload;
 
+import org.tidewater.ledger.rulebook.Rulebook;
+import org.tidewater.ledger.command.ApprovalRule;
+import java.util.function.Predicate;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,6 +112,7 @@ final class FileSubmission {
       List<Command.Request> requests = requests(batch);
       List<Result> results =
           sideJob.read(ledger -> ledger.rehearse(caller.signed(requests), noteTime()));
+      Predicate<Command.Request> needsApproval = sideJob.read(FileSubmission::needsApproval);
       for (int i = 0; i < batch.size(); i++) {
         Result alone = results.get(i);
         note(
@@ -116,10 +120,21 @@ final class FileSubmission {
             alone instanceof Result.Done
                 ? take(rows.get(batch.get(i)).instruction(), taken)
                 : alone);
+        if (verdicts.get(batch.get(i)) instanceof RowVerdict.Acceptable(var row, _)) {
+          verdicts.set(
+              batch.get(i), new RowVerdict.Acceptable(row, needsApproval.test(requests.get(i))));
+        }
       }
     }
     onceFresh.run();
     return new FileAnswers(true, Instant.ofEpochMilli(nowMillis), verdicts);
+  }
+
+  private static Predicate<Command.Request> needsApproval(LedgerReader books) {
+    ApprovalRule rule = books.proposals().rule();
+    Rulebook rulebook = books.rulebook();
+    return request ->
+        request instanceof Command.Instruct sent && rule.covers(sent.order(), rulebook);
   }
 
   /** The ledger rehearses each row alone, but only one may take a ticket or an allegement. */
@@ -209,7 +224,7 @@ final class FileSubmission {
             place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
       case Result.Refused refused -> refuse(place, row.explain(caller.explain(refused)));
-      case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
+      case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row, false));
     }
   }
 
