@@ -28,6 +28,8 @@ public final class Refusals {
     if (refused.allocation().isPresent()) {
       String leg = refused.field() == Field.CASH_ACCOUNT ? "cash" : "securities";
       field = leg + "_allocations[" + refused.allocation().getAsInt() + "].account";
+    } else if (refused.reason() == Refusal.UNLISTED_FRACTION) {
+      field = refused.field() == Field.ASSET ? "amount" : "quantity";
     }
     String remedy = refused.repeated() ? STANDS + newTry(first.code()) : "";
     return ApiError.of(first.code(), field, first.message() + remedy);
