@@ -1,7 +1,7 @@
 package org.tidewater.cli.console;
 
+import org.tidewater.cli.live.Programs;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.File;
 import java.io.IOException;
@@ -9,10 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
@@ -34,21 +32,17 @@ final class Browser implements AutoCloseable {
   final ChromeDriver driver;
   private final Path downloads;
 
-  /** Skips the test if there is no browser, unless {@code -Dbrowser.required} makes that fail. */
   Browser(Path folder) throws IOException {
-    Optional<File> browser = onPath("chromium", "chromium-browser", "google-chrome");
-    Optional<File> chromeDriver = onPath("chromedriver");
-    boolean found = browser.isPresent() && chromeDriver.isPresent();
-    String need = "the console's tests need chromium and chromedriver on PATH";
-    if (!found && !Boolean.getBoolean("browser.required")) {
-      // Maven counts a skipped test, but does not print why.
-      System.err.println("Skipped: " + need);
-      abort(need);
-    }
-    assertThat(found).as(need).isTrue();
+    this(folder, false);
+  }
+
+  /** One that checks certificates trusts those that are imported under this home folder. */
+  Browser(Path folder, boolean checksCertificates) throws IOException {
+    File browser = Programs.require("chromium", "chromium-browser", "google-chrome");
+    File chromeDriver = Programs.require("chromedriver");
 
     downloads = Files.createDirectories(folder.resolve("downloads"));
-    ChromeOptions options = new ChromeOptions().setBinary(browser.get());
+    ChromeOptions options = new ChromeOptions().setBinary(browser);
     options.addArguments(
         "--headless",
         "--window-size=1440,1200",
@@ -67,10 +61,12 @@ final class Browser implements AutoCloseable {
     }
     options.setExperimentalOption(
         "prefs", Map.of("download.default_directory", downloads.toString()));
-    options.setAcceptInsecureCerts(true);
+    options.setAcceptInsecureCerts(!checksCertificates);
     driver =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(chromeDriver.get()).build(),
+            new ChromeDriverService.Builder().usingDriverExecutable(chromeDriver)
+                .withEnvironment(checksCertificates ? Map.of("HOME", folder.toString()) : Map.of())
+                .build(),
             options);
   }
 
@@ -198,12 +194,5 @@ final class Browser implements AutoCloseable {
   @Override
   public void close() {
     driver.quit();
-  }
-
-  private static Optional<File> onPath(String... names) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-        .flatMap(folder -> Arrays.stream(names).map(name -> new File(folder, name)))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.cli.console;
 
+import org.tidewater.api.text.SettlementDay;
+import org.openqa.selenium.By;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
@@ -59,6 +61,8 @@ class ConsoleApprovalsTest extends ConsoleFixture {
                 + row.formatted("largest-of-them-all-by-far", "900000000000.00"));
     browser.click("header", "Upload a file");
     browser.fill("#upload", "file", file.toString());
+    browser.click("#upload", "Check");
+    browser.sees("#upload-report", "1 would be accepted, 2 would await approval");
     browser.click("#upload", "Send");
 
     browser.sees("#upload-report", "1 accepted, 2 awaiting approval");
@@ -80,6 +84,48 @@ class ConsoleApprovalsTest extends ConsoleFixture {
                     "return arguments[0].scrollWidth - arguments[0].clientWidth",
                     browser.find("#instructions .scroll")))
             .isEqualTo(0L));
+  }
+
+  @Test
+  void anApproverSeesADateThatIsOnlyInTheTicketAndLearnsOfALostAnswer() {
+    String date = SettlementDay.of(Instant.now()).plusDays(3).toString();
+    String terms = " --quantity 4 --currency USD --amount 4321 --isin " + SHARES;
+    live.succeed(
+        "instruct --ledger birch --reference dated --side sell --account %s --settlement-date %s%s"
+            .formatted(LiveNetwork.ACCOUNT, date, terms));
+    String ticket = live.client(LiveNetwork.BIRCH).lookUp("dated").join().ticket();
+    live.succeed(
+        "instruct --reference dated --side buy --account desk/main --profile %s --ticket %s%s"
+            .formatted(folder.resolve("ann"), ticket, terms));
+    signIn(ALDER, live.network().profile(ALDER).token());
+
+    browser.sees("#approvals", "4321.00 USD", "the ticket's settlement date " + date);
+    intercept("/approvals$", "options.body ? send().then(() => Promise.reject(new TypeError())) : (left++, send())");
+    browser.eventually(
+        () ->
+            browser
+                .driver
+                .findElement(By.xpath("//*[@id='approvals']//tr[td='dated']//button[.='Approve']"))
+                .click());
+    browser.driver.switchTo().alert().accept();
+
+    browser.sees("#approvals-verdict", "Approve has taken effect");
+    assertThat(browser.text("#approvals")).doesNotContain("may have acted");
+  }
+
+  @Test
+  void aThresholdIsReadAsThePagePrintsAnAmount() {
+    signIn(ALDER, live.network().profile(ALDER).token());
+    browser.click("header", "Oversight");
+    browser.sees("#oversight", "Set the rule");
+    browser.fill("#oversight", "trades_above", "USD=60,00");
+    browser.click("#oversight", "Set the rule");
+    browser.sees("#oversight .problem", "a comma may only part thousands");
+
+    browser.fill("#oversight", "trades_above", "usd=60,000", "sales_above", "other=1,500");
+    browser.click("#oversight", "Set the rule");
+
+    browser.sees("#approvals", "\"USD\":\"60000.00\"", "\"other\":\"1500\"");
   }
 
   @Test

@@ -15,7 +15,7 @@ export function watchAllegements(session) {
   const panel = new Panel(root, session, load, ({ allegements, next }) => {
     const pages = pager.controls('allegements', next, panel.refresh);
     root.hidden = allegements.length === 0 && !pages;
-    redraw(root.querySelector('tbody'), allegements.map((one) => row(session, one)), pages && el('tr', {}, el('td', { colspan: 6 }, pages)));
+    redraw(root.querySelector('tbody'), allegements.map((one) => row(session, one)), pages && el('tr', {}, el('td', { colspan: 8 }, pages)));
   });
   return panel;
 }
@@ -27,6 +27,8 @@ function row(session, { id, has_common_id: _, received_at: __, resembles_own: is
     el('td', {}, actionOf(terms), isLikeOwn && el('div', { class: 'hint' }, 'Like one of yours: amend that, if it is this trade')),
     el('td', { class: 'number' }, leg(terms.isin && { asset: terms.isin, amount: terms.quantity })),
     el('td', { class: 'number' }, leg(terms.currency && { asset: terms.currency, amount: terms.amount })),
+    el('td', {}, terms.trade_date),
+    el('td', {}, terms.settlement_date ?? 'at once'),
     el('td', {}, terms.deadline ? clockTime(terms.deadline) : 'the cut-off'),
     el('td', { class: 'number' }, session.mayTrade && el('button', { 'data-key': id, click: accept }, 'Accept')));
 }

@@ -9,11 +9,26 @@ export function watchApprovals(session) {
   const root = byId('approvals');
   const verdict = byId('approvals-verdict');
   const pager = new Pager();
-  const decide = ({ id, text }, verb, approve) => confirm(`${verb} this? ${text}`) &&
-    session.ledger.post('approvals', {}, { id, approve })
-      .then(() => say(verdict, null), (error) => say(verdict, `${error.message} (${text})`))
-      .then(session.changed);
+  // Decisions whose answers were lost, by id.
+  const inDoubt = new Map();
+  const send = (approval, verb, approve, isRepeat) => {
+    const { id, text } = approval;
+    inDoubt.delete(id);
+    return session.ledger.post('approvals', {}, { id, approve }).then(
+      () => {
+        say(verdict, isRepeat ? `${verb} has taken effect. (${text})` : null);
+        session.changed();
+      },
+      (error) => {
+        if (error.inDoubt) inDoubt.set(id, () => send(approval, verb, approve, true));
+        say(verdict, `${error.message} (${text})`);
+        if (!isRepeat) session.changed();
+      });
+  };
+  const decide = (approval, verb, approve) => confirm(`${verb} this? ${approval.text}`) && send(approval, verb, approve);
   const panel = new Panel(root, session, () => session.ledger.get('approvals', { cursor: pager.cursor }), ({ approvals, next }) => {
+    // Once it has left the list, the answer to a repeat says whether this decision was the one that ended it.
+    for (const [id, repeat] of [...inDoubt]) if (!approvals.some((one) => one.id === id)) repeat();
     const pages = pager.controls('approvals', next, panel.refresh);
     root.hidden = approvals.length === 0 && !pages && verdict.hidden;
     redraw(root.querySelector('tbody'), approvals.map((one) => row(session, one, decide)), pages && el('tr', {}, el('td', { colspan: 4 }, pages)));

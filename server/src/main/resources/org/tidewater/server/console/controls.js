@@ -1,8 +1,9 @@
 // Follows the controls that were sent for one instruction to their end, whether or not it is still shown.
 
 import { instructionPath } from './api.js';
-import { byId, el, link, quoted, redraw } from './dom.js';
-import { clockTime, UNSETTLED } from './format.js';
+import { isInSight } from './dom.js';
+import { UNSETTLED } from './format.js';
+import { Notice } from './notice.js';
 
 const PAUSE_MILLIS = 2_000;
 
@@ -41,14 +42,14 @@ export const priorityOf = (level) => ({
 const bySession = new WeakMap();
 
 export class Controls {
-  /** `isShown` says whether the view that asks is still on the page. */
-  static of(session, client, reference, isShown) {
+  /** `place` is where the view that asks has the instruction's terms, for as long as it is on the page. */
+  static of(session, client, reference, place) {
     if (!bySession.has(session)) bySession.set(session, new Map());
     const all = bySession.get(session);
     const key = JSON.stringify([client, reference]);
     const controls = all.get(key) ?? new Controls(session, client, reference);
     all.set(key, controls);
-    controls.#isShown = isShown;
+    controls.#place = place;
     controls.#sent = controls.#sent.filter(({ verdict }) => !verdict.ended);
     return controls;
   }
@@ -56,16 +57,21 @@ export class Controls {
   #session;
   #client;
   #reference;
-  #isShown;
+  #place;
   #sent = [];
   #timer;
   #announced;
-  #notice = el('p', { class: 'problem' });
+  #notice;
 
   constructor(session, client, reference) {
     this.#session = session;
     this.#client = client;
     this.#reference = reference;
+    this.#notice = new Notice(session, client, reference);
+  }
+
+  #isShown() {
+    return this.#place.isConnected;
   }
 
   /** `seen` is the revision that it named. It got either an `answer` or an `error`. */
@@ -99,20 +105,14 @@ export class Controls {
       hasNews ||= verdict.text !== sent.verdict.text;
       sent.verdict = verdict;
     }
-    if (hasNews && (this.#notice.isConnected || !this.#isShown())) this.#announce();
+    if (hasNews && (this.#notice.isShown || !isInSight(this.#place))) this.#announce();
     this.#followUp();
     return words(this.#sent.filter(({ verdict }) => !verdict.done));
   }
 
-  /** Something else has been opened meanwhile, so it goes at the top of the page until it is dismissed. */
   #announce() {
-    const text = words(this.#sent);
-    this.#announced = text;
-    if (!text) return this.#notice.remove();
-    const show = () => this.#session.showInstruction(this.#client, this.#reference);
-    redraw(this.#notice, link('notice', show, quoted(this.#reference)), ` at ${clockTime(Date.now())}: ${text} `,
-      link('dismiss', () => this.#notice.remove(), 'Dismiss'));
-    if (!this.#notice.isConnected) byId('notices').append(this.#notice);
+    this.#announced = words(this.#sent);
+    this.#notice.show(this.#announced);
   }
 
   /** A view that is shown reads for itself. */

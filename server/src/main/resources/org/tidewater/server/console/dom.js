@@ -30,6 +30,12 @@ export function redraw(container, ...children) {
   if (key) container.querySelector(`[data-key="${CSS.escape(key)}"]`)?.focus({ preventScroll: true });
 }
 
+/** Whether its lower edge, and so what follows it, is on the screen. */
+export function isInSight(element) {
+  const { bottom } = element.getBoundingClientRect();
+  return element.isConnected && bottom >= 0 && bottom <= innerHeight;
+}
+
 /** Shows a message, or hides its place if there is none. */
 export function say(place, message) {
   if (place.textContent !== (message ?? '')) place.textContent = message ?? '';

@@ -1,9 +1,10 @@
-// A search for a reference. One is unique only to its client, so there may be several to choose from.
+// A search for a reference, its start, or a common id. A reference is unique only to its client, so there may be several to choose from.
 
 import { ApiError, instructionPath } from './api.js';
 import { el, link, quoted, redraw } from './dom.js';
-import { actionTable, clockTime, day } from './format.js';
-import { sendersOnScreen } from './instructions.js';
+import { actionTable, badge, clockTime, day, grouped } from './format.js';
+import { instructionLink, sendersOnScreen } from './instructions.js';
+import { MOST_SEARCHED, nearMatches } from './near-matches.js';
 
 /** A move waits a day at most for its approval. */
 const RECENT_MILLIS = 2 * 86_400_000;
@@ -14,6 +15,7 @@ export class FindView {
   #found;
   /** They are read from the disk, so only once a search. */
   #actions;
+  #near;
   #searchedAt = Date.now();
   #choices = el('div', {});
   parts = [this.#choices];
@@ -37,11 +39,23 @@ export class FindView {
     const reference = this.#typed.trim();
     this.#actions ??= reference && (await this.#session.ledger.get('actions', { subject: reference, from: day(Date.now() - RECENT_MILLIS) })).actions;
     if (this.#actions.length) return { reference, senders: [] };
-    throw new ApiError({ code: 'unknown_reference', message: 'no instruction that this credential may see has that reference' });
+    this.#near ??= reference ? await nearMatches(this.#session.ledger, reference) : { found: [] };
+    if (this.#near.found.length) return { reference, near: this.#near };
+    const others = this.#near.isPartial ? `the first ${grouped(MOST_SEARCHED)} open ones and the last ${grouped(MOST_SEARCHED)} finished ones` : 'them';
+    throw new ApiError({
+      code: 'unknown_reference',
+      message: `no instruction that this credential may see has that reference, and none of ${others} has a reference or a common id that starts so`,
+    });
   }
 
-  draw({ reference, senders }) {
+  draw({ reference, senders, near }) {
     const title = el('div', { class: 'title' }, el('h2', {}, quoted(reference)));
+    if (near) {
+      const note = `References and common ids that start so, as at ${clockTime(this.#searchedAt)}.${near.isPartial ? ' There may be more.' : ''}`;
+      return redraw(this.#choices, title, el('p', { class: 'waiting pending' }, note),
+        el('table', { class: 'differences' }, el('tbody', {}, near.found.map((state) => el('tr', {},
+          [instructionLink(this.#session, state), quoted(state.instruction?.common_id), badge(state.status)].map((cell) => el('td', {}, cell)))))));
+    }
     if (senders.length === 0) {
       const note = `No instruction in the books has this reference. Who did what, up to ${clockTime(this.#searchedAt)}:`;
       return redraw(this.#choices, title, el('p', { class: 'waiting held' }, note), actionTable(this.#actions));

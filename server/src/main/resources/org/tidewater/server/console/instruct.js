@@ -1,9 +1,11 @@
 // The form for one side of a trade or a transfer. The ledger judges the values, and its error names the field.
 
+import { currencyCode, plain } from './amounts.js';
 import { ApiError, beforeSending, instructionPath } from './api.js';
 import { byId, clearProblem, el, onSubmit, quoted, redraw, say } from './dom.js';
 import { Doubts } from './doubts.js';
 import { actionOf, day, UNSETTLED } from './format.js';
+import { Notice } from './notice.js';
 
 const ACTIONS = {
   sell: { side: 'deliver', securities: true, cash: true },
@@ -14,16 +16,18 @@ const ACTIONS = {
   pay: { side: 'deliver', cash: true, ticket: true },
 };
 
-/** Returns a function that opens it under a title, filled with the terms of a trade by name. */
+/** Returns a function that opens it under a title, filled with the terms of a trade by name, which may be those of an `Amendment`. */
 export function offerInstructForm(session) {
   const dialog = byId('instruct');
   const form = dialog.querySelector('form');
   // The reference changes only after an answer, so sending the form again after a time-out cannot trade twice.
   let drawn;
+  let amending;
   // A reference that is in doubt keeps its business day, so that sending it again after a cut-off is still a repeat.
   const days = new Map();
   const startAfresh = () => {
     form.reset();
+    amending = undefined;
     drawn = `web-${day(Date.now()).replaceAll('-', '')}-${crypto.randomUUID().slice(0, 8)}`;
     Object.assign(form.elements.reference, { value: drawn, readOnly: false });
     form.elements.settlement_date.type = 'date';
@@ -45,14 +49,42 @@ export function offerInstructForm(session) {
     'The instruction ', el('b', {}, quoted(reference)), ' may still take effect. Send it again under that reference, ',
     'here or at another replica, whose form you must type it into. A new reference could trade twice.',
   ]);
+  const amended = (amendment) => {
+    doubts.set(amendment.reference, false);
+    if (amendment === amending) {
+      dialog.close();
+      startAfresh();
+      session.showInstruction(session.me.client, amendment.reference);
+    }
+    amendment.followUp();
+    session.changed();
+  };
+  const findOut = async (amendment) => {
+    const [{ reason: error }] = await Promise.allSettled([amendment.outcome()]);
+    // The user may have sent it again, and so know already.
+    if (!doubts.has(amendment.reference)) return;
+    doubts.set(amendment.reference, false);
+    new Notice(session, session.me.client, amendment.reference).show(error?.message ?? 'The amendment has taken effect.');
+    if (!error) amended(amendment);
+    else if (amendment === amending) say(form.querySelector('.problem'), error.message);
+  };
+  const amend = async (amendment, typed, terms) => {
+    await doubts.during(amendment.reference, () => amendment.send(typed, terms)).catch((error) => {
+      if (error.inDoubt) findOut(amendment);
+      throw error;
+    });
+    amended(amendment);
+  };
   onSubmit(form, async (typed) => {
     const needsDate = !typed.settlement_date && !typed.deadline && !typed.ticket;
     const reference = typed.reference.trim();
     const resent = doubts.has(reference);
     if (needsDate && !(resent && days.has(reference))) days.set(reference, businessDay(await beforeSending(session.ledger.get('calendar')), ACTIONS[typed.action]));
-    const terms = request(needsDate ? { ...typed, settlement_date: days.get(reference) } : typed, await beforeSending(listedDecimals(session.ledger, typed)));
+    const dated = needsDate ? { ...typed, settlement_date: days.get(reference) } : typed;
+    const terms = request(dated, await beforeSending(listedDecimals(session.ledger, typed)));
+    if (typed.amendment) return amending && amend(amending, dated, terms);
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
-    const ours = resent || terms.amendment || reference === drawn || await isUnused(session.ledger, reference);
+    const ours = resent || reference === drawn || await isUnused(session.ledger, reference);
     const { created, status } = await doubts.during(reference, async () => session.ledger.post('instructions', await session.ledger.newTry(), terms))
       .catch((error) => Promise.reject(terms.allegement ? asAcceptance(error, terms) : error));
     doubts.set(reference, false);
@@ -65,11 +97,13 @@ export function offerInstructForm(session) {
     }
     startAfresh();
   });
-  return (title, terms) => {
+  return (title, terms, amendment) => {
     if (!form.ariaBusy) {
       startAfresh();
       say(byId('instruct-title'), title);
       fillIn(form, terms);
+      amending = amendment;
+      if (amendment) amendment.shown = Object.fromEntries(new FormData(form));
     }
     open();
   };
@@ -113,7 +147,7 @@ const isUnused = (ledger, reference) => ledger.get(instructionPath(reference), {
 function fitTo(form) {
   const action = ACTIONS[form.elements.action.value];
   const name = form.elements.by_name.checked;
-  const shown = { securities: action.securities, cash: action.cash, interest: action.securities && action.cash, ticket: action.ticket && !name, name, party: !name };
+  const shown = { securities: action.securities, cash: action.cash, interest: action.securities && action.cash, ticket: action.ticket && !name, name, party: !name || form.elements.party.value };
   for (const [part, isShown] of Object.entries(shown)) {
     const fields = byId(`${part}-fields`);
     fields.hidden = fields.disabled = !isShown;
@@ -165,9 +199,6 @@ function request(typed, decimals) {
   };
 }
 
-/** Mixed case is left for the ledger to refuse: `GBp` is pence, a hundredth of `GBP`. */
-const currencyCode = (typed) => (typed === typed?.toLowerCase() ? typed?.toUpperCase() : typed);
-
 /** One account, or a block written as `fund/a=60 fund/b=40`. */
 function accounts(leg, text, asset, decimals) {
   if (!text?.includes('=')) return { [`${leg}_account`]: text };
@@ -177,26 +208,3 @@ function accounts(leg, text, asset, decimals) {
   }
   return { [`${leg}_allocations`]: shares.map(([account, amount]) => ({ account, amount: plain(`${leg}_account`, amount, asset, decimals) })) };
 }
-
-/** An amount as the page prints it, such as `1,010.50 USD`, as the API takes it. No other mark is guessed at. */
-function plain(field, typed, asset, decimals = decimalsOf(asset)) {
-  const [, number, unit] = typed?.match(/^(\S+)\s+(\S+)$/) ?? [];
-  const text = unit && currencyCode(unit) === asset ? number : typed;
-  if (/^[1-9]\d{0,2}\.\d{3}$/.test(text) && decimals < 3) {
-    throw new ApiError({ field, message: `${text} could be thousands or decimals; write thousands with a comma or with no mark, and no spare decimals` });
-  }
-  if (/\d[\s'’]\d/.test(text)) throw new ApiError({ field, message: 'write thousands with a comma or with no mark, as in 1,010.50' });
-  if (!text?.includes(',')) return text;
-  if (!/^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(text)) {
-    throw new ApiError({ field, message: 'a comma may only part thousands, as in 1,010.50' });
-  }
-  if (/^\d+,\d+$/.test(text) && decimals >= 3) {
-    throw new ApiError({ field, message: `${text} could be a fraction of ${asset}; write its decimals too, after a point` });
-  }
-  return text.replaceAll(',', '');
-}
-
-/** Browsers give the Iraqi dinar no decimals, where ISO 4217 and the ledger give it three. */
-const decimalsOf = (asset) => asset === 'IQD' ? 3 : /^[A-Z]{3}$/.test(asset)
-  ? new Intl.NumberFormat('en', { style: 'currency', currency: asset }).resolvedOptions().maximumFractionDigits
-  : 0;

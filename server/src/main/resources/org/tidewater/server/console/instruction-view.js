@@ -1,5 +1,6 @@
 // One instruction: its terms, what it waits for, its ticket, and what can still be done to it.
 
+import { Amendment } from './amendment.js';
 import { instructionPath } from './api.js';
 import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
 import { download, el, link, quoted, redraw, say } from './dom.js';
@@ -37,7 +38,7 @@ export class InstructionView {
     this.#session = session;
     this.#client = client;
     this.#reference = reference;
-    this.#controls = Controls.of(session, client, reference, () => this.#verdict.isConnected);
+    this.#controls = Controls.of(session, client, reference, this.#terms);
   }
 
   load = freshIfPossible((consistency) =>
@@ -81,8 +82,9 @@ export class InstructionView {
 
   #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling, matching, client, waiting }) {
     const amend = () => {
-      const { instruction } = this.#state;
-      this.#session.instruct('Amend an instruction', { ...instruction, priority: this.#state.priority, hold: this.#state.waiting?.cause === 'hold', allegement: '', amendment: (instruction.amendment ?? 0) + 1 });
+      const seen = this.#state;
+      const amendment = new Amendment(this.#session.ledger, seen, () => this.#act(RELEASE, seen.hold_revision));
+      this.#session.instruct('Amend an instruction', amendment.terms, amendment);
     };
     const cancel = () => confirm(`Cancel ${this.#reference}? This cannot be undone.`) && this.#act(CANCEL);
     const hold = () => this.#hold(held ? RELEASE : HOLD, revision);

@@ -1,5 +1,6 @@
 // The dialog in which an operator says what needs a second person, and downloads who did what.
 
+import { currencyCode, plain } from './amounts.js';
 import { ApiError } from './api.js';
 import { byId, clearProblem, download, onSubmit, say } from './dom.js';
 import { day } from './format.js';
@@ -33,13 +34,13 @@ function ruleOf({ on, payments, moves, trades_above: cash, sales_above: quantiti
     on: Boolean(on),
     payments: Boolean(payments),
     moves: Boolean(moves),
-    trades_above: limitsOf(cash, 'trades_above', 'CURRENCY=AMOUNT'),
+    trades_above: limitsOf(cash, 'trades_above', 'CURRENCY=AMOUNT', currencyCode),
     sales_above: limitsOf(quantities, 'sales_above', 'ISIN=QUANTITY'),
   };
 }
 
-function limitsOf(text, field, form) {
+function limitsOf(text, field, form, codeOf = (code) => code) {
   const limits = text.split(/\s+/).filter(Boolean).map((limit) => limit.split('='));
   if (limits.some((limit) => limit.length !== 2)) throw new ApiError({ field, message: `write each as ${form}` });
-  return Object.fromEntries(limits);
+  return Object.fromEntries(limits.map(([code, amount]) => [codeOf(code), plain(field, amount, codeOf(code))]));
 }

@@ -1,5 +1,6 @@
 // The dialogs for the network's calendar, instruments and tolerances. Only the depository's operator can change them.
 
+import { plain } from './amounts.js';
 import { byId, clearProblem, download, el, emptyRow, onSubmit, redraw, say } from './dom.js';
 import { capitalised, clockTime, grouped } from './format.js';
 
@@ -63,7 +64,8 @@ export function offerTolerances({ ledger, me }) {
   };
   const form = offer('tolerances', () => showWithFields('tolerance-fields', show, { ledger, me }));
   onSubmit(form, async (typed) => {
-    const [currency, small, large, above] = [typed.currency.toUpperCase(), typed.small, typed.large, typed.large_above].map((text) => text.trim());
+    const currency = typed.currency.trim().toUpperCase();
+    const [small, large, above] = ['small', 'large', 'large_above'].map((field) => plain(field, typed[field].trim(), currency));
     const changed = { currency, small, large: large || small, large_above: above || (large ? undefined : '0') };
     const tolerances = [changed, ...current.tolerances.filter((one) => one.currency !== currency)];
     // It is sent against the edition that the operator saw, so it undoes no change unseen.

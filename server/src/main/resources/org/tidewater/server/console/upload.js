@@ -54,7 +54,7 @@ const rehearse = async (session, { body, conventions }) => rowsOf(await session.
 
 async function check(session, file) {
   const rows = await rehearse(session, file);
-  return [tally(rows, 'would be accepted', 0), errorsOf(rows)];
+  return [tally(rows, 'would be accepted', 'would await approval', 0), errorsOf(rows)];
 }
 
 async function send(session, file, doubts) {
@@ -66,7 +66,7 @@ async function send(session, file, doubts) {
   const inDoubt = rows.filter((row) => leavesDoubt(row.error_code)).length;
   await download(`${file.name.replace(/\.[^.]*$/, '')}-answer.csv`, new Response(answer));
   session.changed();
-  return [[tally(rows, 'accepted', inDoubt), ' The answer is in your downloads.'], errorsOf(rows)];
+  return [[tally(rows, 'accepted', 'awaiting approval', inDoubt), ' The answer is in your downloads.'], errorsOf(rows)];
 }
 
 /** The ledger's own CSV, as an object for each row. Every line of it ends in a line feed. */
@@ -79,12 +79,12 @@ function rowsOf(csv) {
   return lines.slice(1, -1).map((cells) => Object.fromEntries(lines[0].map((title, i) => [title, cells[i]])));
 }
 
-function tally(rows, accepted, inDoubt) {
+function tally(rows, accepted, awaiting, inDoubt) {
   const rest = rows.filter((row) => !row.awaits_approval);
   const count = (test) => rest.filter(test).length;
   const ended = count(({ result, status }) => result === 'sent_before' && UNSETTLED.includes(status));
   const others = [
-    [rows.length - rest.length, 'awaiting approval'],
+    [rows.length - rest.length, awaiting],
     [count(({ result }) => result === 'sent_before') - ended, 'sent before'],
     [ended, 'sent before and ended unsettled'],
     [inDoubt, 'in doubt'],

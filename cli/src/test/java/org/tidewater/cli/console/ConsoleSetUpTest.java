@@ -1,0 +1,104 @@
+package org.tidewater.cli.console;
+
+import org.tidewater.cli.live.Programs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.BIRCH;
+import static org.tidewater.cli.live.LiveNetwork.SHARES;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.openqa.selenium.Keys;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.protocol.value.LedgerName;
+
+/** What a desk does once, and what happens to a page that is left open overnight. */
+@Timeout(300)
+class ConsoleSetUpTest extends ConsoleFixture {
+  private static final String UNTRUSTED = "ERR_CERT_AUTHORITY_INVALID";
+
+  @Test
+  void aBrowserTrustsTheLedgerWhoseCertificateItImportedAndNoOther() throws Exception {
+    Path home = Files.createDirectories(folder.resolve("home"));
+    String certutil = Programs.require("certutil").toString();
+    try (Browser careful = new Browser(home, true)) {
+      careful.driver.get(addressOf(ALDER));
+      careful.sees("body", UNTRUSTED);
+    }
+
+    String wrote = live.succeed("certificate for-browsers --ledger alder").strip();
+    String file = wrote.substring(wrote.lastIndexOf(' ') + 1);
+    String store = "sql:" + Files.createDirectories(home.resolve(".pki/nssdb"));
+    Process imported =
+        new ProcessBuilder(certutil, "-d", store, "-A", "-t", "C,,", "-n", "alder", "-i", file)
+            .redirectErrorStream(true)
+            .start();
+    assertThat(imported.inputReader().lines()).isEmpty();
+    assertThat(imported.waitFor()).isZero();
+
+    try (Browser careful = new Browser(home, true)) {
+      careful.driver.get(addressOf(ALDER));
+      careful.sees("#gate", "Sign in");
+      careful.press(live.network().profile(ALDER).token(), Keys.ENTER);
+      careful.sees("#accounts", "background");
+      careful.driver.get(addressOf(BIRCH));
+      careful.sees("body", UNTRUSTED);
+    }
+  }
+
+  @Test
+  void aPageThatStaysOpenPastTheCutOffInstructsForTheNextDay() throws Exception {
+    // Where it is about noon, so that the test meets no midnight.
+    int hoursAhead = 12 - LocalTime.now(ZoneOffset.UTC).getHour();
+    LocalDate today = LocalDate.ofInstant(Instant.now(), ZoneOffset.ofHours(hoursAhead));
+    String calendar = "calendar --ledger meridian --zone Etc/GMT%+d".formatted(-hoursAhead);
+    publish(calendar, "23:00", today);
+    signIn(ALDER, live.network().profile(ALDER).token());
+    assertThat(instructUndated("before").settlementDate()).isEqualTo(today.toString());
+
+    publish(calendar, "11:00", today.plusDays(1));
+
+    browser.click("header", "Calendar");
+    browser.sees("#calendar", "The business day is " + today.plusDays(1));
+    browser.click("#calendar", "Close");
+    assertThat(instructUndated("after").settlementDate()).isEqualTo(today.plusDays(1).toString());
+    browser.sees("#detail", "Scheduled", "Business day", today.plusDays(1).toString());
+  }
+
+  private static void publish(String calendar, String cutOff, LocalDate businessDay)
+      throws InterruptedException {
+    live.succeed(calendar + " --cut-off " + cutOff);
+    for (int replica = 0; replica < 3; replica++) {
+      String ask = "calendar --ledger alder --json --replica " + replica;
+      LiveNetwork.await(
+          "alder has heard",
+          () -> {
+            String heard = live.succeed(ask).replace(" ", "");
+            return heard.contains("\"cut_off\":\"" + cutOff)
+                && heard.contains("\"business_day\":\"" + businessDay);
+          });
+    }
+  }
+
+  private static InstructionRequest instructUndated(String reference) {
+    browser.click("header", "New instruction");
+    browser.fill("#instruct", "reference", reference, "isin", SHARES.code(), "quantity", "1");
+    browser.fill("#instruct", "securities_account", LiveNetwork.ACCOUNT);
+    browser.fill("#instruct", "currency", "USD", "amount", "25");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", reference);
+    return live.client(ALDER).lookUp(reference).join().instruction();
+  }
+
+  private static String addressOf(LedgerName ledger) {
+    return "https://%s/?ledger=%s"
+        .formatted(live.network().profile(ledger).addresses().getFirst(), ledger);
+  }
+}
