@@ -201,12 +201,19 @@ final class Commands {
   }
 
   private static String list(List<CommandGroup> groups) {
+    int width =
+        groups.stream()
+            .flatMap(group -> group.commands().stream())
+            .mapToInt(type -> type.getAnnotation(Command.class).name().length())
+            .max()
+            .orElseThrow();
     StringBuilder text = new StringBuilder();
     for (CommandGroup group : groups) {
       text.append("%n%s:%n".formatted(group.heading()));
       for (Class<?> type : group.commands()) {
         Command command = type.getAnnotation(Command.class);
-        text.append("  %-14s%s%n".formatted(command.name(), command.description()[0]));
+        String name = command.name() + " ".repeat(width - command.name().length());
+        text.append("  %s  %s%n".formatted(name, command.description()[0]));
       }
     }
     return text.toString();

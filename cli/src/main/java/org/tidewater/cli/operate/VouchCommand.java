@@ -10,8 +10,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "vouch",
     description = {
-      "Lets a restarted replica go on, although a peer or a parent that it waits for is gone,",
-      "or a parent's clocks are wrong.",
+      "Lets a restarted replica go on, although a peer or a parent that it waits for is gone.",
+      "Also lets a ledger go on if a parent's clocks are wrong.",
       "Needs an operator's credential."
     })
 public final class VouchCommand extends LedgerCommand {
