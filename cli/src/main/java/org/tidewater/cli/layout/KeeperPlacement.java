@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -113,9 +112,9 @@ public final class KeeperPlacement {
         .count();
   }
 
-  /** For the operator, if any keeper had to go on a machine with one of its own replicas. */
-  public Optional<String> warning() {
-    return besideReplicas.stream().findFirst().map(KeeperPlacement::warningFor);
+  /** One for each keeper that had to go on a machine with one of its own replicas. */
+  public List<String> warnings() {
+    return besideReplicas.stream().map(KeeperPlacement::warningFor).toList();
   }
 
   public static String warningFor(String operator) {

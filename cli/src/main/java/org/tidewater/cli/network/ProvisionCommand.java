@@ -1,5 +1,7 @@
 package org.tidewater.cli.network;
 
+import org.tidewater.cli.layout.KeeperFolder;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -223,13 +225,19 @@ public final class ProvisionCommand extends Subcommand {
         .write(
             process -> requireNonNull(options.get(process)),
             () -> keepers.placeAll(folder, listen));
-    keepers.warning().ifPresent(this::note);
+    keepers.warnings().forEach(this::note);
     new DriversKey(folder).draw();
     folder.writePlansOf(sites.keySet(), plan);
+    writePlacement(folder, plan);
+  }
+
+  private static void writePlacement(NetworkFolder folder, Plan plan) throws IOException {
+    List<List<String>> rows = new ArrayList<>();
+    plan.processes().forEach(process -> rows.add(List.of(process.machine(), process.name())));
+    for (KeeperFolder keeper : folder.keepers()) {
+      rows.add(List.of(keeper.settings().address().host(), keeper.name()));
+    }
     CsvOutput.write(
-        folder.path().resolve(PLACEMENT),
-        CsvTable.of("host", "process"),
-        plan.processes(),
-        process -> List.of(process.machine(), process.name()));
+        folder.path().resolve(PLACEMENT), CsvTable.of("host", "process"), rows, row -> row);
   }
 }

@@ -244,7 +244,7 @@ public final class UpgradeCommand extends Subcommand {
     } else {
       KeeperPlacement keepers = new KeeperPlacement(plan, sites, 0);
       keepers.place(folder, operators, null);
-      keepers.warning().ifPresent(this::note);
+      keepers.warnings().forEach(this::note);
     }
     folder.updatePlansOf(sites.keySet(), plan);
   }

@@ -1,5 +1,6 @@
 package org.tidewater.cli.network;
 
+import org.tidewater.cli.live.CommandRun;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -74,6 +75,31 @@ class ProvisionTest {
       taken.add(process.loops().getFirst().api().toString());
     }
     assertThat(taken).hasSize(3 * 45);
+  }
+
+  @Test
+  void everyKeeperIsListedAndEachThatSharesAMachineIsWarnedOf() throws IOException {
+    Path ledgers = folder.resolve("ledgers.csv");
+    TopologyFile.write(Networks.small(), ledgers);
+    NetworkFolder network = new NetworkFolder(folder.resolve("out"));
+
+    CommandRun run =
+        CommandRun.of(
+            List.of(
+                "provision",
+                "--network=" + ledgers,
+                "--hosts=a.example,b.example,c.example",
+                "--host-memory=64",
+                "--dir=" + network.path()));
+
+    assertThat(run.exitCode()).as(run.err()).isZero();
+    List<String> placement = Files.readAllLines(network.path().resolve("placement.csv"));
+    assertThat(placement).hasSize(1 + 45 + 15);
+    for (ProcessPlan process : network.readPlan().processes()) {
+      KeptBy kept = requireNonNull(network.keeperOf(process));
+      assertThat(placement).contains(kept.address().host() + "," + kept.keeper());
+      assertThat(run.err()).contains("the keeper of " + process.operator() + " shares a machine");
+    }
   }
 
   @Test
