@@ -1,5 +1,7 @@
 package org.tidewater.api.json;
 
+import org.tidewater.api.text.Remedies;
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,20 @@ public record LedgerStatus(
 
   public boolean isLeader() {
     return role == Phase.LEADER;
+  }
+
+  /** The cause and the remedy, if this replica waits for others before its ledger has a leader. */
+  public Optional<String> whyLeaderless() {
+    boolean waits =
+        leader == null
+            && role != Phase.DIVERGED
+            && (keeper == null
+                || (keeper.state() != Cover.State.LOADING && keeper.state() != Cover.State.HALTED));
+    String remedy =
+        role == Phase.PROBING ? Remedies.ofRestart(ledger, replica) : Remedies.ofNoLeader(ledger);
+    return waits && !alarms.containsKey("halted")
+        ? Optional.of("replica " + replica + " " + remedy)
+        : Optional.empty();
   }
 
   public boolean isCaughtUp() {

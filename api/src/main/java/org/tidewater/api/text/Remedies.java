@@ -3,7 +3,7 @@ package org.tidewater.api.text;
 import java.util.Locale;
 import java.util.Map;
 
-/** What an operator does about an alarm that ends by itself once its cause has gone. */
+/** What an operator does about trouble that ends by itself once its cause has gone. */
 public final class Remedies {
   /** After a limit's name. */
   public static final String NEAR_LIMIT = "_near_limit";
@@ -26,6 +26,25 @@ public final class Remedies {
           "mend the object store, or raise historyMib in object-store.json");
 
   private Remedies() {}
+
+  /** For a replica that stays probing. It follows "this replica", or "replica 1". */
+  public static String ofRestart(String ledger, int replica) {
+    return ("has restarted, and waits to hear from the other replicas and any keeper. Start those"
+            + " that are down. If one is gone, and this disk was not wiped or restored, run %s")
+        .formatted(vouch(ledger, Integer.toString(replica)));
+  }
+
+  /** For a replica that was serving, and has lost its majority. */
+  public static String ofNoLeader(String ledger) {
+    return ("has no leader. If another replica has none either, start those that are down. One that"
+            + " has restarted waits for all the others, so if one is gone, run %s for the one that"
+            + " has restarted")
+        .formatted(vouch(ledger, "N"));
+  }
+
+  private static String vouch(String ledger, String replica) {
+    return "'tidewater vouch --ledger %s --replica %s --disk-is-current'".formatted(ledger, replica);
+  }
 
   /** The alarm's name, with its remedy if it has one that fits in a line. */
   public static String explain(String alarm) {

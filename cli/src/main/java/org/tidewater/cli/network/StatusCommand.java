@@ -46,6 +46,7 @@ public final class StatusCommand implements Callable<Integer> {
         String name = ledger + " ".repeat(width - ledger.value().length());
         String replicas = replicas(network.processesOf(ledger), group);
         System.out.println(name + "  " + replicas + work(group));
+        remedies(group).forEach(remedy -> System.out.println("  " + remedy));
       });
       for (KeeperProcess keeper : network.keepers()) {
         if (keeper.hasRunHere()) {
@@ -68,6 +69,13 @@ public final class StatusCommand implements Callable<Integer> {
           serving, groups.size(), caughtUp, replicas);
       return serving == groups.size() ? 0 : 1;
     }
+  }
+
+  private static List<String> remedies(GroupStatus group) {
+    return group.answers().stream()
+        .filter(one -> group.leader().isEmpty() && one.role() == LedgerStatus.Phase.PROBING)
+        .flatMap(one -> one.whyLeaderless().stream())
+        .toList();
   }
 
   private static long silent(List<NodeProcess> processes, GroupStatus group) {

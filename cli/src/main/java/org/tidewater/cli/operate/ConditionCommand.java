@@ -62,6 +62,9 @@ public final class ConditionCommand extends LedgerCommand {
     }
     String verdict =
         unproved == null ? verdict(now) : now.ledger() + " does not serve: " + unproved.message();
+    if (unproved != null || now.lagging() != null) {
+      verdict += client.status(false).join().whyLeaderless().map(why -> "\n" + why).orElse("");
+    }
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NEIGHBOUR", "STATE", "SENT", "ACKNOWLEDGED", "RECEIVED"));
     for (Condition.LinkCondition link : now.links()) {

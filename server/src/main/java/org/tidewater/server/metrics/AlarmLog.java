@@ -20,17 +20,19 @@ import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.Alarms;
 
 /**
- * Logs each change in a ledger's alarms, overdue locks and stalled links, and a limit that has
+ * Logs each change in a ledger's alarms, overdue locks and stalled links, a start that lasts, and a limit that has
  * outgrown the heap. Used on the loop.
  */
 public final class AlarmLog {
   private static final Logger LOG = LoggerFactory.getLogger(AlarmLog.class);
 
   private static final int PERIOD_MILLIS = 1_000;
+  private static final int LONG_START_CHECKS = 15;
 
   private final List<Replica> replicas;
   private final Clock clock;
   private final Map<LedgerName, SortedSet<String>> logged = new HashMap<>();
+  private final Map<LedgerName, Integer> checksWhileStarting = new HashMap<>();
   private long nextCheckMillis;
   private long loggedMib;
 
@@ -61,12 +63,24 @@ public final class AlarmLog {
           || (status.leader().isEmpty() && logged.containsKey(replica.name()))) {
         check(replica.name(), troubles(replica));
       }
+      checkStart(replica);
     }
     long totalMib = MemoryBudget.OWN.limitsMib();
     if (totalMib != loggedMib && !MemoryBudget.OWN.holds(totalMib)) {
       LOG.warn("not ready: {}, and restart it", Heap.whyTooSmall(totalMib));
     }
     loggedMib = totalMib;
+  }
+
+  /** Says once why a start lasts, when it has lasted longer than peers usually take to answer. */
+  private void checkStart(Replica replica) {
+    if (!Alarms.awaitsOthers(replica)) {
+      checksWhileStarting.remove(replica.name());
+    } else if (checksWhileStarting.merge(replica.name(), 1, Integer::sum) == LONG_START_CHECKS) {
+      String ledger = replica.name().value();
+      LOG.warn(
+          "{}: this replica {}", ledger, Remedies.ofRestart(ledger, replica.status().replica()));
+    }
   }
 
   private void check(LedgerName ledger, SortedSet<String> troubles) {

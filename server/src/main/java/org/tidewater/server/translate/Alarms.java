@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.replica.answer.KeeperStatus;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -54,6 +55,12 @@ public final class Alarms {
     SortedMap<String, Long> alarms = all(replica, health);
     alarms.values().removeIf(count -> count == 0);
     return alarms;
+  }
+
+  /** Whether it has started, and does not yet have the answers that would let it take part. */
+  public static boolean awaitsOthers(Replica replica) {
+    return (replica.fitness() == Fitness.PROBING || replica.fitness() == Fitness.WITH_KEEPER)
+        && replica.keeper().state() != KeeperStatus.State.LOADING;
   }
 
   /** Of the limits at which a ledger refuses its own clients. */

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.caller;
 
+import org.tidewater.server.translate.Alarms;
+import org.tidewater.api.text.Remedies;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +94,7 @@ public final class ServedLedger {
   /** Null if it has caught up, knows a leader that waits for no parent, and is not frozen. */
   public @Nullable ApiError whyNotReady() {
     if (!hasLeader()) {
-      return Refusals.of(Failure.UNAVAILABLE);
+      return whyLeaderless();
     }
     Failure unfit = replica.fitness().refusal();
     LedgerReader books = replica.inspect();
@@ -102,6 +104,19 @@ public final class ServedLedger {
       return Refusals.of(Refusal.FROZEN, Field.NONE);
     }
     return replica.isOpen() ? whyClosed(books) : STARTING;
+  }
+
+  private ApiError whyLeaderless() {
+    ReplicaStatus status = replica.status();
+    String ledger = replica.name().value();
+    if (Alarms.awaitsOthers(replica)) {
+      String remedy = Remedies.ofRestart(ledger, status.replica());
+      return ApiError.of(ErrorCode.UNAVAILABLE, null, "this replica " + remedy);
+    }
+    boolean wasServing = replica.fitness().isCaughtUp() && status.leader().isEmpty();
+    return wasServing
+        ? ApiError.of(ErrorCode.UNAVAILABLE, null, "this replica " + Remedies.ofNoLeader(ledger))
+        : Refusals.of(Failure.UNAVAILABLE);
   }
 
   /** Never a 429, which a client would wait out and a supervisor might take for health. */
