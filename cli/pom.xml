@@ -96,6 +96,29 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- GeneratedClientTest runs it. It bundles its own libraries, so it stays off the class path. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.9.0</version>
+        <executions>
+          <execution>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.openapitools</groupId>
+                  <artifactId>openapi-generator-cli</artifactId>
+                  <version>7.27.0</version>
+                </artifactItem>
+              </artifactItems>
+              <stripVersion>true</stripVersion>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <!-- The release's test, in rigs, follows a runbook as these tests do. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
