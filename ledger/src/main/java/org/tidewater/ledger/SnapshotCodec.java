@@ -3,6 +3,7 @@ package org.tidewater.ledger;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.migration.Migrations;
+import org.tidewater.ledger.migration.VersionFour;
 import org.tidewater.ledger.section.StoredSections;
 
 /** Puts a ledger's {@link Parts#sections} in a {@link Snapshot}, and takes them out. */
@@ -29,9 +30,7 @@ final class SnapshotCodec {
             ? StoredSections.of(books)
             : Migrations.open(header.version(), books, parts.context.config());
     stored.restore(parts.sections());
-    if (header.version() != SnapshotHeader.VERSION) {
-      parts.reception.dropEndedProposals();
-    }
+    VersionFour.complete(header.version(), parts.parties, parts.reception);
     parts.digest.resumeAt(header.digest());
   }
 }

@@ -22,6 +22,7 @@ import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.replica.store.PostingsAudit;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** Pages of a course that the books never took have the right numbers and checksums. */
@@ -81,6 +82,18 @@ class ForeignPagesTest {
 
     assertThatThrownBy(() -> books.export().forEach(_ -> {})).isInstanceOf(PageLostException.class);
     assertThatThrownBy(() -> backUp(books)).isInstanceOf(PageLostException.class);
+  }
+
+  @Test
+  void theAuditOfAnUpgradeFindsThemHoweverOldTheyAre() {
+    assertThat(PostingsAudit.lastFalsePage(books, leader.disk)).isEmpty();
+    leader.disk.flipBit(leader.disk.named("postings-").getFirst(), 100);
+    assertThat(PostingsAudit.lastFalsePage(books, leader.disk)).as("plain damage").isEmpty();
+
+    leaveForeignPostings(leader.disk);
+
+    assertThat(PostingsAudit.lastFalsePage(books, leader.disk))
+        .hasValue(postingsOf(foreign).end() - 1);
   }
 
   @Test

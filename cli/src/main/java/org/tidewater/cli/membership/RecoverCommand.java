@@ -25,6 +25,7 @@ import org.tidewater.cli.local.GroupStatus;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.MachineProcesses;
 import org.tidewater.cli.local.Survey;
+import org.tidewater.cli.operate.FundCounts;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
@@ -74,6 +75,13 @@ public final class RecoverCommand extends OperatorCommand {
   private boolean accepted;
 
   @Option(
+      names = "--funds",
+      split = ",",
+      paramLabel = "[LEDGER=]N",
+      description = FundCounts.HELP + " Name each other institution or fund of its processes.")
+  private List<String> funds = List.of();
+
+  @Option(
       names = "--rebuild",
       description =
           "With --accept-local-loss: takes from the neighbours whatever the keeper lacks.")
@@ -101,6 +109,12 @@ public final class RecoverCommand extends OperatorCommand {
   boolean run(Keyring keyring) throws IOException {
     requireWithin("--wait", waitSeconds, 1, LONGEST_WAIT_SECONDS);
     require(accepted || !rebuilds, "--rebuild needs --accept-local-loss");
+    require(accepted || funds.isEmpty(), "--funds needs --accept-local-loss");
+    FundCounts counts =
+        new FundCounts(
+            funds,
+            ledgerName(),
+            processes().getFirst().ledgers().stream().map(LedgerName::value).toList());
     require(evenIfRunning || formerKeeper == null, "--former-keeper needs --even-if-running");
     FormerKeepers former = new FormerKeepers(folder(), operator());
     int replicas = processes().size();
@@ -139,6 +153,7 @@ public final class RecoverCommand extends OperatorCommand {
               processes(),
               former,
               accepted,
+              counts,
               rebuilds,
               !hosts.isEmpty() || !neighbourCards.isEmpty(),
               this::say)

@@ -27,7 +27,7 @@ public enum Refusal {
   NO_CARD(
       "this ledger has no card with that name, BIC or LEI; an operator adds the counterparty's card first"),
   COUNTERPARTY_REVOKED(
-      "that counterparty's card has been revoked, and an operator must add a new one"),
+      "that counterparty's card is revoked, or is of 0.4.0; an operator must add a new one of the same ledger"),
   INTERNAL_BY_NAME(
       "parties under one institution trade by ticket, with internal, since notes would leave the institution"),
   TICKET_BY_NAME("an instruction goes by name or by ticket, and not by both"),
@@ -90,7 +90,9 @@ public enum Refusal {
   CARD_CONFLICT(
       "another counterparty has this card's key or one of its names, or this one has another key of the same or a later generation"),
   CARD_OF_ANOTHER(
-      "a counterparty here has this name, and this card is another ledger's; its owner must print it under another name, or if it is to take over that one's trades, revoke that one first"),
+      "a counterparty here has this name, and this card is another ledger's; its owner must print it under another name, or revoke that one first; its open trades do not pass to this one"),
+  CARD_WITHOUT_OWNER(
+      "this card has no alias that starts with institution:, so it does not show whose it is; its owner must print it again, with 0.5.0 or later"),
   CARD_RENAMED(
       "this ledger's card is here under another name; its owner must print this one with that name too, and can give a new one as an alias"),
   CARD_WAS_REFUSED(
@@ -164,7 +166,7 @@ public enum Refusal {
   REFERENCE_REFUSED(
       "this reference was used up when a different request was refused under it; use a new one, or for an instruction send after_refusal"),
   REFERENCE_CONTROLLED(
-      "this reference was used up by a cancel, a hold, a release or a priority that could otherwise act on this instruction"),
+      "this reference was used up by a cancel, a hold, a release or a priority that could otherwise act on this instruction, or by an amendment from before an upgrade"),
   NAMES_DIFFER(
       "this instruction was accepted with its parties named otherwise, and stands as it was first sent; to change them, cancel it and use a new reference"),
   INVALID_ITEM("the item is invalid"),
@@ -201,7 +203,9 @@ public enum Refusal {
   MAY_LACK_A_SETTLEMENT(
       "a settlement of this asset is in suspense or held, and may be this account's; claim its instruction, or have an operator allocate or decide it"),
   UNLISTED_FRACTION(
-      "this ISIN has no decimals until the depository lists it with some, and nothing is rounded");
+      "this ISIN has no decimals until the depository lists it with some, and nothing is rounded"),
+  CARDS_UNCONFIRMED(
+      "the ledger may have lost the revocation of a card; check its cards, and confirm them as you resume it");
 
   private final String explanation;
 

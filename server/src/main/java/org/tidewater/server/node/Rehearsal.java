@@ -18,6 +18,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.Disk;
+import org.tidewater.replica.store.PostingsAudit;
 import org.tidewater.replica.store.Store;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.FixedSettings;
@@ -84,6 +85,11 @@ final class Rehearsal {
       if (unfit != null) {
         throw new IOException(replica.name() + ": " + unfit);
       }
+    }
+    if (PostingsAudit.lastFalsePage(books, disk).isPresent()) {
+      throw new IOException(
+          replica.name()
+              + ": some postings on this disk are not the ledger's own. Stop this replica, move its data directory aside, and start it, so that it copies from its peers");
     }
     return books.limits().memoryMib();
   }

@@ -14,14 +14,17 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.view.Directory;
 import org.tidewater.network.topology.LedgerConfigs;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.replica.seal.LedgerKey;
 
@@ -91,13 +94,22 @@ final class BareNetwork {
   void exchangeCards() {
     CardKeys firm = new CardKeys(LedgerKey.draw(random));
     CardKeys market = new CardKeys(LedgerKey.draw(random));
+    for (LedgerName institution : List.of(FIRM, MARKET)) {
+      apply(
+          institution, new Command.SealKey(new Secret(random.nextLong(), random.nextLong(), 0, 0)));
+    }
     introduce(FIRM, firm, MARKET, market);
     introduce(MARKET, market, FIRM, firm);
   }
 
   private void introduce(LedgerName at, CardKeys own, LedgerName whose, CardKeys theirs) {
     Card card = new Card(new PartyName(whose.value()), List.of(), 1, theirs.publicKey(1));
-    apply(at, own.add(card, requireNonNull(nodes.get(at)).ledger.directory(), random));
+    CardKey institution = requireNonNull(directoryOf(whose).institution());
+    apply(at, own.add(card.within(institution), directoryOf(at), random));
+  }
+
+  private Directory directoryOf(LedgerName ledger) {
+    return requireNonNull(nodes.get(ledger)).ledger.directory();
   }
 
   void at(long millis, Runnable action) {
