@@ -238,6 +238,6 @@ public final class ProvisionCommand extends Subcommand {
       rows.add(List.of(keeper.settings().address().host(), keeper.name()));
     }
     CsvOutput.write(
-        folder.path().resolve(PLACEMENT), CsvTable.of("host", "process"), rows, row -> row);
+        folder.path().resolve(PLACEMENT), CsvTable.of("host", "process"), rows, List::copyOf);
   }
 }
