@@ -1,5 +1,6 @@
 package org.tidewater.cli;
 
+import org.tidewater.cli.client.SendCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -118,6 +119,7 @@ final class Commands {
                   ReleaseCommand.class,
                   PrioritiseCommand.class,
                   CancelCommand.class,
+                  SendCommand.class,
                   AdviceCommand.class)),
           new Group(
               "Approve, and see who did what",

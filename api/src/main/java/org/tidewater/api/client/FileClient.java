@@ -1,5 +1,9 @@
 package org.tidewater.api.client;
 
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.ApiError;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -19,6 +23,8 @@ import org.tidewater.api.json.Wire;
 public final class FileClient {
   /** For a large file to travel and be read, and for the ledger's own retries. */
   private static final Duration UPLOAD_ALLOWANCE = Duration.ofSeconds(3L * Wire.FILE_RETRY_SECONDS);
+
+  private static final Pattern FIRST_FAULT = Pattern.compile("<Rjctd>.*?<AddtlRsnInf>([^<]*)<");
 
   /** A file from the ledger, and what its headers say of it. */
   public static final class Answer {
@@ -67,7 +73,12 @@ public final class FileClient {
       return headers.getInt(Wire.IN_DOUBT_HEADER, 0) + doubted;
     }
 
-    /** Where to go on from: the last event in advices. */
+    /** Above 0 if the file is malformed. Nothing in it was carried out, and each advice says why. */
+    public int problems() {
+      return headers.getInt(Wire.PROBLEMS_HEADER, 0);
+    }
+
+    /** Where to go on from: the last event in advices, or the cursor of more allegements. */
     public @Nullable String next() {
       return headers.get(Wire.NEXT_HEADER);
     }
@@ -94,12 +105,14 @@ public final class FileClient {
         .thenApply(answer -> {
           if (answer.inDoubt() > 0) {
             throw new ApiException(FileReport.doubt(answer.inDoubt()));
+          } else if (answer.problems() > 0) {
+            throw new ApiException(malformed(answer));
           }
           return answer;
         });
   }
 
-  /** As {@link #upload}, but gives the answer even if some rows are in doubt. */
+  /** As {@link #upload}, but gives the answer even if some rows are in doubt, or if it has sese.024 rejections of a malformed file. */
   public CompletableFuture<Answer> offer(byte[] file, Map<String, String> options) {
     return send(query("files", options), file);
   }
@@ -123,6 +136,20 @@ public final class FileClient {
                 UPLOAD_ALLOWANCE));
   }
 
+  /**
+   * Has sese.020, sese.021 and sese.030 messages carried out in order. The answer has a sese.027,
+   * sese.024 or sese.031 for each request, and counts those that were accepted and refused.
+   */
+  public CompletableFuture<Answer> sendMessages(byte[] messages, Consistency ofQueries) {
+    String path = new Query("messages").with("consistency", ofQueries).toString();
+    return answerTo(call(path, messages), UPLOAD_ALLOWANCE);
+  }
+
+  /** A page of sese.028 messages. {@code cursor} is the last page's {@link Answer#next}. */
+  public CompletableFuture<Answer> allegements(@Nullable String cursor) {
+    return get(new Query("allegements/notifications").with("cursor", cursor).toString());
+  }
+
   /** An instruction's status as a sese.024. */
   public CompletableFuture<Answer> advice(String reference) {
     return advice(reference, Consistency.FRESH);
@@ -135,7 +162,7 @@ public final class FileClient {
             .toString());
   }
 
-  /** A settled instruction as a sese.025. */
+  /** A settled instruction as a sese.025, or for a block one for each securities account. */
   public CompletableFuture<Answer> confirmation(String reference) {
     return get(DeskClient.instructionPath(reference) + "/confirmation");
   }
@@ -173,7 +200,22 @@ public final class FileClient {
 
   private static CompletableFuture<Answer> answerTo(Call<byte[]> call, Duration allowance) {
     return call.start(allowance)
-        .thenApply(bytes -> new Answer(bytes, call.replyHeaders(), call.isInDoubt()));
+        .thenApply(bytes -> {
+          Answer answer = new Answer(bytes, call.replyHeaders(), call.isInDoubt());
+          // An earlier copy may have met other rules, and been carried out.
+          if (answer.problems() > 0 && call.isInDoubt()) {
+            throw new ApiException(call.qualified(malformed(answer)));
+          }
+          return answer;
+        });
+  }
+
+  private static ApiError malformed(Answer answer) {
+    Matcher first = FIRST_FAULT.matcher(answer.text());
+    return ApiError.of(
+        ErrorCode.MALFORMED_REQUEST,
+        null,
+        "nothing in this copy of the file was carried out" + (first.find() ? ": " + first.group(1) : ""));
   }
 
   private static Query query(String endpoint, Map<String, String> options) {

@@ -66,6 +66,9 @@ public final class Wire {
   /** Likewise, how many of those that it did not take were claims that found nothing. */
   public static final String NOT_FOUND_HEADER = "tidewater-not-found";
 
+  /** How many faults a file has, if it was refused whole and is answered in ISO 20022. */
+  public static final String PROBLEMS_HEADER = "tidewater-problems";
+
   /** With new instructions: {@link WhoAmI#lastRefusal}, as read before they were first sent. */
   public static final String AFTER_REFUSAL = "after_refusal";
 

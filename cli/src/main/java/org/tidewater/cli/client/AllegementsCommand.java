@@ -1,5 +1,7 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.files.iso.Writer;
+import org.tidewater.api.client.FileClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,8 +31,22 @@ public final class AllegementsCommand extends LedgerCommand {
           "Writes them as instructions. Give each that you accept its account, and instruct the file.")
   private @Nullable Path out;
 
+  @Option(names = "--iso", description = "Prints them in ISO 20022, as sese.028.")
+  private boolean iso;
+
+  @Override
+  protected void checkOptions() {
+    if (iso) {
+      refuseIdle("with --iso", "--json", "--out");
+    }
+  }
+
   @Override
   protected boolean run(LedgerClient client) throws IOException {
+    if (iso) {
+      printMessages(client.files());
+      return true;
+    }
     List<Allegement> all = new ArrayList<>();
     String cursor = null;
     do {
@@ -50,6 +66,17 @@ public final class AllegementsCommand extends LedgerCommand {
       note(all.size() + " alleged; see " + out);
     }
     return true;
+  }
+
+  private void printMessages(FileClient files) {
+    List<String> messages = new ArrayList<>();
+    String cursor = null;
+    do {
+      FileClient.Answer page = files.allegements(cursor).join();
+      messages.addAll(Writer.messagesOf(page.text()));
+      cursor = page.next();
+    } while (cursor != null);
+    out().print(Writer.many(messages));
   }
 
   private static List<String> row(Allegement one) {

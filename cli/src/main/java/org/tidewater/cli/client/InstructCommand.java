@@ -146,7 +146,7 @@ public sealed class InstructCommand extends SettlingCommand permits ClaimCommand
   }
 
   boolean isSuccess(Answer answer) {
-    return answer.refused() + answer.inDoubt() + answer.ended() == 0;
+    return answer.refused() + answer.inDoubt() + answer.ended() + answer.problems() == 0;
   }
 
   CompletableFuture<Answer> offer(FileClient files, byte[] file, Map<String, String> parameters) {
@@ -165,6 +165,9 @@ public sealed class InstructCommand extends SettlingCommand permits ClaimCommand
   }
 
   private String summary(Answer answer) {
+    if (answer.problems() > 0) {
+      return "the file is malformed, and nothing in it was carried out";
+    }
     return (answer.accepted() - answer.ended())
         + (options.dryRun ? " would be accepted, " : " accepted, ")
         + (answer.ended() == 0 ? "" : answer.ended() + " sent before and ended unsettled, ")

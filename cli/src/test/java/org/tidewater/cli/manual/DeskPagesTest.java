@@ -15,6 +15,7 @@ class DeskPagesTest {
       terminal.follow(Manual.read("docs/integrate/desk.md"));
       terminal.follow(Manual.read("docs/integrate/matching.md"));
       terminal.follow(Manual.read("docs/integrate/files.md"));
+      assertThat(terminal.follow(Manual.read("docs/integrate/iso20022.md"))).contains("<Cmpltd");
       assertThat(terminal.follow(Manual.read("docs/integrate/credentials.md")))
           .contains("trader of growth at alder");
     } finally {

@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import java.util.SortedMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class InstructionFile {
   private final boolean byName;
   private final List<InstructionRow> rows = new ArrayList<>();
   private final Map<String, Use> uses = new HashMap<>();
+  private final Map<Long, String> ofFaultyRows = new HashMap<>();
   private final Map<String, Block> blocks = new LinkedHashMap<>();
   private int count;
 
@@ -94,7 +96,14 @@ public final class InstructionFile {
       ApiRules rules,
       int maxRows) {
     InstructionFile file = new InstructionFile(source, rules, maxRows, conventions.byName());
-    Problems problems = file.problems;
+    try {
+      return file.read(bytes, conventions, declared);
+    } catch (FileException e) {
+      throw e.about(file.references());
+    }
+  }
+
+  private List<InstructionRow> read(byte[] bytes, Conventions conventions, Declared declared) {
     if (bytes.length == 0) {
       throw problems.stop(0, "the file is empty");
     } else if (WORKBOOK.matcher(start(bytes)).lookingAt()) {
@@ -106,13 +115,19 @@ public final class InstructionFile {
     }
     if (isXml(bytes)) {
       conventions.refuseForXml(problems);
-      Sese023.read(bytes, conventions.ignoredElements(), problems, file::check, file::claim);
+      Sese023.read(bytes, conventions.ignoredElements(), problems, this::check, this::claim);
     } else {
       conventions.refuseForCsv(problems);
       new CsvInstructions(conventions, declared, rules)
-          .read(bytes, problems, draft -> file.check(COLUMNS, () -> draft), file::claim);
+          .read(bytes, problems, draft -> check(COLUMNS, () -> draft), this::claim);
     }
-    return file.finish(declared);
+    return finish(declared);
+  }
+
+  private SortedMap<Long, String> references() {
+    SortedMap<Long, String> byRow = new TreeMap<>(ofFaultyRows);
+    uses.values().forEach(use -> byRow.put(use.row(), use.spelling()));
+    return byRow;
   }
 
   /** Whether it would be read as a sese.023. */
@@ -162,6 +177,9 @@ public final class InstructionFile {
       instruction = null;
     }
     if (instruction == null || draft.refuseSecondCounterparty(rules)) {
+      if (reference != null) {
+        ofFaultyRows.put(draft.number(), reference);
+      }
       for (Problem problem : draft.problems()) {
         problems.add(problem);
       }

@@ -1,14 +1,12 @@
 package org.tidewater.files.instruct;
 
+import org.tidewater.files.Shares;
 import static java.util.Objects.requireNonNull;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,7 +67,7 @@ public final class LostRows {
         shares(block.securitiesAllocations(), block.securitiesAccount(), block.quantity());
     List<Share> paid = shares(block.cashAllocations(), block.cashAccount(), block.amount());
     List<Share> cash =
-        paid.size() == 1 && securities.size() > 1 ? spread(paid.getFirst(), securities) : paid;
+        paid.size() == 1 && securities.size() > 1 ? Shares.spread(paid.getFirst(), securities) : paid;
     if (!paid.isEmpty() && !securities.isEmpty() && cash.size() != securities.size()) {
       return List.of();
     }
@@ -96,27 +94,6 @@ public final class LostRows {
       return allocations;
     }
     return total == null ? List.of() : List.of(new Share(requireNonNull(account), total));
-  }
-
-  /** One account's cash over the rows, by their quantities. The rows add up to it again. */
-  private static List<Share> spread(Share cash, List<Share> securities) {
-    BigDecimal amount = new BigDecimal(cash.amount());
-    BigDecimal quantity =
-        securities.stream()
-            .map(share -> new BigDecimal(share.amount()))
-            .reduce(BigDecimal.ZERO, BigDecimal::add);
-    List<Share> rows = new ArrayList<>();
-    BigDecimal left = amount;
-    for (Share share : securities.subList(1, securities.size())) {
-      BigDecimal part =
-          amount
-              .multiply(new BigDecimal(share.amount()))
-              .divide(quantity, amount.scale(), RoundingMode.DOWN);
-      rows.add(new Share(cash.account(), part.toPlainString()));
-      left = left.subtract(part);
-    }
-    rows.addFirst(new Share(cash.account(), left.toPlainString()));
-    return rows;
   }
 
   private static List<String> cells(InstructionRequest row, String block, String note) {

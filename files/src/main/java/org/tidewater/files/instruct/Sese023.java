@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import org.tidewater.files.iso.Priorities;
 import static java.util.Map.entry;
 
 import java.math.BigDecimal;
@@ -26,7 +27,7 @@ import org.tidewater.files.iso.Messages;
 
 /** What a settlement instruction, of any version, says in the terms of a ledger. */
 final class Sese023 {
-  private static final String ROOT = "SctiesSttlmTxInstr";
+  private static final Messages.Kind KIND = new Messages.Kind("sese.023", "SctiesSttlmTxInstr");
   private static final String PAYMENT = "SttlmTpAndAddtlParams/Pmt";
   private static final String DIRECTION = "SttlmAmt/CdtDbtInd";
   private static final String VALUE_DATE = "SttlmAmt/ValDt";
@@ -64,7 +65,6 @@ final class Sese023 {
           entry(Column.HOLD, List.of("SttlmParams/HldInd/Ind", "SttlmParams/HldInd")));
 
   private static final int PLAIN_DATE_LENGTH = "2030-01-31".length();
-  private static final int NORMAL_PRIORITY = 4;
   private static final Pattern LINE_BREAK = Pattern.compile("(?<!\\h)\\h*+\\R\\s*+");
 
   /** A line break joins the parts of a ticket, but at these places it parts two words. */
@@ -106,13 +106,20 @@ final class Sese023 {
       Consumer<Claim> claims) {
     Messages.read(
         bytes,
-        "sese.023",
-        ROOT,
+        List.of(KIND),
         ignored,
         problems,
-        (number, message) ->
-            action.accept(message.size(), () -> new Sese023(number, message).draft(ignored)),
-        claims);
+        new Messages.Reader() {
+          @Override
+          public void message(long number, Element message) {
+            action.accept(message.size(), () -> new Sese023(number, message).draft(ignored));
+          }
+
+          @Override
+          public void claim(Claim claim) {
+            claims.accept(claim);
+          }
+        });
   }
 
   private InstructionDraft draft(List<String> ignored) {
@@ -123,7 +130,7 @@ final class Sese023 {
     set(Column.SECURITIES_ACCOUNT, Sese023::account);
     set(Column.SETTLEMENT_DATE, Sese023::date);
     set(Column.HOLD, Words::flag);
-    set(Column.PRIORITY, Sese023::priority);
+    set(Column.PRIORITY, text -> String.valueOf(Priorities.fromIso(text)));
     refuseOther(
         Column.QUANTITY,
         "QtyAndAcctDtls/SttlmQty",
@@ -319,7 +326,7 @@ final class Sese023 {
     }
   }
 
-  private static String id(String text) {
+  static String id(String text) {
     if (text.indexOf(Messages.UNREAD) >= 0) {
       throw new IllegalArgumentException(
           "its letters are damaged, or not in the encoding of the file's first message; give a file one encoding");
@@ -341,7 +348,7 @@ final class Sese023 {
     return text;
   }
 
-  private static String side(String code) {
+  static String side(String code) {
     return switch (code) {
       case "DELI" -> Side.DELIVER.name();
       case "RECE" -> Side.RECEIVE.name();
@@ -349,7 +356,7 @@ final class Sese023 {
     };
   }
 
-  private static String decimal(String text) {
+  static String decimal(String text) {
     if (!DECIMAL.matcher(text).matches()) {
       throw new IllegalArgumentException("expected digits with an optional decimal point");
     }
@@ -375,13 +382,5 @@ final class Sese023 {
   private static String tradeDay(String text, ApiRules rules) {
     boolean hasZone = TIME_WITH_OFFSET.matcher(text).matches();
     return date(Words.tradeDay(hasZone ? date(text) : text, hasZone, rules));
-  }
-
-  /** ISO 20022 counts down in urgency from 0001, and a ledger counts up from 0. */
-  private static String priority(String text) {
-    if (!text.matches("\\d{1,4}")) {
-      throw new IllegalArgumentException("expected four digits");
-    }
-    return String.valueOf(Math.max(0, NORMAL_PRIORITY - Integer.parseInt(text)));
   }
 }

@@ -32,9 +32,19 @@ public final class Aliases {
     return id.startsWith(PREFIX) && SHAPE.matcher(id).matches();
   }
 
+  /** As {@link #id}, for a reference that may be missing. */
+  static String reference(String name) {
+    return name.isEmpty() ? "NONREF" : id(name, MAX_ID_LENGTH);
+  }
+
+  /** Whether a message's id means this account. */
+  public static boolean names(String id, String account) {
+    return id.equals(account) || id.equals(of(account));
+  }
+
   /** The name itself if it fits, can stand in XML and cannot be taken for another's alias. */
   static String id(String name, int maxLength) {
-    boolean fits = name.length() <= maxLength && name.chars().allMatch(c -> c < 0xfffe);
+    boolean fits = name.length() <= maxLength && name.chars().allMatch(c -> c >= ' ' && c < 0xfffe);
     return fits && !isAlias(name) ? name : of(name);
   }
 }

@@ -43,7 +43,22 @@ record Details(
   }
 
   String movement() {
-    return instruction.side() == Side.DELIVER ? "DELI" : "RECE";
+    return movement(instruction.side());
+  }
+
+  static String movement(Side side) {
+    return side == Side.DELIVER ? "DELI" : "RECE";
+  }
+
+  /** The same terms for a part of it. */
+  Details of(InstructionRequest part) {
+    return new Details(part, settlementDate, day, market);
+  }
+
+  void writeParties(Writer out) {
+    boolean delivers = instruction.side() == Side.DELIVER;
+    out.party("DlvrgSttlmPties/Pty1", delivers ? instruction.party() : instruction.counterparty());
+    out.party("RcvgSttlmPties/Pty1", delivers ? instruction.counterparty() : instruction.party());
   }
 
   String payment() {

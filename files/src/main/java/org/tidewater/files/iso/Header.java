@@ -1,5 +1,6 @@
 package org.tidewater.files.iso;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.tidewater.files.Problems;
@@ -22,16 +23,16 @@ final class Header {
 
   private Header() {}
 
-  /** Gives {@code faults} a path and a reason. {@code kind} is such as {@code sese.023}. */
-  static void check(Element header, String kind, BiConsumer<String, String> faults) {
+  /** Gives {@code faults} a path and a reason. A kind is such as {@code sese.023}. */
+  static void check(Element header, List<String> kinds, BiConsumer<String, String> faults) {
     ELEMENTS.check(header, faults);
     for (Element child : header.children()) {
       boolean namesKind = child.name().equals("MsgDefIdr") || child.name().equals("MsgName");
       if (child.name().equals(COPY) && child.hasContent()) {
         faults.accept(
             COPY, Problems.quote(child.text()) + " marks the message as sent for information only");
-      } else if (namesKind && child.hasContent() && !child.text().contains(kind)) {
-        faults.accept(child.name(), Problems.quote(child.text()) + ": expected a " + kind);
+      } else if (namesKind && child.hasContent() && kinds.stream().noneMatch(child.text()::contains)) {
+        faults.accept(child.name(), Problems.quote(child.text()) + ": expected a " + String.join(" or ", kinds));
       }
     }
   }

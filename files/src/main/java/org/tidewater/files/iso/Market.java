@@ -1,5 +1,8 @@
 package org.tidewater.files.iso;
 
+import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.json.InstructionRequest;
+import java.util.List;
 import java.time.Instant;
 import java.time.LocalDate;
 import org.tidewater.protocol.value.SettlementDate;
@@ -7,6 +10,9 @@ import org.tidewater.protocol.value.SettlementDate;
 /** What an answer must know of the network's instruments and calendar. */
 public interface Market {
   boolean isFaceAmount(String isin);
+
+  /** A block's cash allocations as a ledger books them, if it matched at this amount. */
+  List<Share> cashAt(InstructionRequest block, String matchedAmount);
 
   /** When a settlement date opens. */
   Instant opens(SettlementDate date);

@@ -1,13 +1,14 @@
 package org.tidewater.files.iso;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.stream.Collectors.joining;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.stream.XMLInputFactory;
@@ -37,6 +38,27 @@ public final class Messages {
   /** How ISO 20022 names its requests and reports on securities, for those with no namespace. */
   private static final Pattern MESSAGE_NAME = Pattern.compile("Scties[A-Z]\\w*(Req|Advc|Conf|Rpt)");
 
+  /**
+   * A kind of message, in any version.
+   *
+   * @param name such as {@code sese.023}
+   * @param root the element that a Document of that kind holds
+   */
+  public record Kind(String name, String root) {}
+
+  /** Takes a file's parts in their order. */
+  public interface Reader {
+    void message(long number, Element message);
+
+    /** A business header, which has been checked. */
+    default void header(Element header) {}
+
+    /** A total that a wrapper states, after the last message in it. */
+    void claim(Claim claim);
+  }
+
+  private final List<Kind> kinds;
+  private final Reader reader;
   private final XMLStreamReader xml;
   private final Encodings encodings;
   private final Problems problems;
@@ -50,42 +72,32 @@ public final class Messages {
   private long beforeBareHeader = -1;
   private boolean headersLead;
 
-  private Messages(XMLStreamReader xml, byte[] bytes, Wrappers wrappers, Problems problems) {
-    this.wrappers = wrappers;
-    this.xml = xml;
+  private Messages(
+      byte[] bytes, List<Kind> kinds, List<String> ignored, Problems problems, Reader reader)
+      throws XMLStreamException {
+    this.kinds = kinds;
+    this.reader = reader;
+    this.wrappers = new Wrappers(ignored, problems, reader::claim);
+    this.xml = new BoundedReader(factory(), bytes);
     this.encodings = new Encodings(xml, bytes, problems);
     this.problems = problems;
   }
 
   /**
-   * Gives the action each message and its number. A message of another kind is a problem.
+   * Gives the reader each message and its number. A message of another kind is a problem.
    *
-   * @param kind such as {@code sese.023}
-   * @param root the element that a Document of that kind holds
    * @param ignored elements of a wrapper that the user says have no bearing on settlement
-   * @param claims is given each total that a wrapper states, after the last message in it
    */
   public static void read(
-      byte[] bytes,
-      String kind,
-      String root,
-      List<String> ignored,
-      Problems problems,
-      BiConsumer<Long, Element> action,
-      Consumer<Claim> claims) {
+      byte[] bytes, List<Kind> kinds, List<String> ignored, Problems problems, Reader reader) {
     try {
-      new Messages(
-              new BoundedReader(factory(), bytes),
-              bytes,
-              new Wrappers(ignored, problems, claims),
-              problems)
-          .scan(kind, root, action);
+      new Messages(bytes, kinds, ignored, problems, reader).scan();
     } catch (XMLStreamException | WstxLazyException e) {
       throw problems.stop(0, explain(e));
     }
   }
 
-  private void scan(String kind, String root, BiConsumer<Long, Element> action)
+  private void scan()
       throws XMLStreamException {
     while (xml.hasNext()) {
       switch (xml.next()) {
@@ -93,14 +105,14 @@ public final class Messages {
             throw problems.stop(0, "a DOCTYPE is not allowed, as no DTD or entity is ever loaded");
         case XMLStreamConstants.START_DOCUMENT -> encodings.next(xml.getCharacterEncodingScheme());
         case XMLStreamConstants.CHARACTERS -> wrappers.text(xml.getText().strip(), number);
-        case XMLStreamConstants.START_ELEMENT -> enter(kind, root, action);
+        case XMLStreamConstants.START_ELEMENT -> enter();
         case XMLStreamConstants.END_ELEMENT -> wrappers.leave(number);
         default -> {}
       }
     }
     wrappers.finish();
     if (number == 0) {
-      throw problems.stop(0, "there is no " + kind + " message (" + root + ") in this XML");
+      throw problems.stop(0, "there is no %s message (%s) in this XML".formatted(any(Kind::name), any(Kind::root)));
     }
     // A header may end a file in which every message has its own behind it.
     if (beforeBareHeader == number && (headersLead || bareHeaders != number)) {
@@ -109,15 +121,15 @@ public final class Messages {
     }
   }
 
-  private void enter(String kind, String root, BiConsumer<Long, Element> action)
+  private void enter()
       throws XMLStreamException {
     String name = xml.getLocalName();
     if (name.equals("Document")) {
-      document(kind, root, action);
+      document();
     } else if (Header.NAMES.contains(name) || name.equals(Header.COPY)) {
-      header(kind);
-    } else if (name.equals(root) || (isOtherMessage(kind) && !wrappers.ignores(name))) {
-      offer(kind, root, action);
+      header();
+    } else if (kindOf(name) != null || (isOtherMessage() && !wrappers.ignores(name))) {
+      offer();
     } else {
       wrappers.enter(name, number);
       for (Element attribute : attributes()) {
@@ -126,17 +138,26 @@ public final class Messages {
     }
   }
 
-  private static Problem otherKind(long number, String kind, String found) {
-    return new Problem(number, "", "expected a " + kind + " message, not " + found);
+  private @Nullable Kind kindOf(String root) {
+    for (Kind kind : kinds) {
+      if (kind.root().equals(root)) {
+        return kind;
+      }
+    }
+    return null;
+  }
+
+  private String any(Function<Kind, String> part) {
+    return kinds.stream().map(part).collect(joining(" or "));
   }
 
   /** All that a Document holds is taken for a message, so none of it is passed over. */
-  private void document(String kind, String root, BiConsumer<Long, Element> action)
+  private void document()
       throws XMLStreamException {
     long before = number;
     for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
       if (event == XMLStreamConstants.START_ELEMENT) {
-        offer(kind, root, action);
+        offer();
       } else if (event == XMLStreamConstants.CHARACTERS && !xml.isWhiteSpace()) {
         problems.add(
             new Problem(
@@ -151,7 +172,7 @@ public final class Messages {
   }
 
   /** Its faults go under the next message's number. Any one of them stops the whole file. */
-  private void header(String kind) throws XMLStreamException {
+  private void header() throws XMLStreamException {
     if (wrappers.isEmpty()) {
       bareHeaders++;
       beforeBareHeader = number;
@@ -164,31 +185,33 @@ public final class Messages {
     String above = bare ? "" : found.name() + "/";
     Header.check(
         bare ? new Element("", "", List.of(found)) : found,
-        kind,
+        kinds.stream().map(Kind::name).toList(),
         (path, why) -> problems.add(new Problem(number + 1, above + path, why)));
+    reader.header(found);
   }
 
   /** Such as a request to cancel, standing in a wrapper with no Document around it. */
-  private boolean isOtherMessage(String kind) {
+  private boolean isOtherMessage() {
     String namespace = Objects.requireNonNullElse(xml.getNamespaceURI(), "");
     return MESSAGE_NAME.matcher(xml.getLocalName()).matches()
-        || (!namespace.contains(kind) && BUSINESS_MESSAGE.matcher(namespace).find());
+        || (kinds.stream().noneMatch(kind -> namespace.contains(kind.name())) && BUSINESS_MESSAGE.matcher(namespace).find());
   }
 
-  private void offer(String kind, String root, BiConsumer<Long, Element> action)
+  private void offer()
       throws XMLStreamException {
     number++;
     elements = 0;
     String namespace = Objects.requireNonNullElse(xml.getNamespaceURI(), "");
     Element message = element();
-    if (message.name().equals(root) && (namespace.isEmpty() || namespace.contains(kind))) {
-      action.accept(number, message);
+    Kind kind = kindOf(message.name());
+    if (kind != null && (namespace.isEmpty() || namespace.contains(kind.name()))) {
+      reader.message(number, message);
     } else {
       String found =
           Problems.quote(message.name())
               + " of "
               + Problems.quote(namespace.substring(namespace.lastIndexOf(':') + 1));
-      problems.add(otherKind(number, kind, found));
+      problems.add(new Problem(number, "", "expected a " + any(Kind::name) + " message, not " + found));
     }
   }
 

@@ -1,5 +1,11 @@
 package org.tidewater.files.iso;
 
+import org.tidewater.files.Problem;
+import org.tidewater.files.FileException;
+import java.util.Map;
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -24,7 +30,6 @@ public final class Sese024 {
   private static final String VERSION = "sese.024.001.13";
   private static final String ROOT = "SctiesSttlmTxStsAdvc";
   private static final String OTHER = "OTHR";
-  private static final int MAX_REASON_LENGTH = 210;
 
   private Sese024() {}
 
@@ -53,12 +58,55 @@ public final class Sese024 {
         () -> {
           if (error.retry()) {
             // Not a rejection: it may have been accepted, or will be when it is sent again.
-            ownStatus(out, "RTRY");
-            out.put("PrcgSts/Prtry/PrtryRsn/AddtlRsnInf", shortened(error.toString()));
+            ownStatus(out, "RTRY", error.toString());
           } else {
-            status(out, "PrcgSts/Rjctd", rejection(error), error.toString());
+            out.status("PrcgSts/Rjctd", rejection(error.field(), error.code()), error.toString());
           }
         });
+  }
+
+  /**
+   * Answers each instruction of a file that was refused whole. One with no fault of its own is not
+   * rejected, since another file may have brought it already.
+   */
+  public static void writeMalformed(Writer out, FileException refusal) {
+    Map<String, List<Problem>> faults = new LinkedHashMap<>();
+    refusal.references().values().forEach(reference -> faults.put(reference, new ArrayList<>()));
+    for (Problem problem : refusal.problems()) {
+      String reference = refusal.references().getOrDefault(problem.row(), "");
+      faults.computeIfAbsent(reference, _ -> new ArrayList<>()).add(problem);
+    }
+    String elsewhere = "not carried out, for a fault in its file: " + refusal.problems().getFirst();
+    faults.forEach((reference, own) ->
+        advice(
+            out,
+            reference,
+            () -> {
+              if (own.isEmpty()) {
+                ownStatus(out, "RTRY", elsewhere);
+              }
+              own.forEach(problem -> fault(out, problem));
+            }));
+  }
+
+  private static void fault(Writer out, Problem problem) {
+    out.group(
+        "PrcgSts/Rjctd/Rsn",
+        () -> {
+          out.put("Cd/Cd", rejection(problem.field(), ErrorCode.MALFORMED_REQUEST));
+          out.put("AddtlRsnInf", Writer.shortened(problem.toString()));
+        });
+  }
+
+  /** A query that fails says nothing of its instruction, and must not read as a rejection of it. */
+  static void writeQueried(Writer out, ServiceAnswer answer, Instant now, Market market) {
+    switch (answer) {
+      case ServiceAnswer.Done(_, var state) -> write(out, state, now, market);
+      case ServiceAnswer.Rejected(var query, _, var why) ->
+          advice(out, query.reference(), () -> ownStatus(out, "QRJT", why));
+      case ServiceAnswer.Pending _, ServiceAnswer.Denied _ ->
+          throw new IllegalArgumentException("a query is answered or rejected");
+    }
   }
 
   /** For what passed a dry run, which must not read as an acceptance. */
@@ -71,22 +119,20 @@ public final class Sese024 {
         VERSION,
         ROOT,
         () -> {
-          out.put("TxId/AcctOwnrTxId", Aliases.id(reference, Aliases.MAX_ID_LENGTH));
+          out.put("TxId/AcctOwnrTxId", Aliases.reference(reference));
           statuses.run();
         });
   }
 
   private static void processing(Writer out, InstructionState state, @Nullable String note) {
     if (state.status() == InstructionStatus.CANCELLED) {
-      status(out, "PrcgSts/Canc", "CANI", null);
+      out.status("PrcgSts/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
-      status(out, "PrcgSts/Canc", "CANS", "it did not settle by its deadline");
+      out.status("PrcgSts/Canc", "CANS", "it did not settle by its deadline");
     } else if (state.status() == InstructionStatus.LOST) {
-      status(out, "PrcgSts/Canc", "CANS", "lost: it was open when the ledger lost work");
+      out.status("PrcgSts/Canc", "CANS", "lost: it was open when the ledger lost work");
     } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
-      status(
-          out,
-          "PrcgSts/PdgCxl",
+      out.status("PrcgSts/PdgCxl",
           OTHER,
           state.matching() == null
               ? "it is cancelled if this attempt fails"
@@ -94,7 +140,7 @@ public final class Sese024 {
     } else if (Boolean.TRUE.equals(state.counterpartyCancelRequested()) && !hasSettled(state)) {
       out.put("PrcgSts/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
     } else {
-      status(out, "PrcgSts/AckdAccptd", note == null ? null : OTHER, note);
+      out.status("PrcgSts/AckdAccptd", note == null ? null : OTHER, note);
     }
   }
 
@@ -117,7 +163,7 @@ public final class Sese024 {
 
   private static void unmatched(Writer out, @Nullable NearMiss nearest) {
     if (nearest == null) {
-      status(out, "MtchgSts/Umtchd", "CMIS", null);
+      out.status("MtchgSts/Umtchd", "CMIS", null);
       return;
     }
     for (NearMiss.Difference term : nearest.differences()) {
@@ -125,7 +171,7 @@ public final class Sese024 {
           "MtchgSts/Umtchd/Rsn",
           () -> {
             out.put("Cd/Cd", disagreement(term));
-            out.put("AddtlRsnInf", shortened(term.text()));
+            out.put("AddtlRsnInf", Writer.shortened(term.text()));
           });
     }
   }
@@ -159,7 +205,7 @@ public final class Sese024 {
   private static void settlement(Writer out, InstructionState state, Instant now, Market market) {
     Waiting waiting = state.waiting();
     if (state.status() == InstructionStatus.IRREGULAR) {
-      status(out, "SttlmSts/Flng", OTHER, "only one leg was booked");
+      out.status("SttlmSts/Flng", OTHER, "only one leg was booked");
     } else if (hasSettled(state)) {
       // The standard's own choices are only pending and failing.
       out.proprietary("SttlmSts/Prtry/PrtrySts", "SETT");
@@ -181,7 +227,7 @@ public final class Sese024 {
       boolean failing =
           lastFail != null
               || (waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && details.isPastItsDate(now));
-      status(out, failing ? "SttlmSts/Flng" : "SttlmSts/Pdg", code, mark + waiting.text());
+      out.status(failing ? "SttlmSts/Flng" : "SttlmSts/Pdg", code, mark + waiting.text());
     }
   }
 
@@ -213,36 +259,26 @@ public final class Sese024 {
     out.put("SttlmInstrPrcgAddtlDtls", ticket);
   }
 
-  private static String rejection(ApiError error) {
+  private static String rejection(@Nullable String named, ErrorCode code) {
     String field =
-        Objects.requireNonNullElse(error.field(), "").replaceAll("_allocations.*", "_account");
+        Objects.requireNonNullElse(named, "").replaceAll("_allocations.*", "_account");
     return switch (field) {
       case "reference" -> "REFE";
       case "securities_account" -> "SAFE";
       case "cash_account" -> "CASH";
       case "deadline", "settlement_date" ->
-          error.code() == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";
+          code == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";
       case "party", "counterparty" -> "IEXE";
       default -> term(field);
     };
   }
 
-  private static void status(
-      Writer out, String path, @Nullable String code, @Nullable String text) {
-    if (code == null) {
-      out.put(path + "/NoSpcfdRsn", "NORE");
-    } else {
-      out.put(path + "/Rsn/Cd/Cd", code);
-      out.put(path + "/Rsn/AddtlRsnInf", text == null ? null : shortened(text));
-    }
+  private static void ownStatus(Writer out, String code, String why) {
+    ownStatus(out, code);
+    out.put("PrcgSts/Prtry/PrtryRsn/AddtlRsnInf", Writer.shortened(why));
   }
 
   private static void ownStatus(Writer out, String code) {
     out.proprietary("PrcgSts/Prtry/PrtrySts", code);
-  }
-
-  private static String shortened(String text) {
-    int kept = Math.min(text.codePointCount(0, text.length()), MAX_REASON_LENGTH);
-    return text.substring(0, text.offsetByCodePoints(0, kept));
   }
 }

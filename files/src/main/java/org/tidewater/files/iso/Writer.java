@@ -1,5 +1,7 @@
 package org.tidewater.files.iso;
 
+import org.tidewater.api.text.PartyCodes;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -21,6 +23,8 @@ public final class Writer {
   private static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:";
   private static final XMLOutputFactory FACTORY = new WstxOutputFactory();
   private static final int MAX_NAME_LENGTH = 70;
+  private static final int MAX_REASON_LENGTH = 210;
+  private static final Pattern NOT_XML = Pattern.compile("[\\p{Cc}\\p{Cs}\\x{fffe}\\x{ffff}]");
 
   private interface Step {
     void run() throws XMLStreamException;
@@ -128,6 +132,30 @@ public final class Writer {
       xml.writeCharacters(amount);
       xml.writeEndElement();
     });
+  }
+
+  /** A status with its reason's code and text, or with no reason if the code is null. */
+  void status(String path, @Nullable String code, @Nullable String text) {
+    if (code == null) {
+      put(path + "/NoSpcfdRsn", "NORE");
+    } else {
+      put(path + "/Rsn/Cd/Cd", code);
+      put(path + "/Rsn/AddtlRsnInf", text == null ? null : shortened(text));
+    }
+  }
+
+  /** A reason's text, which may quote a file that is no XML, as a message can hold it. */
+  static String shortened(String text) {
+    int kept = Math.min(text.codePointCount(0, text.length()), MAX_REASON_LENGTH);
+    return NOT_XML.matcher(text.substring(0, text.offsetByCodePoints(0, kept))).replaceAll("?");
+  }
+
+  /** A party that trades, by the name that its instruction gave it. Writes nothing for null. */
+  void party(String path, @Nullable String name) {
+    if (name != null) {
+      boolean isBic = PartyCodes.isCode(name) && PartyCodes.BIC.matcher(name).matches();
+      put(path + (isBic ? "/Id/AnyBIC" : "/Id/NmAndAdr/Nm"), NOT_XML.matcher(name).replaceAll("?"));
+    }
   }
 
   /** A code of this network's own, where the standard has none that would be true. */

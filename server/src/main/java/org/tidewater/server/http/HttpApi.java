@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.server.http.message.MessageEndpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -219,6 +220,10 @@ public final class HttpApi {
           ISSUE_BATCH,
           REDEEM_BATCH ->
           throw new IllegalStateException("a file or a batch has a reader of its own");
+      case MESSAGES -> new MessageEndpoint(request, reply).serve(body);
+      case ALLEGEMENT_NOTIFICATIONS ->
+          DeskEndpoints.allegements(
+              request, reply, page -> IsoReads.notifications(request, page, reply));
       case ADVICE -> IsoReads.advice(request, reply);
       case CONFIRMATION -> IsoReads.confirmation(request, reply);
       case ADVICES -> IsoReads.advices(request, reply);

@@ -1,5 +1,12 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.json.InstructionRequest;
+import java.util.List;
+import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.time.LocalDate;
 import org.tidewater.files.iso.Market;
@@ -11,6 +18,15 @@ public record PublishedMarket(Rulebook rules) implements Market {
   @Override
   public boolean isFaceAmount(String isin) {
     return rules.instruments().isFaceAmount(isin);
+  }
+
+  @Override
+  public List<Share> cashAt(InstructionRequest block, String matchedAmount) {
+    Split stated = requireNonNull(Orders.settle(block, rules.instruments()).cash());
+    Asset currency = stated.asset();
+    return stated.totalling(Decimals.parse(currency, matchedAmount).units()).allocations().stream()
+        .map(one -> new Share(one.account().value(), Decimals.format(currency, one.amount().units())))
+        .toList();
   }
 
   @Override

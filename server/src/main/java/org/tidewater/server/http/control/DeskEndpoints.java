@@ -1,5 +1,7 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.api.json.Allegement;
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import java.util.EnumSet;
 import java.util.Optional;
@@ -132,8 +134,15 @@ public final class DeskEndpoints {
         .sum();
   }
 
-  /** They belong to no account, so no desk's sub-tree covers them. */
   public static void allegements(Request request, Reply reply) {
+    allegements(
+        request,
+        reply,
+        page -> WholeListing.sendPage(request, reply, page.allegements().size(), page));
+  }
+
+  /** They belong to no account, so no desk's sub-tree covers them. */
+  public static void allegements(Request request, Reply reply, Consumer<Allegement.Page> send) {
     request.caller().requireWholeLedger();
     Long id = request.parameter("id", MatchViews::allegementId);
     long after = id != null ? id - 1 : request.number("cursor", 0, Long.MAX_VALUE, 0);
@@ -145,8 +154,7 @@ public final class DeskEndpoints {
                 .filter(one -> id == null || one.id() == id)
                 .toList(),
         reply,
-        found ->
-            WholeListing.sendPage(request, reply, found.size(), MatchViews.page(found, limit)));
+        found -> send.accept(MatchViews.page(found, limit)));
   }
 
   public static void locks(Request request, Reply reply) {

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.read;
 
+import org.tidewater.files.iso.Sese028;
+import org.tidewater.api.json.Allegement;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -7,7 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
@@ -64,8 +66,28 @@ public final class IsoReads {
           if (!Sese025.confirms(state)) {
             throw noMessage("only securities that have settled have a confirmation");
           }
-          send(reply, Writer.one(out -> Sese025.write(out, state, market(request))));
+          Consumer<Writer> confirmations = out -> Sese025.write(out, state, market(request));
+          if (Sese025.hasSeveral(state)) {
+            sendMany(request, reply, messagesOf(state), confirmations);
+          } else {
+            send(reply, Writer.one(confirmations));
+          }
         });
+  }
+
+  private static int messagesOf(InstructionState block) {
+    return requireNonNull(requireNonNull(block.instruction()).securitiesAllocations()).size();
+  }
+
+  public static void notifications(Request request, Allegement.Page page, Reply reply) {
+    if (page.next() != null) {
+      reply.headers().set(Wire.NEXT_HEADER, page.next());
+    }
+    sendMany(
+        request,
+        reply,
+        page.allegements().size(),
+        out -> page.allegements().forEach(one -> Sese028.write(out, one, market(request))));
   }
 
   public static void advices(Request request, Reply reply) {
@@ -80,7 +102,12 @@ public final class IsoReads {
                   .headers()
                   .set(Wire.NEXT_HEADER, outcomes.isEmpty() ? after : outcomes.getLast().event())
                   .set(Wire.NEWEST_HEADER, events.last());
-              sendLong(request, reply, () -> advise(client, outcomes, market(request)));
+              Market market = market(request);
+              sendMany(
+                  request,
+                  reply,
+                  outcomes.stream().mapToInt(outcome -> outcome.order().weight()).sum(),
+                  out -> outcomes.forEach(outcome -> advise(out, client, outcome, market)));
             });
   }
 
@@ -119,12 +146,6 @@ public final class IsoReads {
     reply.ok(new Alias(account, Aliases.of(account)));
   }
 
-  private static byte[] advise(ClientId client, List<Instruction> outcomes, Market market) {
-    ByteChunks bytes = new ByteChunks();
-    Writer.many(bytes, out -> outcomes.forEach(outcome -> advise(out, client, outcome, market)));
-    return bytes.take();
-  }
-
   /** Moves, issues and redemptions have no message. */
   private static void advise(Writer out, ClientId client, Instruction outcome, Market market) {
     InstructionState state = InstructionViews.state(client, outcome, outcome.finishedMillis());
@@ -136,11 +157,13 @@ public final class IsoReads {
   }
 
   /** Writes it off the loop. Until then it counts against the credential as a reply would. */
-  private static void sendLong(Request request, Reply reply, Supplier<byte[]> writing) {
-    reply.expect(request.pageSize() * MESSAGE_BYTES);
+  private static void sendMany(Request request, Reply reply, int count, Consumer<Writer> messages) {
+    reply.expect(count * MESSAGE_BYTES);
     new SideJob(request.caller(), reply)
         .write(() -> {
-          byte[] body = writing.get();
+          ByteChunks bytes = new ByteChunks();
+          Writer.many(bytes, messages);
+          byte[] body = bytes.take();
           return () -> send(reply, body);
         });
   }

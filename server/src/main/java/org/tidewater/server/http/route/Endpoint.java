@@ -49,6 +49,8 @@ public enum Endpoint {
   INSTRUMENTS("GET", "instruments"),
   LIST_INSTRUMENTS("POST", "instruments"),
   UPLOAD("POST", "files"),
+  MESSAGES("POST", "messages"),
+  ALLEGEMENT_NOTIFICATIONS("GET", "allegements/notifications"),
   ADVICE("GET", "instructions/{reference}/advice"),
   CONFIRMATION("GET", "instructions/{reference}/confirmation"),
   ADVICES("GET", "advices"),
@@ -210,6 +212,7 @@ public enum Endpoint {
   public boolean isBulky() {
     return this == OPEN_INSTRUCTIONS
         || this == ALLEGEMENTS
+        || this == ALLEGEMENT_NOTIFICATIONS
         || this == COUNTERPARTIES
         || this == APPROVALS
         || this == INSTRUMENTS
@@ -258,7 +261,7 @@ public enum Endpoint {
               "all",
               "consistency");
       case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "all", "consistency");
-      case ALLEGEMENTS -> List.of("id", "cursor", "limit");
+      case ALLEGEMENTS, ALLEGEMENT_NOTIFICATIONS -> List.of("id", "cursor", "limit");
       case OWN_CARD -> List.of("name", "aliases");
       case FAILS -> List.of("from", "to", "format");
       case PUBLISH_CALENDAR, PUBLISH_TOLERANCES -> List.of("edition");
@@ -291,7 +294,7 @@ public enum Endpoint {
       case ALIAS -> List.of("account");
       case FINISHED -> List.of("account", "from", "to", "consistency");
       case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
-      case AUDIT, CONDITION -> List.of("consistency");
+      case AUDIT, CONDITION, MESSAGES -> List.of("consistency");
       case BACKUP -> List.of("since");
       case STATUS -> List.of("hash");
       default -> List.of();

@@ -1,5 +1,6 @@
 package org.tidewater.server.http.side;
 
+import org.tidewater.protocol.value.Tree;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -88,14 +89,19 @@ public final class SideJob {
 
   /** A short read of fresh books, which waits for the credential's turn. */
   public <T> T read(Function<LedgerReader, T> query) {
-    return switch (this.<T>visit(done -> readFresh(query, done)).join()) {
+    return read(Set.of(), query);
+  }
+
+  /** The same, once all that these trees have settled is booked here. */
+  public <T> T read(Set<Tree> trees, Function<LedgerReader, T> query) {
+    return switch (this.<T>visit(done -> readFresh(trees, query, done)).join()) {
       case Answer.Failed<T>(Failure failure) -> throw new ApiException(Refusals.of(failure));
       case Answer.Ok<T>(T value) -> value;
     };
   }
 
   /** Only a read is stopped here. The log judges a write, and its answer says what was done. */
-  private <T> void readFresh(Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
+  private <T> void readFresh(Set<Tree> trees, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     if (caller.isRevoked()) {
       throw new ApiException(Authenticator.invalidToken());
     }
@@ -103,7 +109,7 @@ public final class SideJob {
     caller
         .replica()
         .readFresh(
-            Set.of(),
+            trees,
             _ -> true,
             fresh -> {
               if (fresh instanceof Answer.Failed<Boolean>(Failure failure)) {

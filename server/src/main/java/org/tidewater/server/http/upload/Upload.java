@@ -1,5 +1,7 @@
 package org.tidewater.server.http.upload;
 
+import org.tidewater.files.iso.Writer;
+import org.tidewater.files.iso.Sese024;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -204,7 +206,9 @@ public final class Upload implements Body {
       if (!dryRun) {
         screening.noteRefusal();
       }
-      return () -> reply.json(HttpResponseStatus.BAD_REQUEST, malformed(e.problems()));
+      return format == Format.SESE024
+          ? rejectInIso(e)
+          : () -> reply.json(HttpResponseStatus.BAD_REQUEST, malformed(e.problems()));
     }
     // Joined only now that the rows are garbage.
     byte[] body = answer.take();
@@ -219,6 +223,16 @@ public final class Upload implements Body {
           inDoubt ? HttpResponseStatus.GATEWAY_TIMEOUT : HttpResponseStatus.OK,
           contentType(),
           body);
+    };
+  }
+
+  private Runnable rejectInIso(FileException refusal) {
+    ByteChunks advices = new ByteChunks();
+    Writer.many(advices, out -> Sese024.writeMalformed(out, refusal));
+    byte[] body = advices.take();
+    return () -> {
+      reply.headers().setInt(Wire.PROBLEMS_HEADER, refusal.problems().size());
+      reply.bytes(HttpResponseStatus.BAD_REQUEST, contentType(), body);
     };
   }
 

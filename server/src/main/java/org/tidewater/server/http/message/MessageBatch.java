@@ -1,0 +1,244 @@
+package org.tidewater.server.http.message;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.files.iso.ServiceAnswer;
+import org.tidewater.files.iso.ServiceRequest;
+import org.tidewater.files.iso.ServiceRequest.Kind;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.Refusals;
+
+/** The next few requests of a file: one read of the books, and then at most one log entry. */
+final class MessageBatch {
+  /** Each may be about a block, which is read whole on the loop. */
+  private static final int MOST = 25;
+
+  /** A request, and what the books had for it. */
+  private record Found(ServiceRequest request, @Nullable Instruction instruction, MessageIds.Use use) {}
+
+  /** Either its answer is known already, or the ledger's result for its control gives it. */
+  private record Step(
+      ServiceRequest request,
+      @Nullable InstructionState before,
+      @Nullable ServiceAnswer answer,
+      @Nullable Control control) {}
+
+  private final Caller caller;
+  private final SideJob job;
+  private final Consistency consistency;
+  private final MessageIds ids;
+  private final List<ServiceRequest> requests = new ArrayList<>();
+  private volatile long nowMillis;
+  private volatile int grounds;
+
+  /** Takes the first of {@code left}, up to one that must see what another of them has done. */
+  MessageBatch(Caller caller, SideJob job, Consistency ofQueries, List<ServiceRequest> left) {
+    this.caller = caller;
+    this.job = job;
+    this.ids = new MessageIds(caller.client());
+    boolean areQueries = left.getFirst().kind() == Kind.QUERY;
+    this.consistency = areQueries ? ofQueries : Consistency.AS_IT_STANDS;
+    Set<String> references = new HashSet<>();
+    Set<String> messages = new HashSet<>();
+    for (ServiceRequest next : left.subList(0, Math.min(MOST, left.size()))) {
+      if ((next.kind() == Kind.QUERY) != areQueries
+          || !references.add(next.reference())
+          || (MessageIds.isKept(next) && !messages.add(next.place() + " " + next.messageId()))) {
+        break;
+      }
+      requests.add(next);
+    }
+  }
+
+  /** The ledger's time at its latest answer. */
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  List<ServiceAnswer> carryOut() {
+    Set<Tree> trees = consistency == Consistency.FRESH ? EnumSet.allOf(Tree.class) : Set.of();
+    List<Found> found = job.read(trees, this::lookUp);
+    List<Step> steps = found.stream().map(this::plan).toList();
+    List<ServiceRequest> unused =
+        found.stream().filter(one -> one.use() == MessageIds.Use.NONE).map(Found::request).toList();
+    Iterator<Result> results =
+        submit(steps.stream().map(Step::control).filter(Objects::nonNull).toList(), unused).iterator();
+    List<ServiceAnswer> answers = new ArrayList<>();
+    for (Step step : steps) {
+      answers.add(step.answer() != null ? step.answer() : conclude(step, results.next()));
+    }
+    return answers;
+  }
+
+  private List<Found> lookUp(LedgerReader books) {
+    nowMillis = caller.replica().agreedMillis();
+    grounds = books.grounds();
+    return requests.stream()
+        .map(request -> new Found(request, lookUp(request, books), ids.useOf(request, books)))
+        .toList();
+  }
+
+  private @Nullable Instruction lookUp(ServiceRequest request, LedgerReader books) {
+    Reference reference = referenceOf(request);
+    Instruction brief = reference == null ? null : books.lookUpBriefly(caller.client(), reference);
+    return brief == null || !caller.subtree().covers(brief.order())
+        ? null
+        : books.inFull(caller.client(), brief, caller.subtree());
+  }
+
+  /** Null if no instruction could have it. */
+  private static @Nullable Reference referenceOf(ServiceRequest request) {
+    try {
+      return new Reference(request.reference());
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private Step plan(Found found) {
+    ServiceRequest request = found.request();
+    InstructionState state = found.instruction() == null ? null : view(found.instruction());
+    ServiceAnswer answer = answerAtOnce(request, state, found.use());
+    return new Step(request, state, answer, answer == null ? controlOf(request, state) : null);
+  }
+
+  /** Null if it is for the ledger to judge. It is told of a control that finds nothing, too. */
+  private static @Nullable ServiceAnswer answerAtOnce(
+      ServiceRequest request, @Nullable InstructionState state, MessageIds.Use use) {
+    if (request.asks() instanceof ServiceRequest.Unfit unfit) {
+      return new ServiceAnswer.Rejected(request, "OTHR", unfit.why());
+    } else if (use == MessageIds.Use.BY_ANOTHER) {
+      return new ServiceAnswer.Rejected(request, "REFE", "another request had this BizMsgIdr");
+    }
+    boolean findsNothing =
+        state == null
+            ? request.kind() == Kind.QUERY
+                || use != MessageIds.Use.NONE
+                || referenceOf(request) == null
+            : state.instruction() == null;
+    if (findsNothing) {
+      return new ServiceAnswer.Rejected(request, "NRGN", "no trade or transfer has this reference");
+    } else if (state == null) {
+      return null;
+    }
+    ServiceAnswer mismatch = request.checkAgainst(requireNonNull(state.instruction()));
+    if (mismatch != null) {
+      return mismatch;
+    } else if (request.kind() == Kind.QUERY) {
+      return new ServiceAnswer.Done(request, state);
+    }
+    return use == MessageIds.Use.BY_A_COPY ? answerCopy(request, state) : null;
+  }
+
+  private static ServiceAnswer answerCopy(ServiceRequest request, InstructionState state) {
+    if (isRelease(request) && state.status() == InstructionStatus.SETTLED) {
+      return new ServiceAnswer.Done(request, state);
+    }
+    boolean standsAsAsked =
+        request.asks() instanceof ServiceRequest.Hold(boolean held)
+            ? state.held() == held
+            : request.asks().equals(new ServiceRequest.Prioritise(Objects.requireNonNullElse(state.priority(), 0)));
+    return standsAsAsked || state.status().isFinal()
+        ? ServiceAnswer.of(request, state)
+        : new ServiceAnswer.Rejected(
+            request,
+            "REFE",
+            "a copy of this request was answered before, and the instruction does not now stand as"
+                + " it asks; to ask again, give a new BizMsgIdr");
+  }
+
+  private Control controlOf(ServiceRequest request, @Nullable InstructionState state) {
+    Reference reference = requireNonNull(referenceOf(request));
+    return switch (request.asks()) {
+      case ServiceRequest.Hold(boolean held) ->
+          new Control.Hold(
+              caller.client(), reference, held, revision(state == null ? null : state.holdRevision()));
+      case ServiceRequest.Prioritise(int priority) ->
+          new Control.Prioritise(
+              caller.client(),
+              reference,
+              priority,
+              revision(state == null ? null : state.priorityRevision()));
+      case ServiceRequest.Cancel _ -> new Command.Cancel(caller.client(), reference);
+      case ServiceRequest.Status _, ServiceRequest.Unfit _ ->
+          throw new IllegalStateException("it has its answer already");
+    };
+  }
+
+  private static Revision revision(@Nullable Long number) {
+    return new Revision(number == null ? 0 : number);
+  }
+
+  /** Returns the results of the controls, once the ledger has the ids that are {@code unused}. */
+  private List<Result> submit(List<Control> controls, List<ServiceRequest> unused) {
+    List<Command.Request> entry = new ArrayList<>(controls);
+    unused.forEach(request -> entry.addAll(ids.usingUp(request, grounds)));
+    if (entry.isEmpty()) {
+      return List.of();
+    }
+    List<Result> results =
+        switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done)).join()) {
+          case Answer.Ok<List<Result>>(List<Result> all) -> all;
+          case Answer.Failed<List<Result>>(Failure failure) ->
+              throw new ApiException(Refusals.of(failure));
+        };
+    for (Result result : results.subList(controls.size(), results.size())) {
+      if (result instanceof Result.Refused refused
+          && (refused.reason() == Refusal.GROUNDS_CHANGED || caller.explain(refused).retry())) {
+        throw new ApiException(
+            ErrorCode.UNKNOWN_OUTCOME,
+            null,
+            caller.explain(refused).message() + "; send the file again");
+      }
+    }
+    return results.subList(0, controls.size());
+  }
+
+  private ServiceAnswer conclude(Step step, Result result) {
+    ServiceRequest request = step.request();
+    if (result instanceof Result.Refused refused) {
+      return ServiceAnswer.of(request, caller.explain(refused));
+    }
+    InstructionState after = view(((Result.Accepted) result).instruction());
+    // A release or a priority may be the very thing that lets it settle at once.
+    boolean wasOpen = step.before() != null && !step.before().status().isFinal();
+    boolean speeds = isRelease(request) || request.asks() instanceof ServiceRequest.Prioritise;
+    return wasOpen && speeds && after.status() == InstructionStatus.SETTLED
+        ? new ServiceAnswer.Done(request, after)
+        : ServiceAnswer.of(request, after);
+  }
+
+  private static boolean isRelease(ServiceRequest request) {
+    return request.asks().equals(new ServiceRequest.Hold(false));
+  }
+
+  private InstructionState view(Instruction instruction) {
+    return InstructionViews.state(caller.client(), instruction, nowMillis, consistency, true);
+  }
+}
